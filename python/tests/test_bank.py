@@ -5,6 +5,7 @@ import shutil
 import signal
 import subprocess
 import sys
+from concurrent.futures import ThreadPoolExecutor
 from datetime import timedelta
 from pathlib import Path
 
@@ -32,6 +33,23 @@ def test_second_run_gets_the_same_receipts(devnet, benchmark):
         )
         assert first.submission_id == second.submission_id != other.submission_id
     assert len(list(config.parent.glob("state/submissions/1/*.transaction"))) == 2
+
+
+def test_second_run_saves_the_registered_model(devnet, benchmark, tmp_path):
+    config, model = devnet.allocate_config(), create_model(benchmark)
+    Bank(config).register(create_model(benchmark))
+    Bank(config).register(model)
+    model.save(tmp_path / "model.zkm")
+    (stored,) = config.parent.glob("state/models/*.zkm")
+    assert (tmp_path / "model.zkm").read_bytes() == stored.read_bytes()
+
+
+@pytest.mark.parametrize("operation", [Bank.submit, Bank.register])
+def test_threads_send_one_transaction_for_one_model(devnet, benchmark, operation):
+    bank, models = devnet.open_bank(), [create_model(benchmark) for _ in range(8)]
+    with ThreadPoolExecutor(len(models)) as executor:
+        receipts = list(executor.map(lambda model: operation(bank, model), models))
+    assert len({receipt.submission_id for receipt in receipts}) == 1
 
 
 def test_command_and_package_share_model_and_submission_files(devnet, benchmark, tmp_path):

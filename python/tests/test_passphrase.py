@@ -33,3 +33,21 @@ def test_bank_opens_an_encrypted_key(devnet, benchmark, tmp_path):
     with pytest.raises(PassphraseError, match="wrong passphrase"):
         Bank(config, passphrase="other")
     assert Bank(config, passphrase="secret").submit(create_model(benchmark)).round == 1
+
+
+def test_a_passphrase_file_encrypts_a_new_model(devnet, benchmark, tmp_path, monkeypatch):
+    (tmp_path / "passphrase").touch(0o600)
+    (tmp_path / "passphrase").write_text("secret")
+    monkeypatch.setenv("ZKPOT_PASSPHRASE_FILE", str(tmp_path / "passphrase"))
+    model, config = create_model(benchmark), devnet.allocate_config()
+    model.save(tmp_path / "model.zkm")
+    Bank(config).register(model)
+    (stored,) = config.parent.glob("state/models/*.zkm")
+    assert is_encrypted(tmp_path / "model.zkm") and is_encrypted(stored)
+
+
+def test_the_copies_get_the_passphrase_of_the_bank(devnet, benchmark, tmp_path):
+    model, config = create_model(benchmark), devnet.allocate_config()
+    model.save(tmp_path / "model.zkm", passphrase="model")
+    expected = Bank(config, passphrase="bank").register(model)
+    assert Bank(config, passphrase="bank").register(create_model(benchmark)) == expected

@@ -13,7 +13,7 @@ def main(script_path: str | None = None) -> int:
     if signal.getsignal(signal.SIGINT) is signal.default_int_handler:
         signal.signal(signal.SIGINT, signal.SIG_DFL)
     script_path = script_path or os.path.abspath(sys.argv[0])
-    return 0 if _native.run_command_line(["zkpot", *sys.argv[1:]], script_path) else 1
+    return _native.run_command_line(["zkpot", *sys.argv[1:]], script_path)
 
 
 if __name__ == "__main__":

@@ -115,17 +115,24 @@ class Bank:
         If that takes a registration, this sends one, and waits for a holdout with a later cut-off.
         Repeated in one round with the same parameters, it returns the same receipt.
         """
-        check_type("model", model, Model)
-        return parse_outcome(self._native.submit(model._native, timeout))
+        return parse_outcome(self._native.submit(self._reuse_seed(model), timeout))
 
     def register(self, model: Model) -> Receipt:
         """Commits to the model that later holdouts will score, without waiting for one."""
-        check_type("model", model, Model)
-        return parse_outcome(self._native.register(model._native))
+        return parse_outcome(self._native.register(self._reuse_seed(model)))
 
-    def resend(self, submission_file: FilePath) -> Receipt:
-        """Sends the file of an `OutcomeUnknownError`, or one from `zkpot prove`."""
-        return parse_outcome(self._native.resend(submission_file))
+    def _reuse_seed(self, model: Model) -> _native.Model:
+        """Gives `model` the seed of an equal one that was sent, so that `save` writes that one."""
+        check_type("model", model, Model)
+        model._native = self._native.reuse_model(model._native)
+        return model._native
+
+    def resend(self, submission_file: FilePath, *, timeout: float | None = None) -> Receipt:
+        """Sends the file of an `OutcomeUnknownError`, or one from `zkpot prove`.
+
+        If `submit` raised the error while it registered, this also submits the model.
+        """
+        return parse_outcome(self._native.resend(submission_file, timeout))
 
     def explain_receipt(
         self, receipt: Receipt | FilePath, *, wait: bool = False, timeout: float | None = None

@@ -31,6 +31,8 @@ pub const TRANSACTIONS: &str = "/v1/records/{round}/transactions";
 /// `GET` returns the optional [`Commitment`](zkpot_ledger::Commitment) that the holdout of one of
 /// the next two rounds admits for a bank.
 pub const ADMITTED_COMMITMENT: &str = "/v1/rounds/{round}/registrations/{bank_id}";
+/// `GET` the commitments of a bank that holdouts after a final round can admit.
+pub const ADMISSIBLE_COMMITMENTS: &str = "/v1/records/{round}/commitments/{bank_id}";
 /// `GET` with [`PageQuery`](crate::PageQuery) returns a list of
 /// [`BankResult`](zkpot_ledger::BankResult).
 pub const BANK_RESULTS: &str = "/v1/banks/{bank_id}/results";

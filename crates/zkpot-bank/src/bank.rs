@@ -7,13 +7,27 @@ use std::sync::atomic::AtomicU64;
 use std::time::Duration;
 
 use tokio::sync::Mutex;
-use zkpot_client::{Client, Session, SessionError};
+use zkpot_client::{Client, ReadError, Session, SessionError};
+use zkpot_files::FileError;
 use zkpot_ledger::{BankId, Commitment, Round, Signer, Transaction};
 use zkpot_model::PrivateModel;
-use zkpot_proof::compute_commitment;
 use zkpot_secrets::{Keyring, SecretDirectory};
+use zkpot_train::ModelFile;
 
 use crate::BankError;
+use crate::commitment_cache::CommitmentCache;
+
+/// The directory of the models' copies, within the state directory.
+pub(crate) const MODEL_DIRECTORY: &str = "models";
+
+/// Encrypts the plain copies in the state directory, if a file of `session` has needed a passphrase.
+pub fn encrypt_model_copies(session: &Session) -> Result<(), FileError> {
+    open_model_directory(session).protect_files::<ModelFile>()
+}
+
+fn open_model_directory(session: &Session) -> SecretDirectory {
+    SecretDirectory::new(session.get_state_path(MODEL_DIRECTORY), session.get_keyring().clone())
+}
 
 /// A step of a long operation.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, strum::Display)]
@@ -42,6 +56,13 @@ pub struct Bank {
     pub(crate) report_progress: Arc<dyn Fn(ProgressEvent) + Send + Sync>,
     /// Held by the running proof, which stops shortly after its future is dropped.
     pub(crate) prover_lock: Arc<Mutex<()>>,
+    /// Held from the search for a stored submission until a new one is stored.
+    pub(crate) submission_lock: Arc<Mutex<()>>,
+    /// Held from the search for a stored registration until a new one is sent.
+    pub(crate) registration_lock: Arc<Mutex<()>>,
+    /// The last result of [`Bank::reuse_stored_model`], which may have no transaction yet.
+    pub(crate) last_model: Arc<std::sync::Mutex<Option<ModelFile>>>,
+    pub(crate) commitments: Arc<CommitmentCache>,
     /// A submission that was proved before its round, and has not been stored.
     pub(crate) prepared_submission: Arc<Mutex<Option<Transaction>>>,
     /// The submissions up to this round have been pruned.
@@ -57,14 +78,19 @@ impl Bank {
     /// Like [`Bank::open`], with the `keyring` that decrypts the key. Once the keyring has a
     /// passphrase, the copies of models in the state directory are encrypted.
     pub fn open_with_keyring(path: &Path, keyring: Keyring) -> Result<Self, BankError> {
-        let session = Arc::new(Session::open_with_keyring(path, keyring.clone())?);
-        let models = Arc::new(SecretDirectory::new(session.get_state_path("models"), keyring));
+        let session = Arc::new(Session::open_with_keyring(path, keyring)?);
+        let models = Arc::new(open_model_directory(&session));
         session.get_key()?;
+        models.protect_files::<ModelFile>()?;
         Ok(Self {
             session,
             models,
             report_progress: Arc::new(drop),
             prover_lock: Arc::default(),
+            submission_lock: Arc::default(),
+            registration_lock: Arc::default(),
+            last_model: Arc::default(),
+            commitments: Arc::default(),
             prepared_submission: Arc::default(),
             pruned_round: Arc::default(),
         })
@@ -91,10 +117,28 @@ impl Bank {
     /// Learns the configuration changes. If no validator answers, the stored ones apply, and the
     /// next request reports the failure.
     pub async fn try_synchronize(&self) -> Result<(), BankError> {
-        match self.session.synchronize().await {
-            Ok(_) | Err(SessionError::Read(_)) => Ok(()),
-            Err(error) => Err(error.into()),
+        self.attempt_synchronization().await.map(drop)
+    }
+
+    /// Learns the configuration changes. The inner result is an error unless a quorum has answered.
+    pub(crate) async fn attempt_synchronization(&self) -> Result<Result<(), ReadError>, BankError> {
+        match self.session.confirm_configuration().await {
+            Err(SessionError::Read(error)) => Ok(Err(error)),
+            result => Ok(Ok(result?)),
         }
+    }
+
+    /// Runs `operation` after [`Bank::try_synchronize`], and reports the outage instead of an error
+    /// that an outdated configuration may have caused.
+    pub(crate) async fn run_synchronized<T>(
+        &self,
+        operation: impl Future<Output = Result<T, BankError>>,
+    ) -> Result<T, BankError> {
+        let synchronization = self.attempt_synchronization().await?;
+        let round = self.session.get_next_round();
+        Box::pin(operation)
+            .await
+            .map_err(|error| error.apply_synchronization(round, &synchronization))
     }
 
     /// Returns this bank's commitment to `model`, which depends on its id in `round`.
@@ -103,7 +147,7 @@ impl Bank {
         round: Round,
         model: &PrivateModel,
     ) -> Result<Commitment, BankError> {
-        Ok(Commitment(compute_commitment(model, self.get_id(round)?)))
+        Ok(self.commitments.get_or_compute(self.get_id(round)?, model))
     }
 
     pub(crate) fn get_id(&self, round: Round) -> Result<BankId, BankError> {

@@ -18,6 +18,9 @@ pub enum BankError {
          not been added yet"
     )]
     UnknownBank { key: PublicKey, round: Round },
+    /// Nothing was sent, because a read failed. `is_reachable` is false if no validator answered.
+    #[error("{message}")]
+    Unavailable { round: Round, is_reachable: bool, message: String },
     #[error("{cause}")]
     ModelTooLarge { round: Round, cause: HeaderError },
     #[error("{0}; expected the output of `zkpot model train` or `zkpot model import`")]
@@ -79,6 +82,35 @@ pub enum BankError {
     Prove(#[from] ProveError),
     #[error(transparent)]
     Session(#[from] SessionError),
+}
+
+impl BankError {
+    /// Returns the error of an operation for `round` that followed `synchronization`. If that failed,
+    /// the configuration may be outdated, so an error that depends on it is reported as the outage.
+    pub(crate) fn apply_synchronization(
+        self,
+        round: Round,
+        synchronization: &Result<(), ReadError>,
+    ) -> Self {
+        let cause = match synchronization {
+            Ok(()) | Err(ReadError::Denied(_)) => return self,
+            Err(cause) => cause,
+        };
+        let is_reachable =
+            !matches!(cause, ReadError::Failed { cause, .. } if cause.get_code().is_none());
+        let (round, message) = match self {
+            Self::Unavailable { round, message, .. } => (round, format!("{message}; {cause}")),
+            Self::UnknownBank { round, .. } => {
+                (round, format!("the key's membership cannot be checked: {cause}"))
+            }
+            Self::ModelTooLarge { .. } | Self::WrongSchema { .. } | Self::NoBenchmark(_) => (
+                round,
+                format!("{cause}; by the stored configuration, which may be outdated, {self}"),
+            ),
+            _ => return self,
+        };
+        Self::Unavailable { round, is_reachable, message }
+    }
 }
 
 impl From<FileError> for BankError {

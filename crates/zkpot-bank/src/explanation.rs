@@ -5,8 +5,8 @@ use std::fmt;
 use serde::Serialize;
 use zkpot_client::{Client, ReadError, Session, format_time};
 use zkpot_ledger::{
-    ACTIVATION_DELAY, ChangeResult, Entry, Header, Metric, Outcome, RecordHash, RecordHeader,
-    Round, TransactionId,
+    ACTIVATION_DELAY, ChangeResult, Entry, FinalRecord, Header, Metric, Outcome, RecordHash,
+    RecordHeader, Round, TransactionId,
 };
 
 use crate::ScoreReport;
@@ -54,13 +54,28 @@ pub async fn explain_transaction(
     header: &Header,
 ) -> Result<Explanation, ReadError> {
     let client = session.get_client();
-    let record = match client.fetch_record(header.round).await {
-        Err(ReadError::Absent { .. }) => return Ok(describe_pending(client, header)),
-        result => result?.into_inner().record,
+    let Some(FinalRecord { record, .. }) = fetch_record_if_final(client, header.round).await?
+    else {
+        return Ok(describe_pending(client, header));
     };
     let index = record.find_entry_index(header.compute_id());
     let outcome = index.map(|index| record.entries[index].outcome);
     Ok(describe_final(client, header, &record.header, outcome, Some(&record.entries)))
+}
+
+/// Returns the record of `round`, or `None` if more than f validators answer and none has reported it.
+pub async fn fetch_record_if_final(
+    client: &Client,
+    round: Round,
+) -> Result<Option<FinalRecord>, ReadError> {
+    match client.fetch_record(round).await {
+        Err(ReadError::Absent { .. }) => {}
+        result => return Ok(Some(result?.into_inner())),
+    }
+    if client.fetch_final_round().await?.require_confirmation()?.value < round {
+        return Ok(None);
+    }
+    Ok(Some(client.fetch_record(round).await?.into_inner()))
 }
 
 /// Waits until the round of `header` is final, and reads only that transaction's entry.
@@ -68,7 +83,15 @@ pub(crate) async fn explain_result(
     client: &Client,
     header: &Header,
 ) -> Result<Explanation, ReadError> {
-    let outcome = client.wait_for_result(header).await?.map(|proof| proof.entry.outcome);
+    let proof = match client.wait_for_result(header).await {
+        // A former member may not poll for an entry.
+        Err(ReadError::Denied(_)) => {
+            client.wait_for_round(header.round).await?;
+            client.fetch_inclusion_proof(header.round, header.compute_id()).await?
+        }
+        result => result?,
+    };
+    let outcome = proof.map(|proof| proof.entry.outcome);
     let final_header = client.fetch_header(header.round).await?;
     Ok(describe_final(client, header, &final_header.header, outcome, None))
 }

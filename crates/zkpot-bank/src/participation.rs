@@ -5,11 +5,13 @@
 //! These operations take the seed of an equal model from the state directory instead, so that a
 //! second run neither uses up another submission nor waits for another holdout.
 
+use std::path::PathBuf;
 use std::time::Duration;
 
 use zkpot_api::ErrorCode;
 use zkpot_client::{TransactionKind, get_time_ms};
-use zkpot_ledger::{Round, RoundBenchmark};
+use zkpot_files::{Access, IfExists, write_atomically};
+use zkpot_ledger::{Header, Round, RoundBenchmark, Transaction};
 use zkpot_model::PrivateModel;
 use zkpot_train::ModelFile;
 
@@ -35,24 +37,70 @@ impl Bank {
     /// Submits the model in the first round that admits it. If the open round is not one, this
     /// registers the model and waits, without a timeout, for a holdout with a later cut-off.
     ///
-    /// The report is that of the registration if that was not saved.
+    /// The report is that of the registration if that was not saved. If its outcome is unknown,
+    /// [`Bank::resend_transaction`] continues this call.
     pub async fn register_and_submit(
         &self,
         model_file: &ModelFile,
         options: &SendOptions,
     ) -> Result<SendReport, BankError> {
-        self.try_synchronize().await?;
         let model_file = self.reuse_stored_model(model_file)?;
-        let model = model_file.get_private_model();
+        match self.run_synchronized(self.submit_when_admitted(&model_file, options)).await {
+            Err(error) => {
+                self.resend_after_error(error, model_file.get_private_model(), options).await
+            }
+            result => result,
+        }
+    }
+
+    /// Sends `transaction` again. If it is the registration at which [`Bank::register_and_submit`]
+    /// ended, this continues that call, so that a saved report is that of the submission.
+    pub async fn resend_transaction(
+        &self,
+        transaction: &Transaction,
+        options: &SendOptions,
+    ) -> Result<SendReport, BankError> {
+        let report = options.send_transaction(&self.session, transaction).await?;
+        if report.outcome == OutcomeName::Saved
+            && let Some(registration) = report.header.body.get_registration()
+            && self.get_submit_marker_path(&report.header).exists()
+        {
+            return self
+                .register_and_submit(&self.load_model(registration.commitment)?, options)
+                .await;
+        }
+        self.try_prune_state().await;
+        Ok(report)
+    }
+
+    /// Returns the empty file that marks a registration as the first step of a submission.
+    fn get_submit_marker_path(&self, header: &Header) -> PathBuf {
+        self.session.get_send_log().get_transaction_path(header).with_extension("submit")
+    }
+
+    async fn submit_when_admitted(
+        &self,
+        model_file: &ModelFile,
+        options: &SendOptions,
+    ) -> Result<SendReport, BankError> {
+        let (model, mut is_first_step) = (model_file.get_private_model(), true);
         let (mut refused_cutoff_round, mut has_registered) = (None, false);
         self.wait_for_deadline(0).await?;
         loop {
             let round = self.session.get_next_round();
-            let plan =
-                self.plan_round(Goal::SubmitModel, round, model, refused_cutoff_round).await?;
+            let plan = self.plan_round(Goal::SubmitModel, round, model, refused_cutoff_round);
+            // A short outage must not end a wait of many rounds.
+            let plan = match std::mem::take(&mut is_first_step) {
+                true => options.limit_read(round, plan).await?,
+                false => plan.await?,
+            };
             match plan.step {
                 NextStep::Register => {
-                    let report = self.resend_or_register(&model_file, options).await?;
+                    let report = self.resend_or_register(model_file, options).await?;
+                    if report.outcome == OutcomeName::Unknown {
+                        let path = self.get_submit_marker_path(&report.header);
+                        write_atomically(&path, &[], Access::Public, IfExists::Replace)?;
+                    }
                     if report.outcome != OutcomeName::Saved {
                         return Ok(report);
                     }
@@ -63,7 +111,7 @@ impl Bank {
                 }
                 NextStep::Submit(commitment) => {
                     self.check_model_size(round, model)?;
-                    self.store_model(commitment, &model_file)?;
+                    self.store_model(commitment, model_file)?;
                     let report = match self.submit_model(model, options).await {
                         // A proof that misses its round is repeated for the next one.
                         Err(BankError::NoBenchmark(other_round)) if other_round > round => continue,
@@ -96,9 +144,10 @@ impl Bank {
         model_file: &ModelFile,
         options: &SendOptions,
     ) -> Result<SendReport, BankError> {
-        self.try_synchronize().await?;
         let model_file = self.reuse_stored_model(model_file)?;
-        self.resend_or_register(&model_file, options).await
+        let report = self.run_synchronized(self.resend_or_register(&model_file, options)).await?;
+        self.try_prune_state().await;
+        Ok(report)
     }
 
     /// Reads the facts that the decision for `goal` in `round` needs, and returns that decision.
@@ -126,7 +175,7 @@ impl Bank {
                         result => Some(result?),
                     };
                     situation.admitted_model =
-                        Some(self.read_admitted_model(round, benchmark).await?);
+                        Some(self.read_admitted_model(&situation, benchmark).await?);
                 }
                 NextStep::ReadRegistration => {
                     situation.registration = Some(self.read_registration(round, model).await?);
@@ -138,23 +187,33 @@ impl Bank {
 
     async fn read_admitted_model(
         &self,
-        round: Round,
+        situation: &Situation,
         benchmark: Option<RoundBenchmark>,
     ) -> Result<AdmittedModel, BankError> {
         let Some(benchmark) = benchmark else { return Ok(AdmittedModel::NoBenchmark) };
         let Some(cutoff_round) = benchmark.scheduled.get_cutoff_round() else {
             return Ok(AdmittedModel::Any);
         };
-        let commitment = match self.find_registration(cutoff_round).await? {
-            Some((_, commitment)) => Ok(Some(commitment)),
-            // The bank may have registered from another state directory.
-            None => self.get_client().fetch_admitted_commitment(round, self.get_id(round)?).await,
-        };
-        Ok(match commitment {
-            Ok(Some(commitment)) => AdmittedModel::Registered { cutoff_round, commitment },
-            Ok(None) => AdmittedModel::Unregistered { cutoff_round },
-            Err(_) => AdmittedModel::Unknown,
-        })
+        let admit = |commitment| Ok(AdmittedModel::Registered { cutoff_round, commitment });
+        let saved = self.find_registration(cutoff_round).await?;
+        let unrefuted = saved.filter(|(round, _)| Some(*round) > situation.refused_cutoff_round);
+        // The answer to the submission confirms or refutes this, without a read before the proof.
+        if unrefuted.is_some_and(|(_, commitment)| commitment == situation.commitment) {
+            return admit(situation.commitment);
+        }
+        // This state directory may be old, restored or one of several.
+        let (round, bank_id) = (situation.round, self.get_id(situation.round)?);
+        match (self.get_client().fetch_admitted_commitment(round, bank_id).await, unrefuted) {
+            (Ok(Some(commitment)), _) => admit(commitment),
+            (Ok(None), _) => Ok(AdmittedModel::Unregistered { cutoff_round }),
+            (Err(_), Some((_, commitment))) if self.has_stored_model(commitment) => {
+                admit(commitment)
+            }
+            (Err(error), _) if saved.is_some() && situation.goal == Goal::EnterRound => {
+                Err(self.explain_read_error(error, round))
+            }
+            (Err(_), _) => Ok(AdmittedModel::Unknown),
+        }
     }
 
     async fn read_registration(
@@ -184,22 +243,32 @@ impl Bank {
     }
 
     /// Returns an equal model that was last registered or submitted, or else `model_file`.
-    fn reuse_stored_model(&self, model_file: &ModelFile) -> Result<ModelFile, BankError> {
+    pub fn reuse_stored_model(&self, model_file: &ModelFile) -> Result<ModelFile, BankError> {
         self.models.unlock::<ModelFile>()?;
+        let mut last_model = self.last_model.lock().expect("the lock is never held across a panic");
+        let stored = self.find_equal_model(model_file)?;
+        let unsent = last_model.take().filter(|last| have_equal_parameters(last, model_file));
+        let selected = last_model.insert(stored.or(unsent).unwrap_or_else(|| model_file.clone()));
+        // This fills the cache before a validator can measure the time.
+        let _ =
+            self.compute_commitment(self.session.get_next_round(), selected.get_private_model());
+        Ok(selected.clone())
+    }
+
+    fn find_equal_model(&self, model_file: &ModelFile) -> Result<Option<ModelFile>, BankError> {
         let (round, send_log) = (self.session.get_next_round(), self.session.get_send_log());
         let mut commitments = Vec::new();
         for kind in [TransactionKind::Registration, TransactionKind::Submission] {
             let Some(last_round) = send_log.list_rounds(kind)?.pop() else { continue };
             commitments.extend(self.list_commitments(kind, last_round)?);
         }
-        if commitments.contains(&self.compute_commitment(round, model_file.get_private_model())?) {
-            return Ok(model_file.clone());
+        let commitment = self.compute_commitment(round, model_file.get_private_model());
+        if commitment.is_ok_and(|commitment| commitments.contains(&commitment)) {
+            return Ok(Some(model_file.clone()));
         }
         // `zkpot submit` stores no copy, so a file may be absent.
         let mut stored =
             commitments.into_iter().filter_map(|commitment| self.load_model(commitment).ok());
-        Ok(stored
-            .find(|stored| have_equal_parameters(stored, model_file))
-            .unwrap_or_else(|| model_file.clone()))
+        Ok(stored.find(|stored| have_equal_parameters(stored, model_file)))
     }
 }

@@ -64,17 +64,17 @@ impl Bank {
         model: &PrivateModel,
         round: Option<Round>,
     ) -> Result<Transaction, BankError> {
-        self.try_synchronize().await?;
         let prove = |round| async move {
             let benchmark = self.fetch_round_benchmark(round).await?;
             Ok(self.create_submission(round, benchmark, model).await?.0)
         };
         let Some(round) = round else {
             let timing = self.get_client().get_chain().get_newest().timing;
-            return prove_before_deadline(timing, SUBMIT_MARGIN_MS, &*self.report_progress, prove)
-                .await;
+            let proof =
+                prove_before_deadline(timing, SUBMIT_MARGIN_MS, &*self.report_progress, prove);
+            return self.run_synchronized(proof).await;
         };
-        prove(round).await
+        self.run_synchronized(prove(round)).await
     }
 
     /// Returns the stored submission of `model` that `round` admits, or else proves one. Proofs are
@@ -213,7 +213,7 @@ impl Bank {
 
     /// Names the key as the cause, if validators denied a read. The stored configuration may still
     /// list that key, because they also deny it the change that removed it.
-    fn explain_read_error(&self, error: ReadError, round: Round) -> BankError {
+    pub(crate) fn explain_read_error(&self, error: ReadError, round: Round) -> BankError {
         if let ReadError::Denied(cause) | ReadError::Failed { cause, .. } = &error
             && cause.get_code() == Some(ErrorCode::Unauthorized)
             && let Ok(key) = self.session.get_key().map(Signer::get_public_key)

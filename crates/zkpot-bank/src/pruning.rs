@@ -1,17 +1,18 @@
 //! Removes the secret copies of models that no round can admit any more, and the proofs of old
 //! submissions, which the ledger holds. Receipts and registrations stay.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::path::Path;
 use std::sync::atomic::Ordering;
-use std::time::{Duration, UNIX_EPOCH};
+use std::time::{Duration, SystemTime, UNIX_EPOCH};
 use std::{fs, io};
 
 use tokio::task::spawn_blocking;
-use zkpot_client::TransactionKind;
-use zkpot_files::{FileError, attach_path};
+use zkpot_client::{ReadError, TransactionKind};
+use zkpot_files::{FileError, attach_path, lock_path};
 use zkpot_ledger::{ACTIVATION_DELAY, RecordHeader, Round};
 
+use crate::bank::MODEL_DIRECTORY;
 use crate::registration::{format_model_name, format_schema_model_name};
 use crate::{Bank, BankError};
 
@@ -20,9 +21,13 @@ const KEPT_ROUND_COUNT: Round = 16;
 /// How long pruning may delay the result of a command.
 const PRUNE_TIMEOUT: Duration = Duration::from_secs(2);
 
+/// The modification times of models' copies, by file name.
+type Copies = BTreeMap<String, SystemTime>;
+
 impl Bank {
-    /// Prunes after a command that has stored a model. The next one makes up for a failure.
-    pub(crate) async fn try_prune_state(&self) {
+    /// Removes what no later round needs from the state directory, in at most two seconds. The next call
+    /// makes up for a failure.
+    pub async fn try_prune_state(&self) {
         let round = self.get_client().get_open_round().saturating_sub(ACTIVATION_DELAY);
         if round > 0 {
             let _ = tokio::time::timeout(PRUNE_TIMEOUT, self.prune_state(round)).await;
@@ -31,40 +36,69 @@ impl Bank {
 
     /// Removes what no round after `final_round` needs.
     pub(crate) async fn prune_state(&self, final_round: Round) -> Result<(), BankError> {
-        let mut names = self.list_models_before(final_round)?;
+        let mut copies = self.list_models_before(final_round)?;
         // The last copy is kept in any case, which spares a bank with one model the read.
-        if names.len() > 1 {
-            let header = self.get_client().fetch_header(final_round).await?;
-            names = &names - &self.list_needed_models(&header.header).await?;
+        if copies.len() > 1 {
+            self.retain_obsolete_models(&mut copies, final_round).await?;
         } else {
-            names.clear();
+            copies.clear();
         }
         let bank = self.clone();
         let removal = spawn_blocking(move || {
-            bank.remove_models(names)?;
+            bank.remove_models(copies)?;
             bank.remove_proofs(final_round.saturating_sub(KEPT_ROUND_COUNT))
         });
         removal.await.unwrap_or_else(|error| std::panic::resume_unwind(error.into_panic()))
     }
 
-    /// Returns the names of the copies that were last written before `round` opened. A newer one may
-    /// belong to a transaction that another process is about to store.
-    fn list_models_before(&self, round: Round) -> Result<BTreeSet<String>, FileError> {
+    /// Reduces `copies` to those that neither this directory nor the ledger needs after `final_round`.
+    async fn retain_obsolete_models(
+        &self,
+        copies: &mut Copies,
+        final_round: Round,
+    ) -> Result<(), BankError> {
+        let client = self.get_client();
+        let needed =
+            self.list_needed_models(&client.fetch_header(final_round).await?.header).await?;
+        copies.retain(|name, _| !needed.contains(name));
+        let foreign = self.select_foreign_models(copies.keys().cloned().collect())?;
+        copies.retain(|name, _| !foreign.contains(name));
+        if copies.is_empty() {
+            return Ok(());
+        }
+        // This directory may be old, restored or one of several, so only the ledger can tell.
+        let bank_id =
+            self.get_id(self.session.get_next_round()).or_else(|_| self.get_id(final_round))?;
+        match client.fetch_admissible_commitments(final_round, bank_id).await {
+            // Release 0.3 lacks the route.
+            Err(ReadError::Absent { .. } | ReadError::Unconfirmed { .. }) => copies.clear(),
+            commitments => {
+                for commitment in commitments? {
+                    copies.remove(&format_model_name(commitment));
+                }
+            }
+        }
+        Ok(())
+    }
+
+    /// Returns the copies that were last written before `round` opened. A newer one may belong to a
+    /// transaction that another process is about to store.
+    fn list_models_before(&self, round: Round) -> Result<Copies, FileError> {
         let opening_ms =
             self.get_client().get_configuration(round).timing.get_deadline_ms(round - 1);
-        let (directory, mut names) = (self.session.get_state_path("models"), BTreeSet::new());
+        let (directory, mut copies) = (self.session.get_state_path(MODEL_DIRECTORY), Copies::new());
         attach_path(&directory, || {
             for entry in ignore_absence(fs::read_dir(&directory))?.into_iter().flatten() {
                 let entry = entry?;
                 if let Some(metadata) = ignore_absence(entry.metadata())?
                     && metadata.modified()? < UNIX_EPOCH + Duration::from_millis(opening_ms)
+                    && let Ok(name) = entry.file_name().into_string()
+                    && name.ends_with(".zkm")
                 {
-                    names.extend(
-                        entry.file_name().into_string().ok().filter(|name| name.ends_with(".zkm")),
-                    );
+                    copies.insert(name, metadata.modified()?);
                 }
             }
-            Ok(names)
+            Ok(copies)
         })
     }
 
@@ -105,25 +139,36 @@ impl Bank {
         Ok(names)
     }
 
-    /// Removes those of `names` that this chain has used. Another chain may share the directory.
-    fn remove_models(&self, mut names: BTreeSet<String>) -> Result<(), BankError> {
-        let remove_model = |names: &mut BTreeSet<String>, name: String| match names.remove(&name) {
-            true => remove_file(&self.session.get_state_path("models").join(name)),
-            false => Ok(()),
-        };
+    /// Returns those of `names` that this chain has not used. Another chain may share the directory.
+    fn select_foreign_models(
+        &self,
+        mut names: BTreeSet<String>,
+    ) -> Result<BTreeSet<String>, BankError> {
         let configuration = self.get_client().get_chain().get_newest().clone();
         let schemas = configuration.schema_changes.iter().map(|change| change.schema_digest);
         for schema_digest in schemas.chain([configuration.schema_digest]) {
-            remove_model(&mut names, format_schema_model_name(schema_digest))?;
+            names.remove(&format_schema_model_name(schema_digest));
         }
         for kind in [TransactionKind::Registration, TransactionKind::Submission] {
             for round in self.session.get_send_log().list_rounds(kind)?.into_iter().rev() {
                 if names.is_empty() {
-                    return Ok(());
+                    return Ok(names);
                 }
                 for commitment in self.list_commitments(kind, round)? {
-                    remove_model(&mut names, format_model_name(commitment))?;
+                    names.remove(&format_model_name(commitment));
                 }
+            }
+        }
+        Ok(names)
+    }
+
+    /// Removes those of `copies` that [`Bank::store_model`] has not written again since they were listed.
+    fn remove_models(&self, copies: Copies) -> Result<(), FileError> {
+        let directory = self.session.get_state_path(MODEL_DIRECTORY);
+        for (name, listed_time) in copies {
+            let (_lock, path) = (lock_path(&directory)?, directory.join(name));
+            if fs::metadata(&path).and_then(|file| file.modified()).ok() == Some(listed_time) {
+                remove_file(&path)?;
             }
         }
         Ok(())

@@ -5,7 +5,7 @@ use std::fmt;
 use serde::Serialize;
 use zkpot_api::AdmissionProof;
 use zkpot_client::{Client, Session, verify_admission};
-use zkpot_ledger::{ChainError, Header};
+use zkpot_ledger::{CertificateError, ChainError, Header};
 
 use crate::{BankError, Explanation, Status, count_signatures, explain_transaction};
 
@@ -19,6 +19,19 @@ pub fn verify_receipt<'a>(
         ChainError::WrongChain { .. } => BankError::ReceiptOfOtherChain(error),
         _ => BankError::InvalidReceipt(error),
     })
+}
+
+/// Like [`verify_receipt`], but fails only under configurations that a quorum has confirmed.
+pub async fn confirm_receipt<'a>(
+    session: &Session,
+    proof: &'a AdmissionProof,
+) -> Result<&'a Header, BankError> {
+    if let Err(ChainError::InvalidCertificate(CertificateError::WrongConfiguration { .. })) =
+        verify_admission(&session.get_client().get_chain(), proof)
+    {
+        session.confirm_configuration().await?;
+    }
+    verify_receipt(session.get_client(), proof)
 }
 
 /// A verified receipt, and what the record made of its transaction.
@@ -39,7 +52,7 @@ impl ReceiptReport {
         session: &Session,
         proof: &AdmissionProof,
     ) -> Result<Self, BankError> {
-        let header = verify_receipt(session.get_client(), proof)?;
+        let header = confirm_receipt(session, proof).await?;
         let explanation = explain_transaction(session, header).await?;
         let has_retired_quorum = session.get_client().has_retired_quorum(header.round);
         let warning = (explanation.status == Status::Absent).then_some(if has_retired_quorum {

@@ -3,13 +3,15 @@
 use std::cmp::Reverse;
 
 use zkpot_client::{TransactionKind, get_time_ms};
+use zkpot_files::lock_path;
 use zkpot_ledger::{
     AdvanceRegistration, Body, Commitment, Digest, Header, Registration, Round, ScheduledBenchmark,
-    Transaction,
+    Signer, Transaction,
 };
 use zkpot_model::PrivateModel;
 use zkpot_train::ModelFile;
 
+use crate::bank::MODEL_DIRECTORY;
 use crate::{Bank, BankError, SendOptions, SendReport};
 
 /// Returns the name of a model's copy in the state directory.
@@ -31,8 +33,7 @@ impl Bank {
         options: &SendOptions,
     ) -> Result<SendReport, BankError> {
         self.models.unlock::<ModelFile>()?;
-        self.try_synchronize().await?;
-        let report = self.send_registration(model_file, options).await?;
+        let report = self.run_synchronized(self.send_registration(model_file, options)).await?;
         self.try_prune_state().await;
         Ok(report)
     }
@@ -44,6 +45,7 @@ impl Bank {
         model_file: &ModelFile,
         options: &SendOptions,
     ) -> Result<SendReport, BankError> {
+        let _guard = self.registration_lock.lock().await;
         let round = self.session.get_next_round();
         let commitment = self.compute_commitment(round, model_file.get_private_model())?;
         let stored =
@@ -54,6 +56,7 @@ impl Bank {
         if let Some((body, transaction)) =
             registrations.max_by_key(|(body, _)| body.sequence_number)
             && body.commitment == commitment
+            && transaction.get_header().sender == self.session.get_key()?.get_public_key()
         {
             let report = options.send_transaction(&self.session, transaction).await?;
             if !report.has_missed_deadline(&self.session) {
@@ -73,8 +76,8 @@ impl Bank {
         self.check_model_size(round, model)?;
         let commitment = self.compute_commitment(round, model)?;
         self.store_model(commitment, model_file)?;
-        // The clock orders registrations even after the state directory is lost.
-        let registration = Registration { sequence_number: get_time_ms(), commitment };
+        let registration =
+            Registration { sequence_number: self.choose_sequence_number(round)?, commitment };
         let advance =
             AdvanceRegistration { schema_digest: Digest(model.schema_digest), registration };
         let body = if is_advance {
@@ -82,7 +85,29 @@ impl Bank {
         } else {
             Body::Registration(registration)
         };
-        Ok(options.send_body(&self.session, body).await?)
+        let report = options.send_body(&self.session, body).await?;
+        if report.header.round > round {
+            // Only the age of the copy has kept another process from pruning it meanwhile.
+            self.store_model(commitment, model_file)?;
+        }
+        Ok(report)
+    }
+
+    /// The clock orders registrations even after the state directory is lost, and the stored ones do
+    /// so after the clock is set back.
+    fn choose_sequence_number(&self, round: Round) -> Result<u64, BankError> {
+        let (send_log, kind) = (self.session.get_send_log(), TransactionKind::Registration);
+        let mut number = get_time_ms();
+        for stored_round in send_log.list_rounds(kind)?.into_iter().rev() {
+            let stored = send_log.list_transactions(kind, stored_round)?;
+            let bodies = stored.iter().filter_map(|sent| sent.get_header().body.get_registration());
+            number =
+                bodies.map(|body| body.sequence_number.saturating_add(1)).fold(number, u64::max);
+            if stored_round < round {
+                break;
+            }
+        }
+        Ok(number)
     }
 
     /// Returns `round` if it has the feature schema of `model`, or else the first round of the next
@@ -108,7 +133,12 @@ impl Bank {
         commitment: Commitment,
         model_file: &ModelFile,
     ) -> Result<(), BankError> {
+        let _lock = lock_path(&self.session.get_state_path(MODEL_DIRECTORY))?;
         Ok(self.models.write_file(&format_model_name(commitment), model_file)?)
+    }
+
+    pub(crate) fn has_stored_model(&self, commitment: Commitment) -> bool {
+        self.session.get_state_path(MODEL_DIRECTORY).join(format_model_name(commitment)).exists()
     }
 
     /// Reads a copy that [`Bank::store_model`] has stored.
@@ -117,7 +147,8 @@ impl Bank {
     }
 
     /// Returns the round and commitment of the registration that stands at the end of `last_round`,
-    /// among those from this state directory for that round's feature schema.
+    /// among those from this state directory for that round's feature schema. It is `None` also if it
+    /// depends on an unanswered registration before the trusted checkpoint, whose record is unreadable.
     pub(crate) async fn find_registration(
         &self,
         last_round: Round,
@@ -135,27 +166,28 @@ impl Bank {
             };
             adopted.map(|change| change.schema_digest).eq(advance_schema)
         };
+        let readable_rounds = self.get_client().get_chain().get_trusted().activation_round
+            ..self.session.get_next_round();
         for round in rounds.into_iter().rev().filter(|round| *round <= last_round) {
             let mut saved = Vec::new();
             for transaction in send_log.list_transactions(TransactionKind::Registration, round)? {
                 let header = transaction.get_header();
-                if send_log.is_unanswered(header)? && round < self.session.get_next_round() {
+                if send_log.is_unanswered(header)? && readable_rounds.contains(&round) {
                     send_log.settle_transaction(header).await?;
                 }
                 // The receipt was verified when it was stored, and may precede the trusted checkpoint.
+                let is_saved = send_log.has_receipt_file(header)?;
                 if let Some(body) = header.body.get_registration()
                     && is_for_last_round(header)
-                    && send_log.get_receipt_path(header).exists()
+                    && (is_saved
+                        || (round < readable_rounds.start && send_log.is_unanswered(header)?))
                 {
-                    saved.push((
-                        body.sequence_number,
-                        Reverse(header.compute_id()),
-                        body.commitment,
-                    ));
+                    let commitment = is_saved.then_some(body.commitment);
+                    saved.push((body.sequence_number, Reverse(header.compute_id()), commitment));
                 }
             }
             if let Some((_, _, commitment)) = saved.into_iter().max() {
-                return Ok(Some((round, commitment)));
+                return Ok(commitment.map(|commitment| (round, commitment)));
             }
         }
         Ok(None)

@@ -2,10 +2,10 @@
 
 use std::time::Duration;
 
-use zkpot_client::{Session, SessionError, SubmitOptions};
-use zkpot_ledger::{Body, Transaction};
+use zkpot_client::{ReadError, Session, SessionError, SubmitOptions};
+use zkpot_ledger::{Body, Round, Transaction};
 
-use crate::SendReport;
+use crate::{BankError, SendReport};
 
 /// How long after `retry_timeout` the last retry's answer is awaited.
 const LAST_ANSWER_TIMEOUT: Duration = Duration::from_secs(1);
@@ -53,11 +53,29 @@ impl SendOptions {
     }
 
     fn to_submit_options(&self) -> SubmitOptions {
-        SubmitOptions {
-            retry_timeout: self.retry_timeout,
-            timeout: self
-                .retry_timeout
-                .map(|timeout| MIN_TIMEOUT.max(timeout + LAST_ANSWER_TIMEOUT)),
-        }
+        SubmitOptions { retry_timeout: self.retry_timeout, timeout: self.get_timeout() }
+    }
+
+    fn get_timeout(&self) -> Option<Duration> {
+        self.retry_timeout.map(|timeout| MIN_TIMEOUT.max(timeout + LAST_ANSWER_TIMEOUT))
+    }
+
+    /// Gives `read`, which a transaction for `round` needs, as long as the transaction itself.
+    pub(crate) async fn limit_read<T>(
+        &self,
+        round: Round,
+        read: impl Future<Output = Result<T, BankError>>,
+    ) -> Result<T, BankError> {
+        let timeout = self.get_timeout().unwrap_or(Duration::MAX);
+        let cause = match tokio::time::timeout(timeout, read).await {
+            Ok(Err(BankError::Session(SessionError::Read(
+                error @ (ReadError::Failed { .. } | ReadError::Unconfirmed { .. }),
+            )))) => error.to_string(),
+            Ok(result) => return result,
+            Err(_) => format!("no validator supplied them within {timeout:?}"),
+        };
+        let message =
+            format!("nothing was sent, because round {round} depends on earlier records: {cause}");
+        Err(BankError::Unavailable { round, is_reachable: true, message })
     }
 }

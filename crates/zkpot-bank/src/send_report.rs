@@ -170,12 +170,12 @@ impl fmt::Display for SendReport {
     }
 }
 
-/// The report of a model that the round would refuse, so that it was not proved.
+/// The report of a model that was not proved, because the round would refuse it or is unavailable.
 #[derive(Debug, Serialize)]
 pub struct ModelRefusal {
     outcome: OutcomeName,
     round: Round,
-    error_code: ErrorCode,
+    error_code: FailureCode,
     message: String,
 }
 
@@ -183,8 +183,18 @@ impl ModelRefusal {
     /// Returns the refusal that `error` stands for, if validators have a code for it.
     pub fn from_error(error: &BankError) -> Option<Self> {
         let (round, error_code) = match *error {
-            BankError::UnknownBank { round, .. } => (round, ErrorCode::UnknownBank),
-            BankError::ModelTooLarge { round, .. } => (round, ErrorCode::TooLarge),
+            BankError::UnknownBank { round, .. } => {
+                (round, FailureCode::Refusal(ErrorCode::UnknownBank))
+            }
+            BankError::ModelTooLarge { round, .. } => {
+                (round, FailureCode::Refusal(ErrorCode::TooLarge))
+            }
+            BankError::Unavailable { round, is_reachable: false, .. } => {
+                (round, FailureCode::Unreachable)
+            }
+            BankError::Unavailable { round, .. } => {
+                (round, FailureCode::Refusal(ErrorCode::NoQuorum))
+            }
             _ => return None,
         };
         Some(Self { outcome: OutcomeName::Refused, round, error_code, message: error.to_string() })

@@ -6,6 +6,7 @@ use std::sync::Arc;
 
 use futures::FutureExt;
 use futures::future::maybe_done;
+use zkpot_client::TransactionKind;
 use zkpot_ledger::{Round, Transaction};
 use zkpot_model::PrivateModel;
 
@@ -25,7 +26,10 @@ impl Bank {
     ) -> Result<SendReport, BankError> {
         let (mut first_round, mut remaining_count) = (1, MAX_SUBMISSION_COUNT);
         loop {
-            let transaction = self.prepare_submission(first_round, model).await?;
+            let transaction = match self.prepare_submission(first_round, model, options).await {
+                Ok(transaction) => transaction,
+                Err(error) => return self.resend_after_error(error, model, options).await,
+            };
             let round = transaction.get_header().round;
             let get_configuration_hash = || self.get_client().get_configuration(round).get_hash();
             let configuration_hash = get_configuration_hash();
@@ -44,6 +48,28 @@ impl Bank {
         }
     }
 
+    /// Returns `error`, unless it is an outage and an earlier submission of `model` to its round may be
+    /// recorded. That one is sent again, because its outcome is not `refused`.
+    pub(crate) async fn resend_after_error(
+        &self,
+        error: BankError,
+        model: &PrivateModel,
+        options: &SendOptions,
+    ) -> Result<SendReport, BankError> {
+        let BankError::Unavailable { round, .. } = error else { return Err(error) };
+        let (send_log, commitment) =
+            (self.session.get_send_log(), self.compute_commitment(round, model).ok());
+        for transaction in send_log.list_transactions(TransactionKind::Submission, round)? {
+            let header = transaction.get_header();
+            if header.get_submission().map(|body| body.commitment) == commitment
+                && send_log.may_be_recorded(header)?
+            {
+                return Ok(options.send_transaction(&self.session, &transaction).await?);
+            }
+        }
+        Err(error)
+    }
+
     /// Returns the submission for the open round, or for `first_round` if that is later.
     ///
     /// The configuration rarely changes, so it proves under the stored one while it connects, and
@@ -52,18 +78,23 @@ impl Bank {
         &self,
         first_round: Round,
         model: &PrivateModel,
+        options: &SendOptions,
     ) -> Result<Transaction, BankError> {
         let client = self.get_client();
+        // This fills the cache before a validator can measure the time.
+        let _ = self.compute_commitment(self.session.get_next_round(), model);
         let stored = Arc::clone(client.get_chain().get_newest());
         let load_submission = |round: Round| async move {
             let round = round.max(first_round);
-            self.load_submission(round, self.fetch_round_benchmark(round).await?, model).await
+            let benchmark = options.limit_read(round, self.fetch_round_benchmark(round)).await?;
+            let guard = self.submission_lock.lock().await;
+            Ok((self.load_submission(round, benchmark, model).await?, guard))
         };
         let prove =
             || prove_before_deadline(stored.timing, 0, &*self.report_progress, load_submission);
         let mut proof = pin!(maybe_done(prove()));
         let synchronization = tokio::select! {
-            result = self.session.synchronize() => result,
+            result = self.attempt_synchronization() => result?,
             result = proof.as_mut().then(|()| pending()) => result,
         };
         let round = first_round.max(self.session.get_next_round());
@@ -72,11 +103,10 @@ impl Bank {
             proof.set(maybe_done(prove()));
         }
         proof.as_mut().await;
-        match (proof.take_output().expect("the future is complete"), synchronization) {
-            // The stored configuration may precede the bank's admission.
-            (Err(BankError::UnknownBank { .. }), Err(error)) => Err(error.into()),
-            // After any other failure to synchronize, the submission reports the cause.
-            (result, _) => result,
-        }
+        let result = proof.take_output().expect("the future is complete");
+        let (transaction, _guard) =
+            result.map_err(|error| error.apply_synchronization(round, &synchronization))?;
+        self.session.get_send_log().store_transaction(&transaction)?;
+        Ok(transaction)
     }
 }

@@ -165,6 +165,11 @@ impl Client {
             .is_reached(validators.iter().filter(has_announced).count(), validators.len())
     }
 
+    /// Returns whether a quorum has answered any [`Client::synchronize`] of this client.
+    pub fn has_synchronized(&self) -> bool {
+        self.links.is_synchronized_since(1)
+    }
+
     pub(crate) fn is_known_final(&self, round: Round) -> bool {
         round <= self.lock_state().final_round
     }
@@ -191,9 +196,12 @@ impl Client {
         };
         let hash = endpoint.measure_read(fetch_hash).await?;
         self.lock_state().announced_hashes.insert(expected, hash);
-        // A validator that withholds the transitions can still serve other reads.
-        let _ = self.follow_configurations(endpoint, hash).await;
-        Ok(())
+        match self.follow_configurations(endpoint, hash).await {
+            // A validator that withholds or forges the transitions can still serve other reads.
+            Err(RequestError::InvalidAnswer(_)) => Ok(()),
+            Err(error) if !self.is_known_configuration(hash) => Err(error),
+            _ => Ok(()),
+        }
     }
 
     /// Checks an answer of `endpoint` with `verify`. If it is signed under an unknown

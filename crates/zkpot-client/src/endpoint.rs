@@ -235,6 +235,16 @@ impl Endpoint {
         self.fetch_value(request, SMALL_RESPONSE).await
     }
 
+    /// Returns the commitments of `bank_id` that holdouts can admit, once `final_round` is final.
+    pub(crate) async fn fetch_admissible_commitments(
+        &self,
+        final_round: Round,
+        bank_id: BankId,
+    ) -> Result<Vec<Commitment>, RequestError> {
+        let request = self.build_get(paths::ADMISSIBLE_COMMITMENTS, &[&final_round, &bank_id]);
+        self.fetch_value(request, SMALL_RESPONSE).await
+    }
+
     /// Returns a recorded transaction with its signature and proof.
     pub async fn fetch_transaction(
         &self,

@@ -3,13 +3,14 @@
 //! "The latest" carries no evidence, so all validators are asked and a quorum must answer. Its hash
 //! determines all earlier records, so any validator can serve those.
 
-use std::sync::Arc;
+use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
-use zkpot_api::BalancesResponse;
+use zkpot_api::{BalancesResponse, ErrorCode};
 use zkpot_ledger::{
-    ACTIVATION_DELAY, Ed25519, FinalHeader, FinalRecord, Header, InclusionProof, LedgerState,
-    RecordHash, RecordHeader, Round, Transaction, TransactionId, Verified,
+    ACTIVATION_DELAY, BankId, Commitment, Ed25519, FinalHeader, FinalRecord, Header,
+    InclusionProof, LedgerState, RecordHash, RecordHeader, Round, Threshold, Transaction,
+    TransactionId, Verified,
 };
 
 use crate::linking::{UNLINKED_RECORD, check_same_record};
@@ -33,11 +34,20 @@ impl Client {
         loop {
             let (newest_hash, round) =
                 (self.get_chain().get_newest().get_hash(), self.get_open_round());
-            let probe =
-                |endpoint: Arc<Endpoint>| async move { self.probe_validator(&endpoint).await };
+            let denials = &Mutex::new(Vec::new());
+            let lock_denials = || denials.lock().expect("the lock is never held across a panic");
+            let probe = |endpoint: Arc<Endpoint>| async move {
+                let result = self.probe_validator(&endpoint).await;
+                lock_denials().extend(result.clone().err().filter(is_denial));
+                result
+            };
             let result = self.query_quorum("the configuration", probe).await;
             // A new configuration may have other validators, which know of further changes.
             if self.get_chain().get_newest().get_hash() == newest_hash {
+                let mut denials = lock_denials();
+                if Threshold::OneCorrect.is_reached(denials.len(), self.get_endpoints().len()) {
+                    return Err(ReadError::Denied(denials.swap_remove(0)));
+                }
                 let read = result?.map_value(|_| ());
                 if read.has_quorum() {
                     // No change can take effect between now and round 1.
@@ -150,6 +160,8 @@ impl Client {
         };
         match self.query_any(format!("round {round}"), HEDGE_DELAY, fetch).await {
             Err(ReadError::Absent { .. }) => {}
+            // A former member may read only the whole record.
+            Err(ReadError::Failed { cause, .. }) if is_denial(&cause) => {}
             result => return result.map(Some),
         }
         if self.verify_absence(round, id).await.is_ok() {
@@ -233,6 +245,19 @@ impl Client {
         self.query_existing("the balances".to_owned(), HEDGE_DELAY, fetch).await
     }
 
+    /// Returns the commitments of `bank_id` that holdouts can admit, as of `final_round` or a later
+    /// round. Only the whole state would prove them, so f + 1 validators must give the same answer.
+    pub async fn fetch_admissible_commitments(
+        &self,
+        final_round: Round,
+        bank_id: BankId,
+    ) -> Result<Vec<Commitment>, ReadError> {
+        let fetch = |endpoint: Arc<Endpoint>| async move {
+            endpoint.fetch_admissible_commitments(final_round, bank_id).await
+        };
+        self.query_agreement(format!("the registrations after round {final_round}"), fetch).await
+    }
+
     /// Returns the state after `round`, which is the last of a period. Before rules version 3 its
     /// header omits the registrations, so f + 1 validators must give the same hash of the state.
     pub async fn fetch_state(&self, round: Round) -> Result<LedgerState, ReadError> {
@@ -266,6 +291,10 @@ impl Client {
         let verified = self.verify_answer(endpoint, |chain| chain.verify_header(header.clone()));
         verified.await.inspect(|header| self.record_finality(header))
     }
+}
+
+fn is_denial(error: &RequestError) -> bool {
+    error.get_code() == Some(ErrorCode::Unauthorized)
 }
 
 fn check_link(header: &RecordHeader, linked_hash: RecordHash) -> Result<(), RequestError> {

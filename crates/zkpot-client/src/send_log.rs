@@ -85,7 +85,7 @@ impl<'a> SendLog<'a> {
         }
         let was_closed = header.round < self.session.get_client().get_open_round();
         key.check_signatures()?;
-        self.session.store_file(&self.get_path(header, TRANSACTION_EXTENSION), transaction)?;
+        self.store_transaction(transaction)?;
         let nonce: u64 = rand::rng().random();
         let marker_path = self.get_path(header, &format!("{nonce:016x}.{UNANSWERED_EXTENSION}"));
         write_atomically(&marker_path, &[], Access::Public, IfExists::Fail)?;
@@ -116,6 +116,15 @@ impl<'a> SendLog<'a> {
         Ok(signing_result.map(|()| report.outcome)?)
     }
 
+    /// Stores `transaction`, unless its file is intact.
+    pub fn store_transaction(&self, transaction: &Transaction) -> Result<(), FileError> {
+        let path = self.get_transaction_path(transaction.get_header());
+        if Transaction::read_file(&path).is_ok_and(|stored| stored == *transaction) {
+            return Ok(());
+        }
+        self.session.store_file(&path, transaction)
+    }
+
     /// Returns the outcome of a transaction that the configured key cannot send. The participant's
     /// previous key may have sent it.
     async fn settle_other_sender(
@@ -144,7 +153,7 @@ impl<'a> SendLog<'a> {
     }
 
     /// Returns whether `header` has an unanswered attempt or a receipt file, valid or not.
-    fn may_be_recorded(&self, header: &Header) -> Result<bool, FileError> {
+    pub fn may_be_recorded(&self, header: &Header) -> Result<bool, FileError> {
         // Another process stores its receipt before it removes its marker.
         Ok(self.is_unanswered(header)? || self.has_receipt_file(header)?)
     }

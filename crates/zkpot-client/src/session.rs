@@ -43,11 +43,6 @@ pub enum SessionError {
     ForeignCheckpoint(PathBuf),
     #[error("{}: the stored receipt cannot be verified: {cause}", path.display())]
     UnverifiedReceipt { path: PathBuf, cause: ChainError },
-    #[error(
-        "only {answer_count} of {validator_count} validators answered, so the known configuration \
-         may be outdated"
-    )]
-    NoQuorum { answer_count: usize, validator_count: usize },
     #[error(transparent)]
     File(#[from] FileError),
     #[error(transparent)]
@@ -222,9 +217,8 @@ impl Session {
     /// Like [`Session::synchronize`], but fails unless a quorum answers. An answer that depends on the
     /// newest configuration, and that no later request confirms, needs this.
     pub async fn confirm_configuration(&self) -> Result<(), SessionError> {
-        let read @ QuorumRead { answer_count, validator_count, .. } = self.synchronize().await?;
-        let error = SessionError::NoQuorum { answer_count, validator_count };
-        read.has_quorum().then_some(()).ok_or(error)
+        self.synchronize().await?.require_quorum()?;
+        Ok(())
     }
 
     /// Learns the changes from the genesis to the configured checkpoint, unless they are known.

@@ -9,10 +9,10 @@ use zkpot_audit::treasury::{ReportKind, write_report};
 use zkpot_bank::creation::ScoringRows;
 use zkpot_bank::{
     AccountScope, BankError, ModelRefusal, ProgressEvent, ReceiptReport, RoundRange, SendOptions,
-    SendReport, build_leaderboard, fetch_benchmark, fetch_current_benchmark,
-    fetch_next_schema_benchmark, verify_receipt,
+    SendReport, build_leaderboard, confirm_receipt, fetch_benchmark, fetch_current_benchmark,
+    fetch_next_schema_benchmark, fetch_record_if_final,
 };
-use zkpot_client::{Client, ReadError, StoredReceipt};
+use zkpot_client::{Client, SessionError, StoredReceipt};
 use zkpot_files::FileFormat;
 use zkpot_ledger::{Round, Transaction};
 
@@ -57,13 +57,32 @@ impl Bank {
         next_schema: bool,
     ) -> PyResult<Benchmark> {
         let bank = self.bank.clone();
-        run_async(py, None, |_| async move {
-            bank.try_synchronize().await?;
+        run_async(py, None, |logger| async move {
             let session = bank.get_session();
-            let benchmark = match round {
-                Some(round) => fetch_benchmark(session, round).await?,
-                None if next_schema => fetch_next_schema_benchmark(session).await?,
-                None => fetch_current_benchmark(session).await?.1,
+            let outage = match session.confirm_configuration().await {
+                Err(SessionError::Read(error)) => Some(error),
+                result => result.map(|()| None)?,
+            };
+            let result = match round {
+                Some(round) => fetch_benchmark(session, round).await,
+                None if next_schema => fetch_next_schema_benchmark(session).await,
+                None => fetch_current_benchmark(session).await.map(|(_, benchmark)| benchmark),
+            };
+            let benchmark = match (result, outage) {
+                (Ok(benchmark), Some(error)) => {
+                    let message = format!("the known configuration may be outdated: {error}");
+                    logger.log_message(LogLevel::Warning, message);
+                    benchmark
+                }
+                (
+                    Err(
+                        BankError::NoBenchmark(_)
+                        | BankError::NoNextSchema
+                        | BankError::NoSchemaBenchmark(_),
+                    ),
+                    Some(error),
+                ) => return Err(error.into()),
+                (result, _) => result?,
             };
             Ok(Benchmark(ScoringRows { benchmark, original_values: None }.into()))
         })
@@ -72,11 +91,18 @@ impl Bank {
     fn fetch_metric(&self, py: Python) -> PyResult<String> {
         let bank = self.bank.clone();
         run_async(py, None, |_| async move {
-            bank.try_synchronize().await?;
+            bank.get_session().confirm_configuration().await?;
             let configuration =
                 bank.get_client().get_configuration(bank.get_session().get_next_round());
             Ok(configuration.reward_rule.metric.to_string())
         })
+    }
+
+    /// Returns `model` with the seed that `submit` and `register` use for it.
+    fn reuse_model(&self, py: Python, model: &Model) -> PyResult<Model> {
+        let (bank, model_file) = (self.bank.clone(), model.share_with(&self.bank));
+        let reused = run_blocking(py, move || Ok(bank.reuse_stored_model(&model_file)?))?;
+        Ok(model.with_file(reused))
     }
 
     fn submit(&self, py: Python, model: &Model, timeout: Option<f64>) -> PyResult<String> {
@@ -93,11 +119,9 @@ impl Bank {
         })
     }
 
-    fn resend(&self, py: Python, path: PathBuf) -> PyResult<String> {
-        self.send_transaction(py, None, |bank, options| async move {
-            Ok(options
-                .send_transaction(bank.get_session(), &Transaction::read_file(&path)?)
-                .await?)
+    fn resend(&self, py: Python, path: PathBuf, timeout: Option<f64>) -> PyResult<String> {
+        self.send_transaction(py, timeout, |bank, options| async move {
+            bank.resend_transaction(&Transaction::read_file(&path)?, &options).await
         })
     }
 
@@ -114,7 +138,9 @@ impl Bank {
                 (StoredReceipt::read_file(&path)?, bank.get_client());
             bank.try_synchronize().await?;
             if wait {
-                client.wait_for_round(verify_receipt(client, &proof)?.round).await?;
+                client
+                    .wait_for_round(confirm_receipt(bank.get_session(), &proof).await?.round)
+                    .await?;
             }
             let report = ReceiptReport::explain_receipt(bank.get_session(), &proof).await?;
             warn_if_provisional(client, &logger);
@@ -142,9 +168,8 @@ impl Bank {
             if wait {
                 client.wait_for_round(round).await?;
             }
-            let final_record = client.fetch_record(round).await.map_err(|error| match error {
-                ReadError::Absent { .. } => Error::new(ErrorKind::NotFinal, error),
-                error => error.into(),
+            let final_record = fetch_record_if_final(client, round).await?.ok_or_else(|| {
+                Error::new(ErrorKind::NotFinal, format!("round {round} is not final yet"))
             })?;
             warn_if_provisional(client, &logger);
             Ok((

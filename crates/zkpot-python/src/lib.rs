@@ -21,6 +21,7 @@ mod _native {
     use std::process::ExitCode;
 
     use pyo3::prelude::*;
+    use pyo3::types::PyCFunction;
 
     #[pymodule_export]
     use crate::{bank::Bank, benchmark::Benchmark, memory_file::MemoryFile, model::Model};
@@ -31,10 +32,19 @@ mod _native {
     #[pymodule_export]
     const VERSION: &str = env!("CARGO_PKG_VERSION");
 
-    /// Runs the command line, and returns whether it succeeded. A usage error ends the process.
+    /// Runs the command line, and returns its exit status. A usage error ends the process.
     #[pyfunction]
-    fn run_command_line(py: Python, arguments: Vec<OsString>, script_path: PathBuf) -> bool {
-        py.detach(|| zkpot::run_command_line(arguments, Some(script_path))) == ExitCode::SUCCESS
+    fn run_command_line(py: Python, arguments: Vec<OsString>, script_path: PathBuf) -> u8 {
+        let exit_code = py.detach(|| zkpot::run_command_line(arguments, Some(script_path)));
+        // `ExitCode` has no accessor.
+        (0..=u8::MAX).find(|status| ExitCode::from(*status) == exit_code).unwrap_or(1)
+    }
+
+    #[pymodule_init]
+    fn register_exit_handler(module: &Bound<PyModule>) -> PyResult<()> {
+        let py = module.py();
+        let stop = PyCFunction::new_closure(py, None, None, |_, _| zkpot_bank::stop_token_calls())?;
+        py.import("atexit")?.call_method1("register", (stop,)).map(drop)
     }
 }
 

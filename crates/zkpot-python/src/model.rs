@@ -54,6 +54,11 @@ impl Model {
         }
         Arc::clone(&self.file)
     }
+
+    /// Returns `file` as a model with the same passphrase.
+    pub fn with_file(&self, file: ModelFile) -> Self {
+        Self { file: file.into(), passphrase: self.passphrase.clone() }
+    }
 }
 
 #[pymethods]
@@ -150,6 +155,10 @@ impl Model {
                 return Ok(Self { file: stored.into(), passphrase: keyring.get_last_passphrase() });
             }
             prepare_output_path(&path)?;
+            let passphrase = match passphrase {
+                None => keyring.read_passphrase_file()?,
+                passphrase => passphrase,
+            };
             match &passphrase {
                 Some(passphrase) => passphrase.write_file(&*file, &path, IfExists::Fail)?,
                 None => file.write_file(&path, IfExists::Fail)?,

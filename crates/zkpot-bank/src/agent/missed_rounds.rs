@@ -9,7 +9,9 @@ const MAX_SKIPPED_ROUND_COUNT: Round = 1_000;
 
 #[derive(Debug, Default)]
 pub(super) struct MissedRounds {
-    /// The newest round that has been open.
+    /// The first round that has been open.
+    oldest_round: Option<Round>,
+    /// The round that was open last.
     newest_round: Option<Round>,
     /// The rounds since the start that need a submission, and have none that is known to be saved.
     unsaved_rounds: BTreeSet<Round>,
@@ -18,10 +20,15 @@ pub(super) struct MissedRounds {
 impl MissedRounds {
     /// Expects a submission to `round`, and to any round that passed while the agent did not run.
     pub fn open_round(&mut self, round: Round) {
-        let first_round = self.newest_round.map_or(round, |newest_round| newest_round + 1);
+        let is_oldest = self.oldest_round.is_none_or(|oldest_round| round < oldest_round);
+        if is_oldest {
+            (self.oldest_round, self.newest_round) = (Some(round), None);
+        }
+        // After the clock is set back, the later rounds are still to come.
+        self.unsaved_rounds.retain(|unsaved_round| *unsaved_round <= round);
+        let first_round = self.newest_round.replace(round).map_or(round, |previous| previous + 1);
         let first_round = first_round.max(round.saturating_sub(MAX_SKIPPED_ROUND_COUNT));
         self.unsaved_rounds.extend(first_round..=round);
-        self.newest_round = self.newest_round.max(Some(round));
     }
 
     /// Notes that `round` has a saved submission, or admits none.
@@ -55,5 +62,12 @@ mod tests {
         // The clock went back.
         [8, 9].into_iter().for_each(|round| rounds.open_round(round));
         assert_eq!(rounds.take_missed_rounds(10, |_| false), [9]);
+    }
+
+    #[test]
+    fn reports_the_rounds_after_a_clock_that_was_ahead_is_corrected() {
+        let mut rounds = MissedRounds::default();
+        [900, 5, 6, 7].into_iter().for_each(|round| rounds.open_round(round));
+        assert_eq!(rounds.take_missed_rounds(1_000, |_| false), [5, 6, 7]);
     }
 }

@@ -16,8 +16,8 @@ use std::time::Duration;
 
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep_until};
-use zkpot_client::get_time_ms;
-use zkpot_ledger::{ConfigurationHash, Round, TransactionId};
+use zkpot_client::{TransactionKind, get_time_ms};
+use zkpot_ledger::{BankId, ConfigurationHash, Round, Signer, TransactionId};
 
 pub use self::event::{Event, Step};
 use self::missed_rounds::MissedRounds;
@@ -67,6 +67,10 @@ pub struct Agent {
     /// The first of `unchecked_rounds` when it was last stored.
     stored_first_round: Option<Round>,
     missed_rounds: MissedRounds,
+    /// Known once any configuration has listed one of the agent's keys.
+    bank_id: Option<BankId>,
+    /// That of the last [`Event::AwaitingHoldout`].
+    awaited_cutoff_round: Option<Round>,
     running_steps: BTreeSet<(Step, Round)>,
     tasks: JoinSet<Completion>,
     unreported_events: Vec<Event>,
@@ -78,12 +82,13 @@ impl Agent {
         let (model_file, session) = (Arc::new(read_model(&bank, model_path)?), &bank.session);
         session.get_keyring().disable_prompt();
         let unchecked_rounds = load_unchecked_rounds(session)?;
-        let chain = session.get_client().get_chain();
+        let (chain, bank_id) = (session.get_client().get_chain(), find_bank_id(&bank));
         Ok(Self {
             context: StepContext {
                 start_round: session.get_client().get_open_round(),
                 bank,
                 model_file,
+                schema_models: Arc::default(),
                 preparation_lock: Arc::default(),
                 refused_cutoff_round: None,
             },
@@ -95,6 +100,8 @@ impl Agent {
             unchecked_rounds,
             stored_first_round: None,
             missed_rounds: MissedRounds::default(),
+            bank_id,
+            awaited_cutoff_round: None,
             running_steps: BTreeSet::new(),
             tasks: JoinSet::new(),
             unreported_events: Vec::new(),
@@ -131,14 +138,49 @@ impl Agent {
                     self.finish_step(result.unwrap_or_else(|error| resume_unwind(error.into_panic())));
                 }
             }
-            let is_unchecked = |round| self.unchecked_rounds.contains(&round);
-            let rounds = self.missed_rounds.take_missed_rounds(self.open_round.round, is_unchecked);
-            let rounds = rounds.into_iter().filter(|round| *round <= last_round);
-            self.unreported_events.splice(0..0, rounds.map(|round| Event::MissedRound { round }));
+            self.report_missed_rounds(last_round);
             self.unreported_events.drain(..).try_for_each(&mut report_event)?;
             self.store_progress();
         }
         Ok(())
+    }
+
+    /// While `bank_id` is unknown, so is the first round of the membership, and the rounds stay queued.
+    fn report_missed_rounds(&mut self, last_round: Round) {
+        let Some(bank_id) = self.bank_id else { return };
+        let is_unchecked = |round| self.unchecked_rounds.contains(&round);
+        let mut rounds = self.missed_rounds.take_missed_rounds(self.open_round.round, is_unchecked);
+        rounds.retain(|&round| {
+            round <= last_round && self.is_eligible(bank_id, round) && !self.has_receipt(round)
+        });
+        self.unreported_events
+            .splice(0..0, rounds.into_iter().map(|round| Event::MissedRound { round }));
+    }
+
+    /// Returns whether the configuration lets the bank take part in `round`.
+    fn is_eligible(&self, bank_id: BankId, round: Round) -> bool {
+        let configuration = self.context.bank.get_client().get_configuration(round);
+        let may_admit = configuration.has_curators()
+            || configuration.get_benchmark(round).is_some_and(|benchmark| {
+                benchmark
+                    .get_cutoff_round()
+                    .is_none_or(|cutoff| Some(cutoff) > self.awaited_cutoff_round)
+            });
+        may_admit
+            && configuration
+                .banks
+                .get(bank_id as usize)
+                .is_some_and(|bank| bank.public_key.is_some())
+    }
+
+    /// Returns whether any process has stored the receipt of a submission to `round`.
+    fn has_receipt(&self, round: Round) -> bool {
+        let send_log = self.context.bank.session.get_send_log();
+        let stored = send_log.list_transactions(TransactionKind::Submission, round);
+        stored
+            .iter()
+            .flatten()
+            .any(|sent| send_log.has_receipt_file(sent.get_header()).unwrap_or(false))
     }
 
     /// It follows the report of a result, so a kill can repeat a result but not omit one.
@@ -173,7 +215,7 @@ impl Agent {
         }
         // Before the ledger's start, the next round is round 1.
         let open_round = self.context.bank.get_client().get_open_round();
-        if self.prepared_round <= open_round
+        if self.prepared_round != open_round + 1
             && open_round < last_round
             && self.can_prepare(open_round)
         {
@@ -257,8 +299,10 @@ impl Agent {
         }
         // Any request may have learned a configuration.
         let hash = self.context.bank.get_client().get_chain().get_newest().get_hash();
-        self.input_version +=
-            u64::from(std::mem::replace(&mut self.configuration_hash, hash) != hash);
+        if std::mem::replace(&mut self.configuration_hash, hash) != hash {
+            self.input_version += 1;
+            self.bank_id = self.bank_id.or_else(|| find_bank_id(&self.context.bank));
+        }
 
         let is_open = round == self.open_round.round;
         if is_complete && step == Step::CheckInclusion {
@@ -288,6 +332,9 @@ impl Agent {
         if is_saved {
             self.missed_rounds.settle_round(round);
         }
+        if let Event::AwaitingHoldout { cutoff_round, .. } = event {
+            self.awaited_cutoff_round = Some(cutoff_round);
+        }
         if let Event::Submission(report) = &event
             && report.is_final()
         {
@@ -310,19 +357,30 @@ impl Agent {
             Ok(None) => {}
             Ok(Some(session)) => {
                 self.context.bank.session = Arc::new(session);
+                self.bank_id = find_bank_id(&self.context.bank).or(self.bank_id);
+                self.open_round.completed_steps.remove(&Step::Synchronize);
                 self.input_version += 1;
             }
             Err(error) => self.report_error(Step::ReadKey, round, error.into()),
         }
         match inputs.model_file {
             _ if round > last_round => {}
-            Ok(file) if file.get_private_model() == self.context.model_file.get_private_model() => {
-            }
-            Ok(file) => {
+            Ok(None) => {}
+            Ok(Some(file))
+                if file.get_private_model() == self.context.model_file.get_private_model() => {}
+            Ok(Some(file)) => {
                 self.context.model_file = Arc::new(file);
                 self.input_version += 1;
             }
             Err(error) => self.report_error(Step::ReadModel, round, error),
         }
     }
+}
+
+/// Returns the id of the bank that has, or has had, the configured key.
+fn find_bank_id(bank: &Bank) -> Option<BankId> {
+    let (chain, key) =
+        (bank.get_client().get_chain(), bank.session.get_key().ok()?.get_public_key());
+    let newest = std::iter::once(Arc::clone(chain.get_newest()));
+    newest.chain(chain.iterate_configurations()).find_map(|known| known.find_bank_id(&key))
 }

@@ -1,13 +1,13 @@
 //! The agent's steps that use the network. Each derives what is left to do from the state
 //! directory, so a restart neither loses a receipt nor sends a second submission of one model.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use tokio::sync::Mutex;
 use zkpot_api::ErrorCode;
-use zkpot_client::TransactionKind;
-use zkpot_ledger::{Round, RoundBenchmark, Signer, TransactionId};
+use zkpot_client::{ReadError, SessionError, TransactionKind};
+use zkpot_ledger::{Digest, Round, RoundBenchmark, Signer, TransactionId};
 use zkpot_model::{ModelShape, PrivateModel};
 use zkpot_train::ModelFile;
 
@@ -46,6 +46,8 @@ impl StepReport {
 pub(super) struct StepContext {
     pub bank: Bank,
     pub model_file: Arc<ModelFile>,
+    /// The stored last models of feature schemas, as far as this process has written or read them.
+    pub schema_models: Arc<std::sync::Mutex<BTreeMap<Digest, Arc<ModelFile>>>>,
     /// Held from a submission's start until it is proved, so that slow rounds do not accumulate.
     pub preparation_lock: Arc<Mutex<()>>,
     /// The round that was open when the agent started, or 0 before the ledger's start.
@@ -60,8 +62,14 @@ impl StepContext {
     pub async fn synchronize_configuration(self) -> Result<StepReport, BankError> {
         self.bank.get_client().wait_for_start_time().await;
         self.bank.get_client().open_connections(self.bank.session.get_next_round());
-        let is_complete = self.bank.session.synchronize().await?.has_quorum();
+        let read = self.bank.session.synchronize().await;
         let round = self.bank.session.get_next_round();
+        let is_complete = match read {
+            Err(SessionError::Read(error @ ReadError::Denied(_))) => {
+                return Err(self.bank.explain_read_error(error, round));
+            }
+            read => read?.has_quorum(),
+        };
         let next_schema = self.bank.get_client().get_configuration(round).get_next_schema(round);
         let model_schema = self.model_file.get_private_model().schema_digest;
         let notice = next_schema
@@ -190,7 +198,12 @@ impl StepContext {
 
     async fn plan_round(&self, goal: Goal, round: Round) -> Result<Plan, BankError> {
         let model = self.model_file.get_private_model();
-        self.bank.plan_round(goal, round, model, self.refused_cutoff_round).await
+        let plan = self.bank.plan_round(goal, round, model, self.refused_cutoff_round);
+        match self.bank.get_id(round) {
+            Ok(_) => plan.await,
+            // The key may be newer than the known configuration.
+            Err(_) => self.bank.run_synchronized(plan).await,
+        }
     }
 
     fn explain_skipped_round(&self, Plan { situation, .. }: &Plan) -> StepReport {
@@ -218,6 +231,7 @@ impl StepContext {
         &self,
         &Plan { step, situation, benchmark }: &Plan,
     ) -> Result<Option<(RoundBenchmark, PrivateModel)>, BankError> {
+        self.store_schema_model()?;
         let (NextStep::Submit(commitment), Some(benchmark)) = (step, benchmark) else {
             return Ok(None);
         };
@@ -225,13 +239,22 @@ impl StepContext {
             Some(AdmittedModel::Registered { cutoff_round, .. })
                 if commitment != situation.commitment =>
             {
-                let model_file = self.bank.load_model(commitment).map_err(|cause| {
+                let load_model =
+                    || self.bank.load_model(commitment).map(ModelFile::into_private_model);
+                let model =
+                    self.bank.commitments.find_model(commitment).map_or_else(load_model, Ok);
+                model.map_err(|cause| {
                     let cause = Box::new(cause);
                     BankError::RegisteredModelMissing { commitment, cutoff_round, cause }
-                });
-                model_file?.into_private_model()
+                })?
             }
-            Some(AdmittedModel::Registered { .. }) => self.model_file.get_private_model().clone(),
+            Some(AdmittedModel::Registered { .. }) => {
+                // It was registered from another directory, and the holdout may outlast the file.
+                if !self.bank.has_stored_model(commitment) {
+                    self.bank.store_model(commitment, &self.model_file)?;
+                }
+                self.model_file.get_private_model().clone()
+            }
             _ => self.select_schema_model(situation.round, benchmark)?,
         };
         Ok(Some((benchmark, model)))
@@ -247,17 +270,48 @@ impl StepContext {
         let (client, model) = (self.bank.get_client(), self.model_file.get_private_model());
         let schema_digest =
             client.get_configuration(round).get_benchmark_schema(&benchmark.scheduled);
-        let name = format_schema_model_name(schema_digest);
-        let stored = self.bank.models.read_file(&name).ok().map(ModelFile::into_private_model);
-        if model.schema_digest != schema_digest.0 {
-            return stored.ok_or(BankError::WrongSchema {
-                expected: schema_digest,
-                actual: model.schema_digest.into(),
-            });
+        if model.schema_digest == schema_digest.0 {
+            return Ok(model.clone());
         }
-        if stored.as_ref() != Some(model) {
-            self.bank.models.write_file(&name, &*self.model_file)?;
+        let mut models = self.schema_models.lock().expect("the lock is never held across a panic");
+        let load_model = || self.load_schema_model(schema_digest).map(Arc::new);
+        let stored = models.get(&schema_digest).cloned().or_else(load_model).ok_or(
+            BankError::WrongSchema { expected: schema_digest, actual: model.schema_digest.into() },
+        )?;
+        Ok(models.entry(schema_digest).or_insert(stored).get_private_model().clone())
+    }
+
+    /// Reads the agent's last model for `schema_digest`, or else the last one that was registered.
+    fn load_schema_model(&self, schema_digest: Digest) -> Option<ModelFile> {
+        let (bank, kind) = (&self.bank, TransactionKind::Registration);
+        bank.models.read_file(&format_schema_model_name(schema_digest)).ok().or_else(|| {
+            let rounds = bank.session.get_send_log().list_rounds(kind).ok()?;
+            (rounds.into_iter().rev())
+                .flat_map(|round| bank.list_commitments(kind, round).unwrap_or_default())
+                .filter_map(|commitment| bank.load_model(commitment).ok())
+                .find(|file| file.get_private_model().schema_digest == schema_digest.0)
+        })
+    }
+
+    /// Stores the model as the last one for its schema.
+    fn store_schema_model(&self) -> Result<(), BankError> {
+        let model = self.model_file.get_private_model();
+        let schema_digest = Digest(model.schema_digest);
+        let configuration = Arc::clone(self.bank.get_client().get_chain().get_newest());
+        let is_known_schema = schema_digest == configuration.schema_digest
+            || configuration
+                .schema_changes
+                .iter()
+                .any(|change| change.schema_digest == schema_digest);
+        let mut models = self.schema_models.lock().expect("the lock is never held across a panic");
+        if !models.get(&schema_digest).is_some_and(|stored| Arc::ptr_eq(stored, &self.model_file))
+            && is_known_schema
+        {
+            self.bank
+                .models
+                .write_file(&format_schema_model_name(schema_digest), &*self.model_file)?;
+            models.insert(schema_digest, Arc::clone(&self.model_file));
         }
-        Ok(model.clone())
+        Ok(())
     }
 }

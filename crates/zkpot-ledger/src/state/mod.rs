@@ -111,6 +111,14 @@ impl LedgerState {
         self.registrations.get(&bank_id).copied()
     }
 
+    /// Returns each commitment of a bank that a later holdout can admit: its current and advance
+    /// registrations, and those at the cut-offs of holdouts that are still to be used.
+    pub fn list_admissible_commitments(&self, bank_id: BankId) -> BTreeSet<crate::Commitment> {
+        let advance = self.extension.advance_registrations.values();
+        let tables = self.cutoff_registrations.values().chain(advance).chain([&self.registrations]);
+        tables.filter_map(|table| Some(table.get(&bank_id)?.1.commitment)).collect()
+    }
+
     /// Returns the rolling holdouts that later rounds may use.
     pub fn get_holdout_queue(&self) -> &HoldoutQueue {
         &self.extension.holdouts

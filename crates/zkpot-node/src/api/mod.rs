@@ -165,6 +165,7 @@ fn build_router(api: &Arc<Api>) -> Router {
         .routes(routes!(states::get_state_hash))
         .routes(routes!(ledger::list_transitions))
         .routes(routes!(registrations::get_admitted_commitment))
+        .routes(routes!(registrations::list_admissible_commitments))
         .routes(routes!(benchmarks::get_benchmark, benchmarks::put_benchmark))
         .route_layer(middleware::from_fn_with_state(Arc::clone(api), require_member));
     let statement_routes = OpenApiRouter::new()

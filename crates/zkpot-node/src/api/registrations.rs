@@ -31,3 +31,24 @@ pub(super) async fn get_admitted_commitment(
     })?;
     Ok(responder.build_response(&context.get_cutoff_commitment(bank_id)))
 }
+
+/// Returns each commitment of a bank that a holdout can still admit, in ascending order. The answer
+/// is as of the last final round, which is at least the given one.
+#[utoipa::path(
+    get,
+    path = paths::ADMISSIBLE_COMMITMENTS,
+    params(("round" = u64, Path), ("bank_id" = u32, Path)),
+    responses((status = 200, body = Vec<Commitment>), (status = "default", body = ApiError))
+)]
+pub(super) async fn list_admissible_commitments(
+    State(api): ApiState,
+    PathParameters((round, bank_id)): PathParameters<(Round, BankId)>,
+    responder: Responder,
+) -> ApiResult<Response> {
+    let view = api.view.get_ledger_view();
+    check_recovered(view.reported_round)?;
+    if view.ledger.get_round() < round {
+        return Err(Failure::new(ErrorCode::NotFinal, format!("round {round} is not final")));
+    }
+    Ok(responder.build_response(&Vec::from_iter(view.ledger.list_admissible_commitments(bank_id))))
+}

@@ -3,7 +3,7 @@
 use std::path::PathBuf;
 
 use clap::Args;
-use zkpot_bank::Bank;
+use zkpot_bank::{Bank, encrypt_model_copies};
 use zkpot_client::{Session, SessionError};
 
 use super::get_keyring;
@@ -18,7 +18,12 @@ pub struct ConfigArgument {
 impl ConfigArgument {
     /// Opens the session without connecting.
     pub fn open_session(&self) -> anyhow::Result<Session> {
-        Ok(Session::open_with_keyring(&self.config, get_keyring().clone())?)
+        let session = Session::open_with_keyring(&self.config, get_keyring().clone())?;
+        // Reads must work with a read-only state directory.
+        if let Err(error) = encrypt_model_copies(&session) {
+            eprintln!("warning: the stored copies of models are not encrypted: {error}");
+        }
+        Ok(session)
     }
 
     /// Opens a bank that prints its progress, without connecting.
@@ -27,13 +32,16 @@ impl ConfigArgument {
             .with_progress(|progress| eprintln!("{progress}")))
     }
 
-    /// Opens the session and learns the configuration changes. If no validator answers, it
-    /// continues with the stored ones, and the next request reports the failure.
+    /// Opens the session and learns the configuration changes. If no quorum answers, it warns and
+    /// continues with the known ones.
     pub async fn connect_session(&self) -> anyhow::Result<Session> {
         let session = self.open_session()?;
-        match session.synchronize().await {
-            Ok(_) | Err(SessionError::Read(_)) => Ok(session),
-            Err(error) => Err(error.into()),
+        match session.confirm_configuration().await {
+            Err(SessionError::Read(error)) => {
+                eprintln!("warning: the known configuration may be outdated: {error}");
+            }
+            result => result?,
         }
+        Ok(session)
     }
 }

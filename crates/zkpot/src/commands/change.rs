@@ -281,6 +281,8 @@ struct Readiness {
     missing_approvals: Vec<String>,
     /// Why validators would refuse it now, or `None` if they would admit it.
     refusal: Option<String>,
+    /// Whether a quorum confirmed that configuration. Otherwise it may be outdated.
+    is_configuration_confirmed: bool,
 }
 
 impl Readiness {
@@ -301,6 +303,7 @@ impl Readiness {
             required_approval_count: get_quorum_size(parent.validators.len()),
             missing_approvals: missing.map(|validator| validator.name.clone()).collect(),
             refusal: check.err().map(|error| error.to_string()).or(too_early),
+            is_configuration_confirmed: session.get_client().has_synchronized(),
         }
     }
 }
@@ -330,13 +333,21 @@ impl fmt::Display for Report {
             writeln!(formatter, "{}", describe_dropped_key(key))?;
         }
         writeln!(formatter, "Approvals: {}", self.approved_keys.len())?;
-        if let Some(Readiness { required_approval_count, missing_approvals, refusal }) =
-            &self.readiness
+        if let Some(Readiness {
+            required_approval_count,
+            missing_approvals,
+            refusal,
+            is_configuration_confirmed,
+        }) = &self.readiness
         {
             writeln!(formatter, "Required:  {required_approval_count}")?;
             writeln!(formatter, "Missing:   {missing_approvals:?}")?;
             match refusal {
                 Some(refusal) => writeln!(formatter, "Not ready to submit: {refusal}")?,
+                None if !is_configuration_confirmed => writeln!(
+                    formatter,
+                    "Not checked: no quorum answered, so its parent configuration may be outdated"
+                )?,
                 None => writeln!(formatter, "Ready to submit")?,
             }
         }

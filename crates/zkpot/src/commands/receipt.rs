@@ -4,7 +4,7 @@ use std::path::PathBuf;
 use std::process::ExitCode;
 
 use clap::Subcommand;
-use zkpot_bank::{ReceiptReport, Status, verify_receipt};
+use zkpot_bank::{ReceiptReport, Status, confirm_receipt};
 use zkpot_client::StoredReceipt;
 use zkpot_files::FileFormat;
 use zkpot_output::{Output, get_exit_code};
@@ -35,7 +35,7 @@ impl Arguments {
             let session = config.connect_session().await?;
             let client = session.get_client();
             if wait {
-                client.wait_for_round(verify_receipt(client, &proof)?.round).await?;
+                client.wait_for_round(confirm_receipt(&session, &proof).await?.round).await?;
             }
             let report = ReceiptReport::explain_receipt(&session, &proof).await?;
             warn_if_provisional(client);

@@ -5,8 +5,8 @@ use std::process::ExitCode;
 
 use clap::Args;
 use zkpot_api::{ApiError, ErrorCode};
-use zkpot_bank::{ModelRefusal, SendReport};
-use zkpot_client::{Client, SessionError};
+use zkpot_bank::{Bank, ModelRefusal, SendReport};
+use zkpot_client::SessionError;
 use zkpot_files::FileFormat;
 use zkpot_ledger::Transaction;
 use zkpot_output::Output;
@@ -39,21 +39,22 @@ impl Arguments {
     }
 
     async fn submit_file(&self, path: &Path, output: Output) -> anyhow::Result<ExitCode> {
-        let (session, transaction) = (self.config.open_session()?, Transaction::read_file(path)?);
-        let report = match self.send.to_options().send_transaction(&session, &transaction).await {
+        let (bank, transaction) = (self.config.open_bank()?, Transaction::read_file(path)?);
+        let session = bank.get_session();
+        let report = match self.send.to_options().send_transaction(session, &transaction).await {
             Err(error @ SessionError::WrongSender { .. }) => {
                 let refusal = ApiError::new(ErrorCode::InvalidSignature, error);
-                SendReport::refuse_file(&session, transaction.get_header(), path, refusal)
+                SendReport::refuse_file(session, transaction.get_header(), path, refusal)
             }
             result => result?,
         };
-        finish_submission(session.get_client(), &report, output).await
+        finish_submission(&bank, &report, output).await
     }
 
     async fn submit_model(&self, path: &Path, output: Output) -> anyhow::Result<ExitCode> {
         let (model, bank) = (read_model_file(path)?.into_private_model(), self.config.open_bank()?);
         match bank.submit_model(&model, &self.send.to_options()).await {
-            Ok(report) => finish_submission(bank.get_client(), &report, output).await,
+            Ok(report) => finish_submission(&bank, &report, output).await,
             Err(error) => {
                 output.print_report(&ModelRefusal::from_error(&error).ok_or(error)?)?;
                 Ok(ExitCode::FAILURE)
@@ -64,11 +65,11 @@ impl Arguments {
 
 /// Prints `report` at once, and returns when the slower validators have the certificate too.
 async fn finish_submission(
-    client: &Client,
+    bank: &Bank,
     report: &SendReport,
     output: Output,
 ) -> anyhow::Result<ExitCode> {
     let exit_code = print_outcome(report, output)?;
-    client.wait_for_deliveries().await;
+    tokio::join!(bank.get_client().wait_for_deliveries(), bank.try_prune_state());
     Ok(exit_code)
 }

@@ -162,3 +162,18 @@ fn an_agent_submits_its_encrypted_copy_in_a_holdout_round() {
         list_events(&agent, "submission").iter().any(|event| event["outcome"] == "saved")
     });
 }
+
+#[test]
+fn a_passphrase_encrypts_an_earlier_copy_and_opens_it() {
+    let cluster = Cluster::start_with(Workspace::with_generated_data(), 1, |_| {});
+    let (bank, directory) = (select_bank(0), cluster.get_path("bank-0/state/models"));
+    cluster.write_secret("passphrase", "first");
+    cluster.run_command(format!("model register model-0 {bank}")).unwrap();
+    let [copy] = &list_plain_secrets(&directory)[..] else { panic!("expected one plain copy") };
+    let expected = fs::read(copy).unwrap();
+    cluster.run_command(format!("encrypt model-0 {PASSPHRASE}")).unwrap();
+    cluster.run_command(format!("prove {bank} --model model-0 --output out {PASSPHRASE}")).unwrap();
+    assert_eq!(list_plain_secrets(&directory), [] as [PathBuf; 0]);
+    cluster.run_command(format!("decrypt {} --output plain {PASSPHRASE}", copy.display())).unwrap();
+    assert_eq!(fs::read(cluster.get_path("plain")).unwrap(), expected);
+}

@@ -9,7 +9,7 @@ use axum::routing::{get, post};
 use axum::{Json, Router};
 use serde::{Deserialize, Serialize};
 use zkpot_bank::{Explanation, explain_transaction};
-use zkpot_bank::{ReceiptReport, verify_receipt};
+use zkpot_bank::{ReceiptReport, fetch_record_if_final};
 use zkpot_client::{Client, ReadError, Session, StoredReceipt, get_time_ms};
 use zkpot_files::FileFormat;
 use zkpot_ledger::{BankId, ChainError, ChainId, FinalRecord, Outcome, Round, Signer, Timing};
@@ -76,12 +76,11 @@ async fn query_status(State(explorer): SharedExplorer) -> Json<Status> {
 }
 
 async fn fetch_final_record(client: &Client, round: Round) -> anyhow::Result<FinalRecord> {
-    match client.fetch_record(round).await {
-        Err(ReadError::Absent { .. }) => bail!("round {round} is not final yet"),
+    match fetch_record_if_final(client, round).await {
         Err(ReadError::Chain(error @ ChainError::BeforeCheckpoint { .. })) => {
             bail!("{error}; set `genesis` to the genesis file")
         }
-        result => Ok(result?.into_inner()),
+        result => result?.with_context(|| format!("round {round} is not final yet")),
     }
 }
 
@@ -139,10 +138,5 @@ async fn explain_receipt(
     file: Bytes,
 ) -> Result<Json<ReceiptReport>, LookupError> {
     let StoredReceipt(proof) = StoredReceipt::decode_file(&file).context("cannot read the file")?;
-    let client = explorer.session.get_client();
-    if verify_receipt(client, &proof).is_err() {
-        // It may be signed under a configuration that this process has not learned yet.
-        client.synchronize().await?;
-    }
     Ok(Json(ReceiptReport::explain_receipt(&explorer.session, &proof).await?))
 }

@@ -2,6 +2,7 @@
 
 use std::path::PathBuf;
 
+use anyhow::Context;
 use clap::Args;
 use zkpot_ledger::Metric;
 
@@ -26,7 +27,10 @@ impl MetricArguments {
     pub fn fetch_metric(&self) -> anyhow::Result<Option<Metric>> {
         let Some(path) = self.config.clone() else { return Ok(self.metric) };
         block_on(async {
-            let session = ConfigArgument { config: path }.connect_session().await?;
+            let session = ConfigArgument { config: path }.open_session()?;
+            let confirmation = session.confirm_configuration().await;
+            confirmation
+                .context("cannot read the metric of the open round; give it with --metric")?;
             let client = session.get_client();
             Ok(Some(client.get_configuration(client.get_open_round()).reward_rule.metric))
         })

@@ -1,0 +1,17 @@
+# Pruning deleted a model that a holdout admitted
+
+**Found by.** An independent, model-run test of the bank's and auditor's clients.
+
+**Symptom.** The agent deleted its copy of a model that another state directory had registered, or that a rollback had just registered
+again, and then missed the holdout. Separately, `zkpot submit` never pruned.
+
+**Cause.** Only the local registrations decided what was needed, and nothing ordered a deletion against a new write.
+
+**Fix.** The local registrations only select candidates. A copy is deleted once f + 1 validators agree that no holdout can admit its
+commitment. Writes and deletions take `models.lock`, and a copy that was written since its selection stays. Replaying the state would prove
+the same without a new route, but costs up to a period of records for each bank. `submit`, and Python's `register` and `resend`, prune too.
+
+**Tests.** `pruning_keeps_a_model_that_another_state_directory_has_registered`.
+
+**Cost.** The new route `/v1/records/{round}/commitments/{bank_id}`, which is read only if there is a candidate. No model is pruned until f
++ 1 validators have it.
