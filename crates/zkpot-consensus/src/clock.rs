@@ -84,6 +84,10 @@ impl Clock {
         self.stable_since + self.jump_delay
     }
 
+    pub fn get_timestamp(&self) -> Timestamp {
+        self.now
+    }
+
     pub fn get_time(&self) -> Duration {
         self.now.monotonic
     }

@@ -4,8 +4,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use zkpot_ledger::{
-    BootId, CertificateError, Claim, Committee, PublicKey, RecordError, SignatureScheme, Signed,
-    Signer,
+    BootId, CertificateError, Claim, Committee, PublicKey, RecordError, Round, SignatureScheme,
+    Signed, Signer,
 };
 
 use crate::clock::{Clock, Timeout};
@@ -63,7 +63,10 @@ pub(crate) struct Context {
     pub effects: EffectQueue,
     pub peers: Peers,
     pub verifications: Verifications,
+    /// Whether the recovery of the first open round is under way.
     pub is_recovering: bool,
+    /// The last round that this validator may sign for once it is not recovering (rules R4 and R8).
+    pub max_signing_round: Round,
     /// The arrival time of the oldest client request that the host has yet to pass.
     pub request_backlog: Option<Timestamp>,
 }
@@ -79,15 +82,21 @@ impl Context {
             peers: Peers::new(own_key, identity.boot_id, &parameters),
             verifications: Verifications::default(),
             is_recovering: true,
+            max_signing_round: 0,
             request_backlog: None,
             identity,
             parameters,
         }
     }
 
+    /// Returns whether the recovery of `round` has ended.
+    pub fn has_recovered(&self, round: Round) -> bool {
+        !self.is_recovering && round <= self.max_signing_round
+    }
+
     /// Signs `claim`, unless this validator is recovering (rule R3) or outside `committee` (V2).
     pub fn sign_claim<C: Claim>(&self, committee: &Committee, claim: C) -> Option<Signed<C>> {
-        if self.is_recovering {
+        if !self.has_recovered(committee.get_round()) {
             return None;
         }
         let signed = committee.sign_claim(self.identity.signer.as_ref(), claim)?.into_inner();

@@ -116,6 +116,7 @@ pub enum Effect {
     /// Show the rounds up to this one to readers. The value only grows, even across restarts.
     Report(Round),
     /// Keep links to exactly these validators. The first effect of a replica is one of these.
+    /// A validator that is moving has one entry for each of its addresses.
     SetPeers(Vec<Validator>),
 }
 

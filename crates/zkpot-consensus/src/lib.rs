@@ -23,6 +23,7 @@ mod clock;
 mod context;
 mod effects;
 mod event;
+mod fork_search;
 mod id_set;
 mod memory_storage;
 mod message;
@@ -52,7 +53,7 @@ pub use event::{Effect, Event, Priority, RequestId, Response, StreamId, Verdict,
 pub use id_set::IdSet;
 pub use memory_storage::MemoryStorage;
 pub use message::{
-    Announcement, BallotCertificate, Heartbeat, MAX_RECENT_HASH_COUNT,
+    Announcement, AnswerContext, BallotCertificate, Heartbeat, MAX_RECENT_HASH_COUNT,
     MAX_TRANSACTIONS_PER_REQUEST, Message, NEWEST_WIRE_VERSION, Proposal, RecoveryAnswer,
     RecoveryRequest, RoundMessage, RoundSummary, SignedBallot, StateQuery, TrafficClass,
     WIRE_VERSION,
@@ -63,7 +64,7 @@ pub use refusal::Refusal;
 pub use replica::Replica;
 pub use status::{PeerStatus, Phase, RollbackSuspicion, RoundStatus, Status};
 pub use storage::{DataOrigin, DurableState, History, JournalEntry, ReportingState, Write};
-pub use sync::{HistoryCoverage, HistoryPage};
+pub use sync::{HistoryCoverage, HistoryPage, find_committee_change};
 pub use timestamp::Timestamp;
 pub use token_bucket::TokenBucket;
 pub use zkpot_ledger::Admission;

@@ -13,7 +13,7 @@ use crate::id_set::IdSet;
 /// The version of the encoding of [`Message`] that every peer must support.
 pub const WIRE_VERSION: u32 = 3;
 /// The highest version that the hosts of a link may negotiate.
-pub const NEWEST_WIRE_VERSION: u32 = 4;
+pub const NEWEST_WIRE_VERSION: u32 = 5;
 
 /// The most ids in a [`Message::TransactionRequest`].
 pub const MAX_TRANSACTIONS_PER_REQUEST: usize = 32;
@@ -79,6 +79,8 @@ pub enum Message {
     WriteLatency(u32) = 9,
     /// The sender may have forgotten rounds, so it cannot answer the recipient's request of this boot.
     Restored(BootId),
+    /// It precedes the sender's own answer to the recipient, on the same connection.
+    AnswerContext(AnswerContext),
     /// Asks which states the recipient can confirm.
     StateQuery(StateQuery) = 20,
     /// The query's challenge, and the hashes of the sender's last records that meet its conditions.
@@ -106,8 +108,18 @@ impl Message {
             | Self::Snapshot(_)
             | Self::HistoryRequest(..)
             | Self::History(_) => 4,
+            Self::AnswerContext(_) => 5,
             _ => WIRE_VERSION,
         }
+    }
+
+    /// Returns the message that the host must deliver before this one, because a link of
+    /// `wire_version` has dropped it. A peer of such a version is never provisional, and its clock is
+    /// taken to agree with the host's, `wall_ms`.
+    pub fn derive_preceding_message(&self, wire_version: u32, wall_ms: u64) -> Option<Self> {
+        let message = Self::AnswerContext(AnswerContext { wall_ms, is_provisional: false });
+        (matches!(self, Self::RecoveryAnswer(..)) && wire_version < message.get_wire_version())
+            .then_some(message)
     }
 
     /// Returns the connection that the message travels on.
@@ -128,6 +140,7 @@ impl Message {
             | Self::Snapshot(_)
             | Self::History(_)
             | Self::Transactions(..)
+            | Self::AnswerContext(_)
             | Self::RecoveryAnswer(..) => TrafficClass::CatchUp,
         }
     }
@@ -268,6 +281,15 @@ pub struct RecoveryRequest {
     pub boot_id: BootId,
     /// The validator that is asked.
     pub responder: PublicKey,
+}
+
+/// The responder's state when it gave a [`RecoveryAnswer`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct AnswerContext {
+    /// Its wall clock, in Unix milliseconds (rule R9).
+    pub wall_ms: u64,
+    /// Whether its disk was empty, and only that clock says that round 1 has yet to open (rule R8).
+    pub is_provisional: bool,
 }
 
 /// What one peer knows that a starting validator may have forgotten.

@@ -6,11 +6,15 @@ use std::sync::Arc;
 use borsh::BorshSerialize;
 use bytes::Bytes;
 use zkpot_ledger::{
-    CertifiedState, Configuration, LedgerState, PublicKey, Round, SignatureScheme, StateSnapshot,
-    Transaction, TransactionId,
+    CertifiedState, Configuration, FinalHeader, LedgerState, PublicKey, Round, SignatureScheme,
+    StateSnapshot, Transaction, TransactionId,
 };
 
-use crate::storage::{History, MAX_RECORDS_PER_READ, MissingIds, collect_reply, list_transactions};
+use crate::fork_search::{HeaderComparison, compare_header};
+use crate::storage::{
+    History, MAX_RECORDS_PER_READ, MissingIds, collect_reply, list_transactions,
+    read_round_settings,
+};
 use crate::sync::{
     EarlierRecord, build_history_page, build_snapshot, check_history_page, list_recent_hashes,
 };
@@ -53,6 +57,14 @@ pub(crate) enum Query {
         peer: PublicKey,
         rounds: RangeInclusive<Round>,
     },
+    Validators {
+        round: Round,
+    },
+    CompareHeader {
+        peer: PublicKey,
+        header: Box<FinalHeader>,
+        scheme: &'static dyn SignatureScheme,
+    },
     CheckSnapshot {
         peer: PublicKey,
         snapshot: Bytes,
@@ -78,6 +90,10 @@ pub(crate) enum QueryResult {
     /// The transactions of a round, before which the scanned rounds are empty. `None` if the first
     /// record could not be read.
     NextTransactions(Option<(Round, MissingIds)>),
+    /// The validators of a final round, if they can be read.
+    Validators(Round, Option<Vec<PublicKey>>),
+    /// The comparison of a peer's header of a round with the stored one, if that can be read.
+    ComparedHeader(PublicKey, Round, Option<HeaderComparison>),
     /// A peer's snapshot, if it is valid.
     CheckedSnapshot(PublicKey, Option<Box<CertifiedState>>),
     /// The records of a peer's page, or none if it is invalid.
@@ -117,6 +133,15 @@ impl Read {
             Query::History { peer, rounds } => {
                 let page = encode_reply(build_history_page(history, rounds));
                 QueryResult::Reply(peer, Box::new(Message::History(page)))
+            }
+            Query::Validators { round } => {
+                let validators = read_round_settings(history, round).map(|s| s.validators);
+                let keys = validators.map(|entries| entries.iter().map(|v| v.public_key).collect());
+                QueryResult::Validators(round, keys)
+            }
+            Query::CompareHeader { peer, header, scheme } => {
+                let round = header.header.round;
+                QueryResult::ComparedHeader(peer, round, compare_header(history, *header, scheme))
             }
             Query::CheckSnapshot { peer, snapshot, known, scheme } => {
                 let verify = |snapshot: StateSnapshot| {

@@ -11,9 +11,9 @@ use zkpot_ledger::{
 
 use crate::clock::Backoff;
 use crate::context::{Context, InvalidMessage};
-use crate::rollback::RollbackGuard;
+use crate::rollback::{AnswerTimes, RollbackGuard};
 use crate::round::{OpenRound, OpenRounds};
-use crate::{Message, RecoveryAnswer, RecoveryRequest, RoundSummary};
+use crate::{AnswerContext, Message, RecoveryAnswer, RecoveryRequest, RoundSummary, Timestamp};
 
 /// Bounds the ballots and certificates of a summary: about 5,000 views of 31 validators.
 const MAX_AGREEMENT_LENGTH: usize = 8 << 20;
@@ -46,6 +46,12 @@ struct ReceivedAnswer {
     answer: RecoveryAnswer,
     /// The responder or else the relay, which can serve the admissions that it lists.
     source: PublicKey,
+    /// When a direct answer arrived, with the responder's wall clock.
+    time: Option<Timestamp>,
+    /// Whether the responder was provisional (rule R8).
+    is_provisional: bool,
+    /// The last round whose recovery had ended when it arrived. Its summaries up to that are ignored.
+    recovered_round: Round,
     /// For each of its rounds that has been adopted, the hashes of the id sets to obtain.
     content_hashes: BTreeMap<Round, Vec<Digest>>,
 }
@@ -58,7 +64,8 @@ impl ReceivedAnswer {
         context: &mut Context,
     ) -> Result<(), InvalidMessage> {
         for (number, summary) in self.answer.iterate_summaries() {
-            if let Some(round) = rounds.get_mut(number)
+            if number > self.recovered_round
+                && let Some(round) = rounds.get_mut(number)
                 && let Entry::Vacant(entry) = self.content_hashes.entry(number)
             {
                 entry.insert(round.adopt_summary(responder, self.source, summary, context)?);
@@ -76,27 +83,30 @@ impl ReceivedAnswer {
         };
         self.answer.iterate_summaries().all(|(round, _)| {
             round < rounds.get_next().scope.get_round()
+                || round <= self.recovered_round
                 || rounds.get(round).is_some_and(has_contents)
         })
     }
 }
 
-#[derive(Debug)]
+#[derive(Debug, Default)]
 pub(crate) struct Recovery {
     answers: BTreeMap<PublicKey, ReceivedAnswer>,
+    /// The context of each peer's next answer.
+    answer_contexts: BTreeMap<PublicKey, AnswerContext>,
+    /// The last round whose recovery has ended, or 0.
+    recovered_round: Round,
     retry: Backoff,
     last_relay: Option<PublicKey>,
-    pub rollback_guard: RollbackGuard,
 }
 
 impl Recovery {
-    pub fn new(rollback_guard: RollbackGuard) -> Self {
-        Self {
-            answers: BTreeMap::new(),
-            retry: Backoff::default(),
-            last_relay: None,
-            rollback_guard,
-        }
+    pub fn get_recovered_round(&self) -> Round {
+        self.recovered_round
+    }
+
+    pub fn set_answer_context(&mut self, peer: PublicKey, answer_context: AnswerContext) {
+        self.answer_contexts.insert(peer, answer_context);
     }
 
     /// Asks `peer`, whose link has just become usable, unless it has answered.
@@ -114,10 +124,12 @@ impl Recovery {
         context: &Context,
     ) -> Result<(), InvalidMessage> {
         let RecoveryRequest { boot_id, responder, .. } = answer.request;
+        let answer_context = self.answer_contexts.remove(&source).filter(|_| source == responder);
         // Rule R4: an answer to an earlier boot may predate what this validator has forgotten.
         if boot_id != context.identity.boot_id
             || context.peers.get(&responder).is_none()
-            || self.answers.get(&responder).is_some_and(|earlier| earlier.is_complete(rounds))
+            || answer_context.is_none()
+                && self.answers.get(&responder).is_some_and(|earlier| earlier.is_complete(rounds))
         {
             return Ok(());
         }
@@ -125,10 +137,21 @@ impl Recovery {
         if !context.identity.scheme.is_valid(&digest, &responder, &signature) {
             return Err(CertificateError::InvalidSignature.into());
         }
+        // A provisional validator answers no relayed request. A direct answer's context may be lost.
+        let is_provisional = answer_context.map_or(source == responder, |each| each.is_provisional);
         // Any peer can obtain the answer. A faulty one must not become the source by replaying it.
         let source = if context.peers.is_reachable(&responder) { responder } else { source };
-        let content_hashes = BTreeMap::new();
-        self.answers.insert(responder, ReceivedAnswer { answer, source, content_hashes });
+        let monotonic = context.clock.get_time();
+        let received = ReceivedAnswer {
+            answer,
+            source,
+            time: answer_context
+                .map(|AnswerContext { wall_ms, .. }| Timestamp { monotonic, wall_ms }),
+            is_provisional,
+            recovered_round: self.recovered_round,
+            content_hashes: BTreeMap::new(),
+        };
+        self.answers.insert(responder, received);
         Ok(())
     }
 
@@ -142,38 +165,44 @@ impl Recovery {
         });
     }
 
-    /// Ends the recovery and returns true if, in both open rounds, this validator and the complete
-    /// answers make a quorum, and it `may_finish`. Otherwise it repeats the requests that are due.
+    /// Ends the recovery of each open round, in order, in which this validator and the complete
+    /// answers make a quorum. The first one also needs `may_finish` and `guard`. Returns true once
+    /// both have ended, and otherwise repeats the requests that are due.
     pub fn try_finish(
         &mut self,
         may_finish: bool,
+        guard: &mut RollbackGuard,
         rounds: &mut OpenRounds,
         context: &mut Context,
     ) -> bool {
-        let complete_answers: BTreeMap<_, _> =
-            self.answers.iter().filter(|(_, received)| received.is_complete(rounds)).collect();
-        let has_answered = |key: &PublicKey| complete_answers.contains_key(key);
-        let is_counted = |key: &PublicKey| *key == context.own_key || has_answered(key);
-        let has_quorum = rounds.iter().all(|round| round.scope.is_quorum(is_counted));
-        self.rollback_guard.update_suspicion(has_answered, &rounds.get_next().scope, context);
-        if may_finish && has_quorum && self.rollback_guard.get_suspicion().is_none() {
-            for ReceivedAnswer { answer, .. } in complete_answers.values() {
-                for (number, summary) in answer.iterate_summaries() {
-                    if let Some((round, manifest)) =
-                        rounds.get_mut(number).zip(summary.manifest.clone())
-                    {
-                        round.adopt_manifest(manifest, context);
-                    }
-                }
+        let scope = &rounds.get_next().scope;
+        // Rule R8 [M]: a provisional answer counts only while the own clock agrees with it.
+        let is_before_first_round = scope.get_round() == 1
+            && context.clock.get_wall_ms() < scope.rules.get_configuration().timing.start_time_ms
+            && (guard.is_provisional() || !guard.is_restored());
+        self.answers.retain(|_, received| is_before_first_round || !received.is_provisional);
+        let complete_answers = self.answers.iter().filter(|(_, each)| each.is_complete(rounds));
+        let times: AnswerTimes = complete_answers.map(|(key, each)| (*key, each.time)).collect();
+        if context.is_recovering {
+            guard.update_suspicion(&times, scope, context);
+        }
+        if !context.is_recovering || may_finish && guard.get_suspicion().is_none() {
+            let is_finished =
+                rounds.iter_mut().all(|round| self.try_finish_round(&times, round, context));
+            if is_finished {
+                return true;
             }
-            return true;
         }
 
         let retry_interval = context.get_retry_interval();
         let is_retry_due = self.retry.advance_interval(&mut context.clock, retry_interval);
         if is_retry_due {
             self.last_relay = context.peers.select_next(self.last_relay, |_| true);
-            let peers = context.peers.iter().filter(|(key, _)| !has_answered(key));
+            let peers = context.peers.iter().filter(|(key, peer)| {
+                times
+                    .get(key)
+                    .is_none_or(|time| peer.is_reachable() && guard.needs_later_answer(*time))
+            });
             let peers: Vec<_> = peers.map(|(key, peer)| (key, peer.is_reachable())).collect();
             for (responder, is_reachable) in peers {
                 // Rule R4 [M]: with exactly a quorum up, one broken link must not block recovery.
@@ -182,6 +211,36 @@ impl Recovery {
             }
         }
         false
+    }
+
+    /// Returns whether the recovery of `round` has ended. `times` has the complete answers.
+    fn try_finish_round(
+        &mut self,
+        times: &AnswerTimes,
+        round: &mut OpenRound,
+        context: &mut Context,
+    ) -> bool {
+        let number = round.scope.get_round();
+        if number > self.recovered_round
+            && round.scope.is_quorum(|key| *key == context.own_key || times.contains_key(key))
+        {
+            self.recovered_round = number;
+            let summaries =
+                times.keys().flat_map(|key| self.answers[key].answer.iterate_summaries());
+            let summaries = summaries.filter(|(other, _)| *other == number);
+            for manifest in summaries.filter_map(|(_, summary)| summary.manifest.clone()) {
+                round.adopt_manifest(manifest, context);
+            }
+            if !context.is_recovering {
+                round
+                    .scope
+                    .peers
+                    .clone()
+                    .into_iter()
+                    .for_each(|key| round.resend_state(key, context));
+            }
+        }
+        number <= self.recovered_round
     }
 }
 
@@ -192,16 +251,18 @@ fn send_request(recipient: PublicKey, responder: PublicKey, context: &mut Contex
 }
 
 /// Answers or relays a request. A validator does so even while it recovers itself, or a restart of
-/// all validators would never end. It gives an answer of its own only if it `may_answer` (rule R8).
+/// all validators would never end. It gives an answer of its own only if `guard` allows it (rule R8).
 pub(crate) fn serve_request(
     peer: PublicKey,
     request: RecoveryRequest,
-    may_answer: bool,
+    guard: &RollbackGuard,
     rounds: &OpenRounds,
     context: &mut Context,
 ) {
+    let (is_direct, is_provisional) = (request.requester == peer, guard.is_provisional());
+    let may_answer = guard.may_answer() && (is_direct || !is_provisional);
     if request.responder == context.own_key && !may_answer {
-        if request.requester == peer {
+        if is_direct {
             context.effects.send_message([peer], Message::Restored(request.boot_id));
         }
     } else if request.responder == context.own_key && context.charge_request(peer) {
@@ -212,10 +273,15 @@ pub(crate) fn serve_request(
         };
         let digest = answer.compute_digest(rounds.get_chain_id());
         let signature = context.identity.signer.sign_digest(&digest);
+        if is_direct {
+            let wall_ms = context.clock.get_wall_ms();
+            let message = Message::AnswerContext(AnswerContext { wall_ms, is_provisional });
+            context.effects.send_when_durable([peer], message);
+        }
         context
             .effects
             .send_when_durable([peer], Message::RecoveryAnswer(answer.into(), signature));
-    } else if request.requester == peer
+    } else if is_direct
         && context.peers.is_reachable(&request.responder)
         && context.charge_request(peer)
     {

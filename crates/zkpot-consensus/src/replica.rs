@@ -6,19 +6,20 @@ mod synchronization;
 use std::sync::Arc;
 use std::time::Duration;
 
-use zkpot_ledger::{BenchmarkDigest, FinalHeader, LedgerState, PublicKey, TransactionId};
+use zkpot_ledger::{BenchmarkDigest, FinalHeader, LedgerState, PublicKey, Round, TransactionId};
 
 use crate::backfill::Backfill;
 use crate::catch_up::CatchUp;
 use crate::checker::Input;
 use crate::context::{Context, InvalidMessage};
 use crate::effects::LocalEvent;
+use crate::fork_search::ForkSearch;
 use crate::peers::OwnState;
 use crate::reads::{Query, QueryResult};
 use crate::recovery::{self, Recovery};
 use crate::reporting::Reporter;
 use crate::requests::{RequestHeader, RequestRouter};
-use crate::rollback::{MAX_RESTART_LAG, RollbackGuard};
+use crate::rollback::RollbackGuard;
 use crate::round::OpenRounds;
 use crate::sync::{HistoryFetcher, StateFetcher};
 use crate::verification::Job;
@@ -37,7 +38,10 @@ pub struct Replica {
     context: Context,
     ledger: LedgerState,
     rounds: OpenRounds,
+    /// `None` once the recovery of both open rounds has ended.
     recovery: Option<Recovery>,
+    rollback_guard: RollbackGuard,
+    fork_search: ForkSearch,
     catch_up: CatchUp,
     state_fetcher: StateFetcher,
     history_fetcher: HistoryFetcher,
@@ -55,24 +59,17 @@ impl Replica {
         state: DurableState,
         now: Timestamp,
     ) -> Self {
+        let rollback_guard = RollbackGuard::new(&state, now);
         let DurableState {
-            ledger,
-            coverage,
-            reporting_state,
-            journal,
-            stored_transactions,
-            max_reported_round,
-            origin,
+            ledger, coverage, reporting_state, journal, stored_transactions, ..
         } = state;
         let (final_round, reported_round) = (ledger.get_round(), reporting_state.reported_round);
         let context = Context::new(identity, parameters, now);
         let mut replica = Self {
             rounds: OpenRounds::new(&ledger, &context),
-            recovery: Some(Recovery::new(RollbackGuard::new(
-                origin,
-                max_reported_round,
-                now.monotonic,
-            ))),
+            recovery: Some(Recovery::default()),
+            rollback_guard,
+            fork_search: ForkSearch::default(),
             catch_up: CatchUp::default(),
             state_fetcher: StateFetcher::default(),
             history_fetcher: HistoryFetcher::new(coverage),
@@ -84,6 +81,7 @@ impl Replica {
             ledger,
         };
         replica.update_peers();
+        replica.read_last_validators();
         if reported_round > 0 {
             replica.context.effects.emit_effect(Effect::Report(reported_round));
         }
@@ -163,12 +161,16 @@ impl Replica {
             self.rounds.iter().find(|round| is_current(round.scope.get_deadline_ms()));
         Status {
             is_recovering: !reporter.is_serving(),
-            rollback_suspicion: self.get_rollback_guard().and_then(RollbackGuard::get_suspicion),
+            rollback_suspicion: self.rollback_guard.get_suspicion(),
+            is_restored: self.rollback_guard.is_restored(),
             conflicting_header: self.conflicting_header.clone(),
             is_disk_stalled: context.is_disk_stalled(),
             has_quorum: reporter.is_serving()
                 && !context.is_disk_stalled()
-                && current_round.is_some_and(|r| r.scope.has_quorum(context)),
+                && current_round.is_some_and(|round| {
+                    round.scope.get_round() <= self.get_recovered_round()
+                        && round.scope.has_quorum(context)
+                }),
             quorum_round_trip: context.peers.get_quorum_round_trip(),
             final_round: reporter.stored_round,
             reported_round: reporter.stored.reported_round,
@@ -189,27 +191,35 @@ impl Replica {
             + self.backfill.count_missing_transactions()
     }
 
-    fn get_rollback_guard(&self) -> Option<&RollbackGuard> {
-        self.recovery.as_ref().map(|recovery| &recovery.rollback_guard)
+    /// Returns the last round whose recovery has ended.
+    fn get_recovered_round(&self) -> Round {
+        self.recovery.as_ref().map_or(Round::MAX, Recovery::get_recovered_round)
     }
 
-    /// Rule R9: a process that is resumed from a snapshot of its memory sees no start. It only sees
-    /// its wall clock leap from `previous_wall_ms` to long after the next deadline.
-    fn recover_if_resumed(&mut self, previous_wall_ms: u64) {
-        let gap_start_ms = previous_wall_ms.max(self.rounds.get_next().scope.get_deadline_ms());
-        let lag_ms = self.context.clock.get_wall_ms().saturating_sub(gap_start_ms);
-        if self.recovery.is_none() && Duration::from_millis(lag_ms) > MAX_RESTART_LAG {
-            self.recovery = Some(Recovery::new(RollbackGuard::after_clock_jump(&self.context)));
-            self.context.is_recovering = true;
-            self.reporter.handle_recovery_started();
+    /// Returns whether the limit has changed.
+    fn update_signing_limit(&mut self) -> bool {
+        let round =
+            if self.rollback_guard.is_provisional() { 0 } else { self.get_recovered_round() };
+        std::mem::replace(&mut self.context.max_signing_round, round) != round
+    }
+
+    fn read_last_validators(&mut self) {
+        let round = self.reporter.stored_round;
+        if self.rollback_guard.needs_validators(round) {
+            self.context.effects.emit_effect(Effect::Read(Read(Query::Validators { round })));
         }
     }
 
     /// Returns `now` without any jump of the wall clock that has not been adopted (rule W1).
     fn set_time(&mut self, now: Timestamp) -> Timestamp {
-        let previous_wall_ms = self.context.clock.get_wall_ms();
+        let (previous, scope) = (self.context.clock.get_timestamp(), &self.rounds.get_next().scope);
         let elapsed = self.context.clock.advance_to(now);
-        self.recover_if_resumed(previous_wall_ms);
+        if self.rollback_guard.handle_time(previous, scope, &mut self.context) {
+            self.recovery = Some(Recovery::default());
+            self.context.is_recovering = true;
+            self.reporter.handle_recovery_started();
+        }
+        self.update_signing_limit();
         self.context.peers.discount_own_stall(elapsed);
         self.context.clock.remove_jump(now)
     }
@@ -276,6 +286,13 @@ impl Replica {
             Event::ReadCompleted(ReadResult(QueryResult::CheckedHistory(peer, records))) => {
                 self.history_fetcher.handle_checked_page(peer, records, context);
             }
+            Event::ReadCompleted(ReadResult(QueryResult::Validators(round, keys))) => {
+                keys.into_iter()
+                    .for_each(|keys| self.rollback_guard.set_last_validators(round, keys));
+            }
+            Event::ReadCompleted(ReadResult(QueryResult::ComparedHeader(peer, round, result))) => {
+                self.handle_compared_header(peer, round, result);
+            }
             Event::HistoryPruned(round) => self.skip_pruned_rounds(round),
             Event::ProofVerified(id, verdict) => self.handle_verdict(id, verdict),
             Event::RewardsConfirmed(round) => self.reporter.handle_confirmation(round),
@@ -337,16 +354,17 @@ impl Replica {
                 self.start_read(peer, Query::Transactions { peer, round, ids });
             }
             Message::RecoveryRequest(request) => {
-                let may_answer =
-                    self.recovery.iter().all(|state| state.rollback_guard.may_answer());
-                recovery::serve_request(peer, request, may_answer, &self.rounds, context);
+                recovery::serve_request(peer, request, &self.rollback_guard, &self.rounds, context);
             }
             Message::Restored(boot_id) => {
-                if let Some(recovery) = &mut self.recovery
-                    && boot_id == context.identity.boot_id
-                {
-                    recovery.rollback_guard.add_restored_peer(peer);
+                if boot_id == context.identity.boot_id {
+                    self.rollback_guard.add_restored_peer(peer);
                 }
+            }
+            Message::AnswerContext(answer_context) => {
+                self.recovery
+                    .iter_mut()
+                    .for_each(|state| state.set_answer_context(peer, answer_context));
             }
             Message::RecoveryAnswer(answer, signature) => {
                 answer.check_length(&self.rounds)?;
@@ -427,7 +445,10 @@ impl Replica {
                     .into_iter()
                     .for_each(|round| round.handle_vote_sent(id, &self.context));
             }
-            LocalEvent::CoverageStored(coverage) => self.history_fetcher.stored_coverage = coverage,
+            LocalEvent::CoverageStored(coverage) => {
+                self.history_fetcher.stored_coverage = coverage;
+                self.read_last_validators();
+            }
             LocalEvent::RecordStored(round) => self.reporter.stored_round = round,
             LocalEvent::ReportingStateStored(reporting_state) => {
                 self.reporter.handle_state_stored(reporting_state, &mut self.context);
@@ -462,11 +483,15 @@ impl Replica {
             self.apply_record(record, state);
             return true;
         }
-        let rounds = &mut self.rounds;
-        let has_recovered = self
-            .recovery
-            .take_if(|state| is_stored && state.try_finish(!is_seeking_state, rounds, context))
-            .is_some();
+        let (guard, rounds) = (&mut self.rollback_guard, &mut self.rounds);
+        if is_stored {
+            let may_finish = !is_seeking_state;
+            self.recovery.take_if(|state| state.try_finish(may_finish, guard, rounds, context));
+            guard.store_active_time(&rounds.get_next().scope, context);
+        }
+        let has_new_limit = self.update_signing_limit();
+        let has_recovered = self.context.is_recovering && self.get_recovered_round() > final_round;
+        let context = &mut self.context;
         if has_recovered {
             tracing::info!(final_round, "recovered");
             context.is_recovering = false;
@@ -490,6 +515,6 @@ impl Replica {
         if has_dropped_peer {
             self.update_peers();
         }
-        has_recovered
+        has_recovered || has_new_limit
     }
 }

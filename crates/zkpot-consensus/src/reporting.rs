@@ -74,13 +74,17 @@ impl Reporter {
         context: &Context,
     ) -> Vec<Validator> {
         let retired = self.current.retired_validators.iter().map(|(_, validator)| validator);
-        // Of two entries for one key the later one wins, so an address changes on activation.
+        // Rule R11 [M]: a challenge goes only to the newest address of a key in `newer`.
+        let newer: BTreeMap<_, _> = newer.iter().map(|entry| (entry.public_key, entry)).collect();
+        // Rule V4: a validator may listen on either address while it moves.
         let validators = retired
             .chain(&ledger.get_newest_configuration().validators)
             .chain(&ledger.get_configuration().validators)
-            .chain(newer);
-        let mut peers: BTreeMap<_, _> = validators.map(|entry| (entry.public_key, entry)).collect();
-        peers.remove(&context.own_key);
+            .filter(|entry| !newer.contains_key(&entry.public_key))
+            .chain(newer.values().copied())
+            .filter(|entry| entry.public_key != context.own_key);
+        let peers: BTreeMap<_, _> =
+            validators.map(|entry| ((entry.public_key, &entry.peer_address), entry)).collect();
         peers.into_values().cloned().collect()
     }
 
@@ -99,9 +103,17 @@ impl Reporter {
             self.handle_dispute(round, id, effects);
         }
         if committee.get_configuration_hash() != next.get_configuration_hash() {
-            let retired =
-                committee.get_configuration().list_retired_validators(next.get_configuration());
-            self.add_retired_validators(retired);
+            // Rule V4: the former address of a validator that moves is kept like a retired validator.
+            let is_retired = |entry: &&Validator| {
+                next.get_configuration().validators.iter().all(|other| {
+                    (other.public_key, &other.peer_address)
+                        != (entry.public_key, &entry.peer_address)
+                })
+            };
+            let retired = committee.get_configuration().validators.iter().filter(is_retired);
+            self.add_retired_validators(
+                retired.map(|entry| (committee.get_round(), entry.clone())),
+            );
         }
         self.last_committee = Some(committee);
     }

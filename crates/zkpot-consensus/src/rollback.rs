@@ -2,57 +2,102 @@
 //!
 //! A quorum has stored each reported round, so any f + 1 validators that have forgotten nothing
 //! include one that holds it. See `journal/restored-quorums.md`.
+//!
+//! The start is kept as a monotonic time, so a correction of the wall clock also corrects every
+//! conclusion about that start.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use zkpot_ledger::{PublicKey, Round};
+use zkpot_ledger::{PublicKey, Round, get_quorum_size};
 
 use crate::context::Context;
 use crate::round::RoundScope;
 use crate::timer::Timer;
-use crate::{DataOrigin, RollbackSuspicion};
+use crate::timestamp::convert_to_ms;
+use crate::{DataOrigin, DurableState, JournalEntry, RollbackSuspicion, Timestamp};
 
-/// A validator that starts later than this after its next round's deadline waits for the absent ones
-/// without a timeout. It exceeds a reboot, and is less than a restore of a quorum takes.
-pub(crate) const MAX_RESTART_LAG: Duration = Duration::from_secs(10 * 60);
+/// A validator with a longer lag waits for the absent ones without a timeout. It exceeds a reboot,
+/// and is less than a restore of a quorum takes.
+const MAX_RESTART_LAG: Duration = Duration::from_secs(10 * 60);
+/// The interval of [`JournalEntry::ActiveTime`] while a round is overdue.
+const ACTIVE_TIME_INTERVAL_MS: u64 = 10_000;
+
+/// The responders of the complete answers. A direct answer has its monotonic time of arrival, with
+/// the responder's wall clock.
+pub(crate) type AnswerTimes = BTreeMap<PublicKey, Option<Timestamp>>;
 
 #[derive(Debug)]
 pub(crate) struct RollbackGuard {
-    /// `Restored` becomes `Original` once enough peers have answered.
-    origin: DataOrigin,
+    /// Whether rule R8 still waits for answers.
+    is_restored: bool,
+    /// Whether it is restored, but its clock and its ledger say that round 1 has yet to open.
+    is_provisional: bool,
+    /// Whether the operator's confirmation exempts the current recovery.
+    is_confirmed: bool,
     /// Recovery does not end before this round is final.
     max_reported_round: Round,
     started_at: Duration,
-    /// From this time on, a peer that is not recovering has shown that it suspects no rollback.
+    /// How long the data directory had been in use at `started_at`.
+    directory_age: Duration,
+    /// The last wall time before `started_at` at which this validator suspected no rollback.
+    previous_active_ms: u64,
+    stored_active_ms: u64,
+    /// Whether a round has become final after its deadline by the own clock, outside a recovery.
+    is_clock_confirmed: bool,
+    /// From this time on, a peer of wire version 4 has adopted a jump that it had with this validator.
     peers_settled_at: Duration,
+    /// The earliest wall time of an answer that counts for rule R9.
+    min_answer_ms: u64,
+    /// A final round and its validators.
+    last_validators: Option<(Round, Vec<PublicKey>)>,
     /// The peers that have replied `Restored`.
     restored_peers: BTreeSet<PublicKey>,
     suspicion: Option<RollbackSuspicion>,
 }
 
 impl RollbackGuard {
-    pub fn new(origin: DataOrigin, max_reported_round: Round, now: Duration) -> Self {
+    pub fn new(state: &DurableState, now: Timestamp) -> Self {
+        let (is_restored, directory_age) = match state.origin {
+            DataOrigin::Original | DataOrigin::Confirmed => (false, Duration::ZERO),
+            DataOrigin::Restored => (true, Duration::ZERO),
+            DataOrigin::Empty { age } => (true, age),
+        };
+        let active_ms = state.journal.iter().rev().find_map(|(_, entry)| match entry {
+            JournalEntry::ActiveTime(wall_ms) => Some(*wall_ms),
+            _ => None,
+        });
         Self {
-            origin,
-            max_reported_round,
-            started_at: now,
-            peers_settled_at: now,
+            is_restored,
+            is_provisional: is_restored
+                && state.ledger.get_round().max(state.max_reported_round) == 0
+                && now.wall_ms < state.ledger.get_configuration().timing.start_time_ms,
+            is_confirmed: state.origin == DataOrigin::Confirmed,
+            max_reported_round: state.max_reported_round,
+            started_at: now.monotonic,
+            directory_age,
+            // After a later time, one of the two readings is wrong.
+            previous_active_ms: active_ms.filter(|wall_ms| *wall_ms <= now.wall_ms).unwrap_or(0),
+            stored_active_ms: active_ms.unwrap_or(0),
+            is_clock_confirmed: false,
+            peers_settled_at: now.monotonic,
+            min_answer_ms: 0,
+            last_validators: None,
             restored_peers: BTreeSet::new(),
             suspicion: None,
         }
     }
 
-    /// Returns the guard of a process that may have been resumed from a snapshot of its memory.
-    /// Peers that were resumed with it notice only when they adopt the jump of their own clocks.
-    pub fn after_clock_jump(context: &Context) -> Self {
-        let now = context.clock.get_time();
-        let peers_settled_at = now + context.parameters.clock_jump_delay;
-        Self { peers_settled_at, ..Self::new(DataOrigin::Original, 0, now) }
-    }
-
     pub fn get_suspicion(&self) -> Option<RollbackSuspicion> {
         self.suspicion
+    }
+
+    pub fn is_restored(&self) -> bool {
+        self.is_restored
+    }
+
+    pub fn is_provisional(&self) -> bool {
+        self.is_provisional
     }
 
     /// Returns false while there is evidence that an answer could omit a reported round.
@@ -60,52 +105,131 @@ impl RollbackGuard {
         matches!(self.suspicion, None | Some(RollbackSuspicion::MissedDeadline))
     }
 
+    /// Returns whether a later answer of the responder could count where that of `time` does not.
+    pub fn needs_later_answer(&self, time: Option<Timestamp>) -> bool {
+        self.suspicion.is_some() && time.is_none_or(|time| time.wall_ms < self.min_answer_ms)
+    }
+
+    /// Returns whether rule R8 lacks the validators of the last final round, `final_round`.
+    pub fn needs_validators(&self, final_round: Round) -> bool {
+        self.is_restored && self.last_validators.as_ref().map_or(0, |last| last.0) < final_round
+    }
+
+    pub fn set_last_validators(&mut self, round: Round, keys: Vec<PublicKey>) {
+        if self.needs_validators(round) {
+            self.last_validators = Some((round, keys));
+        }
+    }
+
     pub fn add_restored_peer(&mut self, peer: PublicKey) {
         self.restored_peers.insert(peer);
     }
 
-    /// `has_answered` accepts the peers whose answers are complete, and `scope` is the next round's.
+    /// Notes that the round of `scope` has become final.
+    pub fn handle_record(&mut self, scope: &RoundScope, context: &Context) {
+        self.is_clock_confirmed |=
+            !context.is_recovering && scope.get_deadline_ms() <= context.clock.get_wall_ms();
+    }
+
+    /// Follows the clock from its `previous` reading, and returns whether the validator must discard
+    /// its answers and recover again. `scope` is the next round's.
+    pub fn handle_time(
+        &mut self,
+        previous: Timestamp,
+        scope: &RoundScope,
+        context: &mut Context,
+    ) -> bool {
+        let (now, wall_ms) = (context.clock.get_time(), context.clock.get_wall_ms());
+        let expected_ms = previous.project_to(now).wall_ms;
+        let has_jumped =
+            wall_ms.saturating_sub(expected_ms) > convert_to_ms(context.parameters.max_clock_skew);
+        if self.is_provisional {
+            let start_ms = scope.rules.get_configuration().timing.start_time_ms;
+            let remaining_time = Duration::from_millis(start_ms.saturating_sub(wall_ms));
+            context.clock.set_timer(Timer::Recovery, now.saturating_add(remaining_time));
+            // Rule R8 [M]: a record, or a jump over round 1, shows that the clock was early.
+            let was_early =
+                scope.get_round() > 1 || has_jumped && wall_ms >= scope.get_deadline_ms();
+            self.is_provisional = !was_early && wall_ms < start_ms;
+            self.is_restored = was_early || self.is_provisional;
+            self.suspicion = was_early.then_some(RollbackSuspicion::Restored);
+            return was_early;
+        }
+        if context.is_recovering {
+            return false;
+        }
+        let gap_ms = wall_ms.saturating_sub(previous.wall_ms.max(scope.get_deadline_ms()));
+        if Duration::from_millis(gap_ms) > MAX_RESTART_LAG {
+            // Rule R9: a process that is resumed from a snapshot of its memory sees no start.
+            (self.started_at, self.previous_active_ms) = (now, previous.wall_ms);
+            self.peers_settled_at = now + context.parameters.clock_jump_delay;
+            self.is_confirmed = false;
+        } else if !has_jumped
+            || self.is_clock_confirmed
+            || self.is_confirmed
+            || self.has_waited(self.compute_lag(scope, context), context)
+        {
+            return false;
+        }
+        self.suspicion = Some(RollbackSuspicion::MissedDeadline);
+        true
+    }
+
+    /// Stores the wall time while the round of `scope` is overdue, so that the lag of the next start
+    /// excludes the stall (rule R9).
+    pub fn store_active_time(&mut self, scope: &RoundScope, context: &mut Context) {
+        let (wall_ms, deadline_ms) = (context.clock.get_wall_ms(), scope.get_deadline_ms());
+        let age_ms = wall_ms.max(deadline_ms).abs_diff(self.stored_active_ms.max(deadline_ms));
+        if self.suspicion.is_none() && scope.is_in_committee() && age_ms >= ACTIVE_TIME_INTERVAL_MS
+        {
+            self.stored_active_ms = wall_ms;
+            scope.write_journal(JournalEntry::ActiveTime(wall_ms), context);
+        }
+    }
+
+    /// `scope` is the next round's.
     pub fn update_suspicion(
         &mut self,
-        has_answered: impl Fn(&PublicKey) -> bool,
+        answers: &AnswerTimes,
         scope: &RoundScope,
         context: &mut Context,
     ) {
-        let Context { own_key, clock, peers, .. } = context;
+        let lag = self.compute_lag(scope, context);
+        context.clock.set_timer(Timer::Recovery, self.peers_settled_at);
+        context.clock.set_timer(Timer::Recovery, self.started_at + lag);
+        let Context { own_key, clock, peers, .. } = &*context;
         let fault_limit = scope.get_committee().get_fault_limit();
+        let has_answered = |key: &PublicKey| answers.contains_key(key);
         let is_counted = |key: &PublicKey| key == own_key || has_answered(key);
-        // How long the next round had been closed at the start.
-        let overdue_ms = clock.get_wall_ms().saturating_sub(scope.get_deadline_ms());
-        let lag =
-            Duration::from_millis(overdue_ms).saturating_sub(clock.get_time() - self.started_at);
-        let is_short_outage = lag <= MAX_RESTART_LAG;
 
         // Rule R8 [M]. If exactly a quorum is restored, the f others are all that is left to ask.
         let has_replied = |key: &PublicKey| is_counted(key) || self.restored_peers.contains(key);
-        let accepts_fewer = is_short_outage && scope.validators.iter().all(has_replied);
+        let accepts_fewer = lag <= MAX_RESTART_LAG && scope.validators.iter().all(has_replied);
         let min_answer_count = if accepts_fewer { fault_limit.max(1) } else { fault_limit + 1 };
-        if self.origin == DataOrigin::Restored
-            && scope.count_validators(&has_answered) >= min_answer_count
-        {
-            self.origin = DataOrigin::Original;
+        if self.is_restored && !self.is_provisional {
+            self.is_restored = scope.count_validators(has_answered) < min_answer_count
+                && !self.is_older_than_deadline(answers, scope, context);
         }
 
         // Rule R9 [M]: a snapshot of a whole disk looks like an outage that began when it was taken.
+        // A peer whose clock has not reached this validator's start may have the same lag unknowingly.
+        self.min_answer_ms = if lag.is_zero() { 0 } else { self.compute_start_ms(context) };
         let has_recovered = |key: &PublicKey| {
+            let time = answers.get(key).copied().flatten();
             // Its answer may precede the records that it obtained in its own recovery.
             let is_ahead =
                 peers.get(key).is_some_and(|peer| peer.get_final_round() >= scope.get_round());
-            has_answered(key) && !peers.is_suspected(key) && !is_ahead
+            time.is_some_and(|time| time.wall_ms >= self.min_answer_ms)
+                && !peers.is_suspected(key)
+                && !is_ahead
         };
-        clock.set_timer(Timer::Recovery, self.peers_settled_at);
-        clock.set_timer(Timer::Recovery, self.started_at + lag);
-        let is_outage_accepted = self.origin == DataOrigin::Confirmed
+        let is_outage_accepted = self.is_confirmed
             || scope.validators.iter().all(is_counted)
             || scope.count_validators(has_recovered) > fault_limit
                 && clock.is_past(self.peers_settled_at)
-            || is_short_outage && clock.is_past(self.started_at + lag);
+            || self.has_waited(lag, context);
 
-        self.suspicion = if self.origin == DataOrigin::Restored {
+        self.suspicion = if self.is_restored && !self.is_provisional {
             Some(RollbackSuspicion::Restored)
         } else if scope.get_round() <= self.max_reported_round {
             // Rule R4: a quorum that has lost a reported record must not decide its round again.
@@ -113,5 +237,44 @@ impl RollbackGuard {
         } else {
             (!is_outage_accepted).then_some(RollbackSuspicion::MissedDeadline)
         };
+    }
+
+    /// Returns the wall time of the start, by the current clock.
+    fn compute_start_ms(&self, context: &Context) -> u64 {
+        context.clock.get_timestamp().project_to(self.started_at).wall_ms
+    }
+
+    /// Returns for how long before its start this validator was absent from the overdue round of `scope`.
+    fn compute_lag(&self, scope: &RoundScope, context: &Context) -> Duration {
+        let gap_start_ms = scope.get_deadline_ms().max(self.previous_active_ms);
+        Duration::from_millis(self.compute_start_ms(context).saturating_sub(gap_start_ms))
+    }
+
+    /// Returns whether the wait for absent validators after `lag` has timed out (rule R9).
+    fn has_waited(&self, lag: Duration, context: &Context) -> bool {
+        lag <= MAX_RESTART_LAG && context.clock.is_past(self.started_at + lag)
+    }
+
+    /// Rule R8 for the first round of new validators, none of which can answer the others. A
+    /// directory that was in use before the deadline of that round cannot have lost its record. That
+    /// must hold by the own clock, and by those of a quorum of the previous round's validators.
+    fn is_older_than_deadline(
+        &self,
+        answers: &AnswerTimes,
+        scope: &RoundScope,
+        context: &Context,
+    ) -> bool {
+        let Some((last_round, keys)) = &self.last_validators else { return false };
+        let now = context.clock.get_timestamp();
+        let age_ms = convert_to_ms(now.monotonic - self.started_at + self.directory_age);
+        let has_confirmed = |key: &&PublicKey| {
+            answers.get(key).copied().flatten().is_some_and(|time| {
+                let wall_ms = time.project_to(now.monotonic).wall_ms.max(now.wall_ms);
+                wall_ms.saturating_sub(age_ms) < scope.get_deadline_ms()
+            })
+        };
+        last_round + 1 == scope.get_round()
+            && !keys.contains(&context.own_key)
+            && keys.iter().filter(has_confirmed).count() >= get_quorum_size(keys.len())
     }
 }

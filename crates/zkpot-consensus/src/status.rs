@@ -13,7 +13,11 @@ pub struct Status {
     pub is_recovering: bool,
     /// Why recovery needs more than the answers of a quorum.
     pub rollback_suspicion: Option<RollbackSuspicion>,
-    /// A certified header of the next round that does not link to the last final one (rule R10).
+    /// Whether nothing shows yet that a copied or empty disk has forgotten no record (rule R8). Before
+    /// round 1 opens, that can outlast recovery.
+    pub is_restored: bool,
+    /// A certified header that differs from the stored one of its round, or that does not link to the
+    /// last final one (rule R10).
     pub conflicting_header: Option<Arc<FinalHeader>>,
     /// Whether a write has been in progress for longer than its timeout.
     pub is_disk_stalled: bool,

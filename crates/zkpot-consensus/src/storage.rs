@@ -2,12 +2,13 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use zkpot_ledger::claims::Manifest;
 use zkpot_ledger::{
-    BankId, Configuration, Digest, FinalHeader, FinalRecord, LedgerState, Outcome, Record,
-    RecordHash, Round, Settings, Signed, Transaction, TransactionId, Validator,
+    BankId, Configuration, Digest, Domain, FinalHeader, FinalRecord, LedgerState, Outcome, Record,
+    RecordHash, Round, Settings, Signed, Transaction, TransactionId, Validator, compute_hash,
 };
 
 use crate::{Admission, BallotCertificate, HistoryCoverage, IdSet, SignedBallot};
@@ -73,6 +74,8 @@ pub enum JournalEntry {
     InvalidAdmission(Round, TransactionId),
     /// The host's two verifiers disagree on this transaction of this round (rule P4).
     DisputedProof(Round, TransactionId),
+    /// At this Unix time in milliseconds, the validator was running and suspected no rollback (rule R9).
+    ActiveTime(u64),
 }
 
 /// How far the work that follows finalization has come.
@@ -83,6 +86,7 @@ pub struct ReportingState {
     /// Every transaction up to this round is verified and stored, unless it was skipped as pruned.
     pub backfilled_round: Round,
     /// Former validators that are still peers, each with the last round in which it was a member.
+    /// It also has the former entry of a member that has changed its peer address.
     pub retired_validators: Vec<(Round, Validator)>,
 }
 
@@ -113,6 +117,11 @@ pub enum DataOrigin {
     Original,
     /// The disk is a copy or a replacement, and no recovery has ended on it.
     Restored,
+    /// Like `Restored`, for a replacement whose first use is known.
+    Empty {
+        /// The time since the first start on it.
+        age: Duration,
+    },
     /// The operator has confirmed that no round after `max_reported_round` was reported.
     Confirmed,
 }
@@ -151,6 +160,14 @@ pub trait History {
 
     /// Returns a stored transaction of an open or final round.
     fn read_transaction(&self, round: Round, id: TransactionId) -> Option<Transaction>;
+}
+
+/// Returns the configuration of the final `round`. After an adopted state, the disk may lack it.
+pub(crate) fn read_round_settings(history: &impl History, round: Round) -> Option<Settings> {
+    let expected = history.read_header(round)?.header.configuration_hash;
+    let activation_round = history.list_activation_rounds().into_iter().rfind(|r| *r <= round)?;
+    let settings = history.read_settings(activation_round)?;
+    (expected == compute_hash(Domain::Configuration, &settings)).then_some(settings)
 }
 
 /// Transactions to verify, each submission with the bank id that its proof is bound to.

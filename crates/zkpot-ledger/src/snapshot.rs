@@ -65,6 +65,17 @@ pub enum SnapshotError {
     InvalidRecord(#[from] ChainError),
 }
 
+impl CommitteeChange {
+    /// Returns the configuration that it schedules, if it changes the validators of `known`.
+    pub fn verify_from(
+        self,
+        known: &Configuration,
+        scheme: &'static dyn SignatureScheme,
+    ) -> Result<Configuration, SnapshotError> {
+        apply_recorded_change(&validate_descendant(self.parent, known)?, self.inclusion, scheme)
+    }
+}
+
 impl StateSnapshot {
     /// Follows the validator set from that of `known`, and checks the record and the state.
     pub fn verify_from(

@@ -11,20 +11,21 @@ use std::time::{Duration, Instant};
 use zkpot_consensus::{
     Effect, Event, Message, Replica, RequestId, Response, Status, Timestamp, Write,
 };
-use zkpot_ledger::{Balances, LedgerState, Outcome, PublicKey, Round, UnsupportedRules, Validator};
+use zkpot_ledger::{Balances, LedgerState, Outcome, PublicKey, Round, UnsupportedRules};
 
+use crate::MessageDecorator;
 use crate::arrival::ArrivalWatermark;
 use crate::benchmarks::BenchmarkStore;
+use crate::discovery::PeerSelector;
 use crate::inbox::{CheckedRequest, Envelope, Inbox, InboxReceiver, Input};
 use crate::metrics::Metrics;
 use crate::requests::{ClientRequest, RequestBacklog, RequestLabel, ResponseSender};
 use crate::storage::StorageService;
 use crate::supervisor::Supervisor;
 use crate::threads::measure_cpu_time;
-use crate::transport::{PeerEndpoint, PeerMessage, Transport};
+use crate::transport::{PeerMessage, Transport};
 use crate::view::ReplicaView;
 use crate::workers::{Candidate, TableService, WorkerPool};
-use crate::{MessageDecorator, PeerAddress};
 
 /// During a backlog, the status is published at this interval; otherwise before every wait.
 const STATUS_INTERVAL: Duration = Duration::from_millis(20);
@@ -46,7 +47,7 @@ pub(crate) struct Services {
     pub view: Arc<ReplicaView>,
     pub metrics: Arc<Metrics>,
     pub message_decorator: Option<Arc<dyn MessageDecorator>>,
-    pub bootstrap_peers: Vec<PeerAddress>,
+    pub peer_selector: PeerSelector,
 }
 
 pub(crate) struct Driver {
@@ -88,6 +89,9 @@ impl Driver {
     /// Runs until [`Input::Stop`] or a failure of any other part.
     pub fn run(mut self, envelopes: &InboxReceiver, supervisor: &Supervisor) {
         self.report_stored_benchmarks();
+        if let Some((round, id)) = self.replica.get_status().invalid_admission {
+            tracing::error!(round, %id, "reporting is stopped: a quorum admitted an invalid proof");
+        }
         while !supervisor.has_failed() {
             if self.batch_start_time.elapsed() >= EFFECT_INTERVAL {
                 self.perform_effects();
@@ -273,7 +277,9 @@ impl Driver {
                     .into_iter()
                     .for_each(|digest| tables.prepare_benchmark(digest));
             }
-            Effect::SetPeers(validators) => self.set_peers(validators),
+            Effect::SetPeers(validators) => {
+                self.services.peer_selector.set_replica_peers(validators)
+            }
         }
     }
 
@@ -312,20 +318,6 @@ impl Driver {
         }
     }
 
-    /// The operator's address for a bootstrap peer overrides one in an old configuration.
-    fn set_peers(&self, validators: Vec<Validator>) {
-        let mut endpoints: BTreeMap<_, _> = validators
-            .into_iter()
-            .map(|v| (v.public_key, PeerEndpoint { name: v.name, address: v.peer_address }))
-            .collect();
-        for PeerAddress { public_key, peer_address } in &self.services.bootstrap_peers {
-            let name = endpoints.get(public_key).map(|endpoint| endpoint.name.clone());
-            let name = name.unwrap_or_else(|| format!("{public_key:.8}"));
-            endpoints.insert(*public_key, PeerEndpoint { name, address: peer_address.clone() });
-        }
-        self.services.transport.set_peers(endpoints);
-    }
-
     fn observe_write(&mut self, write: &Write) {
         let ledger = self.replica.get_ledger();
         match write {
@@ -362,7 +354,9 @@ impl Driver {
 
     fn publish_state(&mut self) {
         self.last_publication = Instant::now();
-        let (status, ledger) = (self.replica.get_status(), self.replica.get_ledger());
+        let (mut status, ledger) = (self.replica.get_status(), self.replica.get_ledger());
+        // The replica still tracks the sender of any message that was queued when its link ended.
+        status.peers.retain(|peer| self.services.transport.is_replica_peer(&peer.public_key));
         let Services { view, benchmarks, tables, .. } = &self.services;
         let reported_round = (!status.is_recovering).then_some(self.reported_round);
         let has_new_round = view.ledger.borrow().ledger.get_round() != ledger.get_round();
@@ -385,6 +379,7 @@ impl Driver {
         });
         log_changes(&view.get_status(), &status);
         view.set_status(status);
+        self.services.peer_selector.update_transport();
         if has_new_round {
             self.report_stored_benchmarks();
         }
@@ -401,15 +396,15 @@ impl Driver {
 
 fn log_changes(old: &Status, new: &Status) {
     match (old.has_quorum, new.has_quorum) {
-        (false, true) => tracing::info!("admitting transactions"),
-        (true, false) if new.is_disk_stalled => {
+        _ if new.is_disk_stalled && !old.is_disk_stalled => {
             tracing::error!("not admitting transactions: a write has exceeded its timeout");
         }
+        (false, true) => tracing::info!("admitting transactions"),
         (true, false) => tracing::warn!("not admitting transactions: no quorum"),
         _ => {}
     }
     if let (None, Some(conflict)) = (&old.conflicting_header, &new.conflicting_header) {
-        let round = conflict.header.round - 1;
+        let round = conflict.header.round.min(new.final_round);
         tracing::error!(
             round,
             "a quorum has certified a record that conflicts with the stored one"

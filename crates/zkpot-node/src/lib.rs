@@ -21,6 +21,7 @@ mod arrival;
 mod benchmarks;
 mod budget;
 mod config;
+mod discovery;
 mod driver;
 mod environment;
 mod error;

@@ -17,6 +17,7 @@ use crate::api::{self, ApiSettings};
 use crate::archive::{ArchiveMailbox, ArchiveSettings, start_archive};
 use crate::arrival::ArrivalWatermark;
 use crate::benchmarks::{BenchmarkStore, exchange_benchmarks};
+use crate::discovery::{CommitteeChanges, PeerSelector};
 use crate::driver::{Driver, Services};
 use crate::inbox::{Clock, Inbox, Input};
 use crate::listener::bind_listener;
@@ -210,12 +211,15 @@ impl Node {
         let watermark = ArrivalWatermark::new(Arc::clone(&api_listener.socket_table));
 
         let (benchmark_messages, benchmark_deliveries) = tokio::sync::mpsc::unbounded_channel();
+        let history = StorageService::create_history(Arc::clone(&store), Arc::clone(&metrics));
+        let changes = Arc::new(CommitteeChanges::new(Arc::clone(&view), history));
         let settings = TransportSettings {
             identity: tls_identity.clone(),
             genesis_hash: genesis.get_hash(),
             boot_id,
             parameters,
             checker: Some(replica.get_checker()),
+            committee_changes: Some(Arc::clone(&changes)),
             trusted_proxies: config.trusted_proxies.clone(),
             stream_decorator: environment.stream_decorator,
             inbox: inbox.clone(),
@@ -319,7 +323,11 @@ impl Node {
                 supervisor,
             )?,
             message_decorator: environment.message_decorator,
-            bootstrap_peers: config.bootstrap_peers.clone(),
+            peer_selector: PeerSelector::new(
+                transport.clone(),
+                changes,
+                config.bootstrap_peers.clone(),
+            ),
             transport,
             benchmarks,
             requests: self.requests.clone(),

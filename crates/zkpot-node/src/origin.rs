@@ -19,6 +19,7 @@ pub(crate) struct OriginTracker {
     file: OriginFile,
     store: Arc<Store>,
     origin: Origin,
+    start_ms: u64,
 }
 
 impl OriginTracker {
@@ -29,15 +30,22 @@ impl OriginTracker {
         wall_ms: u64,
         allow_late_start: bool,
     ) -> Result<Self, StorageError> {
-        let origin = match file.detect_origin(store.get_log_length())? {
-            // Before the first deadline there is no record that the directory could have lost.
-            Origin::Empty if wall_ms < store.get_genesis().timing.get_deadline_ms(1) => {
-                Origin::Original
-            }
-            Origin::Empty if allow_late_start => Origin::Confirmed(0),
-            origin => origin,
-        };
-        Ok(Self { file, store, origin })
+        let timing = store.get_genesis().timing;
+        let origin =
+            match (file.detect_origin(store.get_log_length())?, timing.get_round_at(wall_ms)) {
+                // During round 1 there is no record that the directory could have lost. An earlier time
+                // may be that of a clock that is not set yet, so the replica decides when round 1 opens.
+                (Origin::Empty | Origin::EmptyAt(_), 1) => Origin::Original,
+                (Origin::Empty | Origin::EmptyAt(_), _) if allow_late_start => Origin::Confirmed(0),
+                (origin @ Origin::EmptyAt(time_ms), _)
+                    if (timing.start_time_ms..=wall_ms).contains(&time_ms) =>
+                {
+                    origin
+                }
+                (Origin::Empty | Origin::EmptyAt(_), _) => Origin::EmptyAt(wall_ms),
+                (origin, _) => origin,
+            };
+        Ok(Self { file, store, origin, start_ms: wall_ms })
     }
 
     /// Returns what the replica starts from.
@@ -49,10 +57,16 @@ impl OriginTracker {
                 state.origin = DataOrigin::Confirmed;
                 state.max_reported_round = state.max_reported_round.max(round);
             }
-            Origin::Empty | Origin::Copied => {
-                tracing::warn!(origin = ?self.origin, "waiting for validators that have kept their data; /ready names the alternatives");
-                state.origin = DataOrigin::Restored;
+            Origin::Empty | Origin::Copied => state.origin = DataOrigin::Restored,
+            Origin::EmptyAt(time_ms) => {
+                state.origin =
+                    DataOrigin::Empty { age: Duration::from_millis(self.start_ms - time_ms) };
             }
+        }
+        if !matches!(state.origin, DataOrigin::Original | DataOrigin::Confirmed)
+            && self.start_ms >= self.store.get_genesis().timing.start_time_ms
+        {
+            tracing::warn!(origin = ?self.origin, "waiting for validators that have kept their data; /ready names the alternatives");
         }
         Ok(state)
     }
@@ -75,7 +89,10 @@ impl OriginTracker {
         let (mut written, mut pause, mut is_stopped) = (None, Duration::ZERO, false);
         while !is_stopped {
             is_stopped = mailbox.sleep_for(pause).is_none();
-            if !view.get_status().is_recovering {
+            let status = view.get_status();
+            // A validator that runs during round 1 is original even if it finds no quorum then.
+            let was_empty = matches!(self.origin, Origin::EmptyAt(_));
+            if !status.is_restored && (was_empty || !status.is_recovering) {
                 self.origin = Origin::Original;
             }
             let (origin, log_length) = (self.origin, self.store.get_log_length());

@@ -52,9 +52,10 @@ impl MessageKind {
             | Message::Snapshot(_) => Self::State,
             Message::HistoryRequest(..) | Message::History(_) => Self::History,
             Message::TransactionRequest(..) | Message::Transactions(..) => Self::Transactions,
-            Message::RecoveryRequest(_) | Message::RecoveryAnswer(..) | Message::Restored(_) => {
-                Self::Recovery
-            }
+            Message::RecoveryRequest(_)
+            | Message::RecoveryAnswer(..)
+            | Message::AnswerContext(_)
+            | Message::Restored(_) => Self::Recovery,
         }
     }
 

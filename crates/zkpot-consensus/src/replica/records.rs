@@ -10,8 +10,10 @@ use zkpot_ledger::{
 use super::Replica;
 use crate::context::InvalidMessage;
 use crate::effects::LocalEvent;
+use crate::fork_search::HeaderComparison;
+use crate::reads::Query;
 use crate::storage::{MissingIds, list_transactions};
-use crate::{Effect, IdSet, Write};
+use crate::{Effect, IdSet, Message, Write};
 
 impl Replica {
     /// Applies the records that extend the ledger, checking each one (rule R2).
@@ -20,9 +22,24 @@ impl Replica {
         peer: PublicKey,
         records: Vec<FinalRecord>,
     ) -> Result<(), InvalidMessage> {
+        if let Some(first) = records.first()
+            && self.fork_search.get_probed_round(&peer) == Some(first.record.header.round)
+        {
+            let (header, scheme) =
+                (Box::new(first.to_final_header()), self.context.identity.scheme);
+            self.start_read(peer, Query::CompareHeader { peer, header, scheme });
+            return Ok(());
+        }
         for FinalRecord { record, certificate } in records {
             if record.header.round <= self.ledger.get_round() {
                 continue;
+            }
+            if record.header.round == self.ledger.get_round() + 1
+                && record.header.configuration_hash != self.ledger.get_configuration().get_hash()
+            {
+                self.fork_search.start_search(peer, self.reporter.stored_round);
+                self.request_probed_record(peer);
+                break;
             }
             let checker = &self.rounds.get_next().scope.checker;
             let certificate = checker.check_certificate(certificate)?.into_inner();
@@ -42,6 +59,31 @@ impl Replica {
         Ok(())
     }
 
+    /// Continues the search for a fork (rule R10). A round that cannot be read counts as equal.
+    pub(super) fn handle_compared_header(
+        &mut self,
+        peer: PublicKey,
+        round: Round,
+        comparison: Option<HeaderComparison>,
+    ) {
+        self.context.peers.release_read(&peer);
+        let is_different = matches!(comparison, Some(HeaderComparison::Unverified));
+        if let Some(HeaderComparison::Conflicting(header)) = comparison {
+            self.conflicting_header = Some(header);
+        }
+        if self.fork_search.record_result(peer, round, is_different) {
+            self.request_probed_record(peer);
+        }
+    }
+
+    fn request_probed_record(&mut self, peer: PublicKey) {
+        if self.conflicting_header.is_none()
+            && let Some(round) = self.fork_search.get_probed_round(&peer)
+        {
+            self.context.effects.send_message([peer], Message::RecordRequest(round));
+        }
+    }
+
     /// Makes `record`, which leads to `state`, the last final one.
     pub(super) fn apply_record(&mut self, record: FinalRecord, state: LedgerState) {
         let get_configuration_hashes = |state: &LedgerState| {
@@ -52,6 +94,7 @@ impl Replica {
         self.ledger = state.clone();
         let (round, context) = (state.get_round(), &mut self.context);
         let final_round = self.rounds.open_next_round(&state, context);
+        self.rollback_guard.handle_record(&final_round.scope, context);
         let committee = final_round.scope.get_committee().clone();
         let transactions = list_transactions(&record.record);
         let ids: IdSet = transactions.keys().copied().collect();
@@ -90,6 +133,8 @@ impl Replica {
             job_round > round || self.backfill.is_missing(job_round, id)
         };
         context.verifications.retain_jobs(is_needed, &mut context.effects);
+        let keys = committee.get_configuration().validators.iter().map(|entry| entry.public_key);
+        self.rollback_guard.set_last_validators(round, keys.collect());
         self.reporter.require_confirmation(record);
         let next = self.rounds.get_next().scope.get_committee();
         self.reporter.handle_record(committee, next, &mut context.effects);

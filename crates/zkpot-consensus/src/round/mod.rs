@@ -254,7 +254,9 @@ impl OpenRound {
             JournalEntry::BallotCertificate(certificate) => {
                 decider.ballots.insert_certificate(certificate)
             }
-            JournalEntry::InvalidAdmission(..) | JournalEntry::DisputedProof(..) => {}
+            JournalEntry::InvalidAdmission(..)
+            | JournalEntry::DisputedProof(..)
+            | JournalEntry::ActiveTime(_) => {}
         }
     }
 

@@ -62,7 +62,7 @@ impl RoundScope {
     }
 
     pub fn can_sign(&self, context: &Context) -> bool {
-        self.is_in_committee() && !context.is_recovering
+        self.is_in_committee() && context.has_recovered(self.get_round())
     }
 
     /// Returns whether to wait for the validator `key` in this round.

@@ -11,8 +11,8 @@ mod state;
 
 pub use self::coverage::HistoryCoverage;
 pub(crate) use self::history::HistoryFetcher;
-pub use self::replies::HistoryPage;
 pub(crate) use self::replies::{
     EarlierRecord, build_history_page, build_snapshot, check_history_page, list_recent_hashes,
 };
+pub use self::replies::{HistoryPage, find_committee_change};
 pub(crate) use self::state::StateFetcher;

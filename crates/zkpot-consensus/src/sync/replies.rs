@@ -61,25 +61,45 @@ pub(crate) fn build_snapshot(
         _ => history.read_settings(*activation_rounds.last()?)?,
     };
     let (mut committee_changes, mut remaining_rounds) = (Vec::new(), &activation_rounds[..]);
-    while let Some(&first_round) = remaining_rounds.first() {
-        let validators = history.read_settings(first_round)?.validators;
-        if validators == configuration.validators {
-            break;
-        }
-        // Any edit of this validator set is a valid next step, even if a later one restores the set.
-        let has_same_validators = |round: &Round| {
-            history.read_settings(*round).is_some_and(|settings| settings.validators == validators)
-        };
-        let (earlier_rounds, later_rounds) =
-            remaining_rounds.split_at(remaining_rounds.partition_point(has_same_validators));
-        let change_record = history.read_record(later_rounds.first()? - ACTIVATION_DELAY)?;
-        committee_changes.push(CommitteeChange {
-            parent: history.read_settings(*earlier_rounds.last()?)?,
-            inclusion: change_record.prove_applied_change()?,
-        });
+    while let Some(&first_round) = remaining_rounds.first()
+        && history.read_settings(first_round)?.validators != configuration.validators
+    {
+        let (change, later_rounds) = split_at_committee_change(history, remaining_rounds)?;
+        committee_changes.push(change);
         remaining_rounds = later_rounds;
     }
     Some(StateSnapshot { committee_changes, configuration, record, state })
+}
+
+/// Returns a stored change of the validators of the configuration that starts in `known_round`.
+pub fn find_committee_change(
+    history: &impl History,
+    known_round: Round,
+) -> Option<CommitteeChange> {
+    let activation_rounds = history.list_activation_rounds();
+    let index = activation_rounds.binary_search(&known_round).ok()?;
+    split_at_committee_change(history, &activation_rounds[index..]).map(|(change, _)| change)
+}
+
+/// Returns a change of the validators of the first of `activation_rounds`, and the rounds after it.
+fn split_at_committee_change<'a>(
+    history: &impl History,
+    activation_rounds: &'a [Round],
+) -> Option<(CommitteeChange, &'a [Round])> {
+    let validators = history.read_settings(*activation_rounds.first()?)?.validators;
+    // Any edit of this validator set is a valid next step, even if a later one restores the set.
+    let has_same_validators = |round: &Round| {
+        history.read_settings(*round).is_some_and(|settings| settings.validators == validators)
+    };
+    let (earlier_rounds, later_rounds) =
+        activation_rounds.split_at(activation_rounds.partition_point(has_same_validators));
+    let change_record =
+        history.read_record(later_rounds.first()?.checked_sub(ACTIVATION_DELAY)?)?;
+    let change = CommitteeChange {
+        parent: history.read_settings(*earlier_rounds.last()?)?,
+        inclusion: change_record.prove_applied_change()?,
+    };
+    Some((change, later_rounds))
 }
 
 /// Returns the last records of `rounds`, as far as they and their configurations are stored.

@@ -4,10 +4,12 @@ use std::ops::Range;
 use std::time::Duration;
 
 use zkpot_consensus::DataOrigin::{self, Confirmed, Original, Restored};
-use zkpot_consensus::{DurableState, RollbackSuspicion};
-use zkpot_ledger::Round;
+use zkpot_consensus::{DurableState, History, MemoryStorage, RollbackSuspicion};
+use zkpot_ledger::testing::TestConsortium;
+use zkpot_ledger::{Edit, Round};
 
-use crate::cluster::{Cluster, ROUND_DURATION, seconds};
+use crate::cluster::{Cluster, ROUND_DURATION, milliseconds, seconds};
+use crate::membership::save_change;
 
 const LAST_ROUND: Round = 3;
 const LONG_OUTAGE: Duration = seconds(11 * 60);
@@ -35,7 +37,7 @@ pub fn start_validators(cluster: &mut Cluster, indexes: Range<usize>, origin: Da
 
 /// Asserts that after `duration` all of `indexes` still recover, for the `expected` reason.
 #[track_caller]
-fn assert_blocked(
+pub fn assert_blocked(
     cluster: &mut Cluster,
     indexes: Range<usize>,
     duration: Duration,
@@ -124,4 +126,119 @@ fn a_quorum_that_is_resumed_from_memory_snapshots_waits_for_the_others() {
     assert_eq!(cluster.get_status(0).final_round, 0);
     start_validators(&mut cluster, 5..7, Original);
     cluster.wait_for_report(60, seconds(20));
+}
+
+/// Starts `indexes` with wall clocks that show Unix time 0.
+fn start_with_unset_clocks(cluster: &mut Cluster, indexes: Range<usize>, origin: DataOrigin) {
+    let offset_ms = -i64::try_from(cluster.now.as_millis()).unwrap();
+    cluster.nodes[indexes.clone()].iter_mut().for_each(|node| node.clock_offset_ms = offset_ms);
+    start_validators(cluster, indexes, origin);
+}
+
+/// Corrects the clocks of `indexes` at intervals that exceed `clock_jump_delay`.
+fn correct_clocks(cluster: &mut Cluster, indexes: Range<usize>) {
+    for index in indexes {
+        cluster.run_for(seconds(12));
+        cluster.nodes[index].clock_offset_ms = 0;
+    }
+}
+
+#[test]
+fn snapshots_that_start_with_unset_clocks_wait_once_those_are_corrected() {
+    for (unset_count, outage) in [(3, LONG_OUTAGE), (5, LONG_OUTAGE), (5, seconds(300))] {
+        let mut cluster = roll_back_disks(5, outage);
+        start_with_unset_clocks(&mut cluster, 0..unset_count, Original);
+        start_validators(&mut cluster, unset_count..5, Original);
+        correct_clocks(&mut cluster, 0..unset_count);
+        assert_blocked(&mut cluster, 0..5, seconds(120), RollbackSuspicion::MissedDeadline);
+        start_validators(&mut cluster, 5..7, Original);
+        cluster.wait_for_report(LAST_ROUND + 1, seconds(20));
+    }
+}
+
+/// Returns 7 validators that have started on empty disks, an hour before round 1 opens.
+fn start_before_first_round() -> Cluster {
+    let mut consortium = TestConsortium::new(1, 7, 4);
+    consortium.settings.timing.start_time_ms = 3_600_000;
+    let mut cluster = Cluster::start_with(consortium, milliseconds(1));
+    start_validators(&mut cluster, 0..7, Restored);
+    cluster.run_until(seconds(2), |cluster| (0..7).all(|i| cluster.get_status(i).has_quorum));
+    cluster
+}
+
+#[test]
+fn empty_disks_that_start_with_unset_clocks_wait_once_those_are_corrected() {
+    for unset_count in [3, 5] {
+        let mut cluster = start_before_first_round();
+        cluster.run_to(seconds(3_600));
+        let id = cluster.save(&cluster.sign_submission(0, 1));
+        cluster.wait_for_report(1, 2 * ROUND_DURATION);
+        (0..7).for_each(|index| cluster.stop(index));
+        for node in &mut cluster.nodes[..5] {
+            node.disk = MemoryStorage::new(cluster.genesis.clone());
+        }
+        start_with_unset_clocks(&mut cluster, 0..unset_count, Restored);
+        start_validators(&mut cluster, unset_count..5, Restored);
+        correct_clocks(&mut cluster, 0..unset_count);
+        assert_blocked(&mut cluster, 0..5, seconds(300), RollbackSuspicion::Restored);
+        start_validators(&mut cluster, 5..7, Original);
+        assert_eq!(cluster.wait_for_report(1, seconds(20)), [id]);
+    }
+}
+
+#[test]
+fn a_restart_during_a_long_stall_is_a_short_outage() {
+    let mut cluster = Cluster::start(4);
+    (2..4).for_each(|index| cluster.stop(index));
+    for _ in 0..2 {
+        cluster.run_for(LONG_OUTAGE + ROUND_DURATION);
+        cluster.restart(1);
+    }
+    cluster.restart(2);
+    cluster.wait_for_report(1, seconds(30));
+}
+
+#[test]
+fn snapshots_from_a_stall_wait_after_a_long_outage() {
+    let mut cluster = Cluster::start(4);
+    cluster.partition(0..2);
+    cluster.run_for(LONG_OUTAGE);
+    (0..4).for_each(|index| cluster.stop(index));
+    cluster.heal();
+    cluster.run_for(LONG_OUTAGE);
+    // The time that a validator spends waiting does not shorten the lag of its next start.
+    for _ in 0..2 {
+        start_validators(&mut cluster, 0..3, Original);
+        assert_blocked(&mut cluster, 0..3, seconds(120), RollbackSuspicion::MissedDeadline);
+    }
+}
+
+#[test]
+fn a_fork_is_detected_if_only_one_history_has_a_configuration_change() {
+    for is_change_forgotten in [true, false] {
+        let mut cluster = Cluster::start(4);
+        let save_transaction = |cluster: &mut Cluster, is_change| match is_change {
+            true => save_change(cluster, 2, vec![Edit::SetSettlementIntervalSeconds(20)]),
+            false => drop(cluster.save(&cluster.sign_submission(0, 2))),
+        };
+        cluster.wait_for_report(1, 2 * ROUND_DURATION);
+        let snapshots: Vec<_> = cluster.nodes[..3].iter().map(|node| node.disk.clone()).collect();
+        save_transaction(&mut cluster, is_change_forgotten);
+        cluster.wait_for_report(9, 9 * ROUND_DURATION);
+        (0..4).for_each(|index| cluster.stop(index));
+        for (node, snapshot) in cluster.nodes.iter_mut().zip(snapshots) {
+            (node.disk, node.clock_offset_ms) = (snapshot, -8 * 60_000);
+        }
+        start_validators(&mut cluster, 0..3, Confirmed);
+        cluster.run_for(seconds(2));
+        save_transaction(&mut cluster, !is_change_forgotten);
+        cluster.wait_for_report(10, 10 * ROUND_DURATION);
+
+        cluster.restart(3);
+        cluster.run_until(seconds(5), |cluster| cluster.get_status(3).conflicting_header.is_some());
+        let actual = cluster.get_status(3).conflicting_header.unwrap().header.clone();
+        let own = cluster.nodes[3].disk.read_header(actual.round).unwrap().header;
+        assert_ne!(actual, own);
+        assert_eq!(actual.configuration_hash, own.configuration_hash);
+    }
 }

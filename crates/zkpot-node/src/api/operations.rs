@@ -11,6 +11,7 @@ use zkpot_api::{
     ApiError, Availability, ErrorCode, GatewayStatus, OPENMETRICS_MEDIA_TYPE, PeerStatus, Status,
     paths,
 };
+use zkpot_consensus::RollbackSuspicion;
 use zkpot_ledger::{Round, get_quorum_size};
 
 use super::response::{Failure, Responder};
@@ -60,24 +61,32 @@ fn explain_stall(status: &zkpot_consensus::Status, time_ms: u64) -> Option<Strin
     if status.is_disk_stalled {
         return Some("a write to the data directory has exceeded its timeout".into());
     }
-    if status.conflicting_header.is_some() {
-        let round = status.final_round;
+    if let Some(other) = &status.conflicting_header {
+        let round = other.header.round.min(status.final_round);
         return Some(format!("round {round}: a quorum has certified a conflicting record"));
     }
     if let Some(suspicion) = status.rollback_suspicion {
         let round = status.final_round;
-        let launch_hint = "; a new ledger that starts late needs `--last-round 0`";
+        let has_history = round > 0 || status.peers.iter().any(|peer| peer.final_round > 0);
+        let alternative = match suspicion {
+            RollbackSuspicion::MissingRecord(_) => "",
+            _ if has_history => ", or else run `zkpot validator confirm`",
+            _ => {
+                ", or else run `zkpot validator confirm`; only a new ledger that has never had a \
+                 final round needs `--last-round 0`"
+            }
+        };
         return Some(format!(
             "recovering after round {round}: {suspicion}; start all validators that have kept \
-             their data, or else run `zkpot validator confirm`{}",
-            if round == 0 { launch_hint } else { "" }
+             their data{alternative}"
         ));
+    }
+    // After a restart, the stop of reporting keeps the validator from serving.
+    if let Some((round, id)) = status.invalid_admission {
+        return Some(format!("round {round}: a quorum admitted {id}, whose proof is invalid"));
     }
     if status.is_recovering {
         return Some("recovering: waiting for a quorum of peers to answer".into());
-    }
-    if let Some((round, id)) = status.invalid_admission {
-        return Some(format!("round {round}: a quorum admitted {id}, whose proof is invalid"));
     }
     if round <= status.final_round {
         let (missing, pending) =
@@ -119,7 +128,7 @@ pub(super) async fn get_status(State(api): ApiState, responder: Responder) -> Re
     let time_ms = api.inbox.get_clock().get_timestamp().wall_ms;
     let mut conflicting_headers = Vec::new();
     if let Some(other) = status.conflicting_header.as_deref() {
-        let (store, round) = (Arc::clone(&api.store), other.header.round - 1);
+        let (store, round) = (Arc::clone(&api.store), other.header.round.min(status.final_round));
         let own = tokio::task::spawn_blocking(move || store.read_header(round).ok().flatten());
         conflicting_headers.extend(own.await.ok().flatten().into_iter().chain([other.clone()]));
     }
@@ -152,13 +161,26 @@ pub(super) async fn get_health() -> &'static str {
 )]
 pub(super) async fn get_readiness(State(api): ApiState) -> Response {
     let status = api.view.get_status();
-    let stall_reason = explain_stall(&status, api.inbox.get_clock().get_timestamp().wall_ms);
+    let time_ms = api.inbox.get_clock().get_timestamp().wall_ms;
+    let stall_reason = explain_stall(&status, time_ms);
+    let is_behind_clock = status.open_rounds.iter().all(|round| round.deadline_ms <= time_ms);
     let (code, message) = match api.build_gateway_status(&status).availability {
         Availability::Ready => return "ready\n".into_response(),
         Availability::Recovering => {
             let reason = stall_reason.as_deref().filter(|_| status.is_recovering);
             (ErrorCode::Recovering, reason.unwrap_or("the validator is building its tables"))
         }
+        // The peers may be reachable if a write hangs, or if the clock is past both open rounds.
+        Availability::NoQuorum | Availability::NotMember
+            if let Some(reason) = &stall_reason
+                && status.is_disk_stalled =>
+        {
+            (ErrorCode::NoQuorum, reason.as_str())
+        }
+        Availability::NoQuorum if is_behind_clock => (
+            ErrorCode::NoQuorum,
+            "the validator cannot reach a quorum, or its clock is ahead: both open rounds are overdue",
+        ),
         Availability::NoQuorum => (ErrorCode::NoQuorum, "the validator cannot reach a quorum"),
         Availability::NotMember => (ErrorCode::NoQuorum, "the validator is not in the committee"),
         // A 503 would make a load balancer block the upload of that benchmark.
@@ -190,7 +212,6 @@ pub(super) async fn get_metrics(State(api): ApiState) -> Response {
     let admitted_counts = status.open_rounds.iter().map(|round| round.admitted_count);
     set_gauge(&metrics.admitted_transactions, admitted_counts.sum::<usize>());
     set_gauge(&metrics.pending_verifications, status.pending_verification_count);
-    set_gauge(&metrics.reachable_peers, status.peers.iter().filter(|p| !p.is_suspected).count());
     set_gauge(&metrics.peer_queued_bytes, api.transport.count_queued_bytes());
     set_gauge(
         &metrics.api_connections,
@@ -224,6 +245,10 @@ impl Api {
         let delay_ms = time_ms.saturating_sub(timing.get_deadline_ms(status.reported_round + 1));
         metrics.report_delay_seconds.set(convert_to_seconds(delay_ms));
         set_gauge(&metrics.quorum_size, get_quorum_size(configuration.validators.len()));
+        let reachable_members = status.peers.iter().filter(|peer| {
+            !peer.is_suspected && configuration.find_validator_index(&peer.public_key).is_some()
+        });
+        set_gauge(&metrics.reachable_peers, reachable_members.count());
         set_gauge(&metrics.recovering, status.is_recovering);
         set_gauge(&metrics.rollback_suspected, status.rollback_suspicion.is_some());
         set_gauge(&metrics.conflicting_record, status.conflicting_header.is_some());

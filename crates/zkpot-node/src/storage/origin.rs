@@ -33,6 +33,8 @@ pub(crate) enum Origin {
     Confirmed(Round),
     /// Nothing shows that the directory lacks a write.
     Original,
+    /// The directory was empty at a start at this Unix time in milliseconds.
+    EmptyAt(u64),
 }
 
 #[derive(BorshSerialize, BorshDeserialize)]

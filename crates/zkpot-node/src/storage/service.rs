@@ -68,6 +68,11 @@ impl StorageService {
         Ok(Self { batches, reads })
     }
 
+    /// Returns `store` as the replica reads it, for another thread that may block.
+    pub fn create_history(store: Arc<Store>, metrics: Arc<Metrics>) -> impl History + Send + Sync {
+        StoredHistory { store, metrics }
+    }
+
     /// Starts a commit. If it fails, the validator stops without [`Event::WriteCompleted`].
     pub fn start_write(&self, writes: Vec<Write>) {
         // The writer ends early only after it has reported its failure to the supervisor.

@@ -16,6 +16,7 @@ mod downloads;
 mod faults;
 mod holdout;
 mod limits;
+mod peer_addresses;
 mod reads;
 mod repair;
 mod restore;

@@ -5,7 +5,7 @@ use std::ops::Range;
 use std::process::Command;
 use std::time::Duration;
 
-use zkpot_ledger::{FinalRecord, Round};
+use zkpot_ledger::{Edit, FinalRecord, Round, Validator};
 
 use super::cluster::{TestCluster, assert_recorded};
 use super::wait_until;
@@ -143,4 +143,40 @@ fn a_rebuilt_directory_is_original_at_the_next_start() {
     cluster.start_nodes(0..4);
     stop_nodes(&mut cluster);
     cluster.start_nodes(0..3);
+}
+
+#[test]
+fn a_start_with_an_unset_clock_does_not_make_an_empty_directory_original() {
+    for is_restarted in [true, false] {
+        let mut cluster = TestCluster::new(4, ApiAccess::Plaintext);
+        let timing = &mut cluster.consortium.settings.timing;
+        timing.start_time_ms = timing.round_duration_ms;
+        cluster.start_nodes(0..4);
+        if is_restarted {
+            stop_nodes(&mut cluster);
+        }
+        cluster.pass_deadline(5);
+        (0..4).filter(|_| is_restarted).for_each(|index| cluster.start_node(index));
+        wait_until(|| {
+            assert_ne!(cluster.fetch_text("/v1/records/1").0, 200);
+            cluster.fetch_text("/ready").1.contains("was empty")
+        });
+    }
+}
+
+#[test]
+fn confirmed_validators_obtain_the_ledger_from_one_that_joined_after_the_genesis() {
+    let mut cluster = TestCluster::start(4);
+    let name = cluster.validators[3].name.clone();
+    let edit = Edit::ReplaceValidator(Validator { name, ..cluster.validators[4].clone() });
+    cluster.submit_to(0, &cluster.sign_change(1, vec![edit])).unwrap();
+    cluster.finalize_round(2);
+    cluster.start_nodes([4]);
+    stop_nodes(&mut cluster);
+    run_script(&cluster, 0..3, r#"rm -r "$1""#);
+    confirm_round(&mut cluster, 0..3, 2);
+    (0..3).for_each(|index| cluster.start_node(index));
+    let message = cluster.fetch_text("/ready").1;
+    cluster.start_nodes([0, 1, 2, 4]);
+    assert!(message.contains("round 2 was reported") && !message.contains("--last-round 0"));
 }

@@ -12,8 +12,9 @@ use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio_rustls::LazyConfigAcceptor;
 use tokio_rustls::server::{StartHandshake, TlsStream};
+use tokio_util::sync::CancellationToken;
 use zkpot_consensus::{
-    Event, Heartbeat, Message, NEWEST_WIRE_VERSION, Parameters, Timestamp, TrafficClass,
+    Event, Heartbeat, Message, Parameters, Timestamp, TrafficClass, WIRE_VERSION,
 };
 use zkpot_ledger::PublicKey;
 use zkpot_tls::ClientPolicy;
@@ -24,7 +25,7 @@ use super::wire::{
     check_frame_length, configure_inbound_socket, list_alpn_protocols, parse_wire_version,
     read_value, run_with_timeout, write_value,
 };
-use super::{Context, Peer};
+use super::{Context, Peer, introduction};
 use crate::ByteStream;
 use crate::budget::{EvictingBudget, Holder};
 use crate::inbox::{Envelope, Input};
@@ -69,17 +70,17 @@ pub(super) async fn accept_peers(context: Arc<Context>, listener: TcpListener) {
             drop(reservation);
             let holder = Holder::new(address.ip());
             let reservation = handshakes.acquire_reservation(&holder, 1);
-            let handshake = accept_handshake(&context, tls_config, stream);
+            let handshake = accept_handshake(&context, tls_config, &holder, stream);
             let handshake = run_with_timeout("handshake", HANDSHAKE_TIMEOUT, handshake);
             let result = holder.evicted.run_until_cancelled(handshake).await;
             drop(reservation);
             match result {
-                Some(Ok((peer, hello, connection))) => {
+                Some(Ok(Some((peer, hello, connection)))) => {
                     let serve = serve_connection(&context, &peer, &holder, hello, connection);
                     holder.evicted.run_until_cancelled(serve).await;
                 }
                 Some(Err(error)) => context.report_refusal(address, &error),
-                None => {}
+                Some(Ok(None)) | None => {}
             }
         });
     }
@@ -106,11 +107,13 @@ async fn peek_byte(stream: &TcpStream) -> Result<u8, ConnectionError> {
     }
 }
 
+/// Returns `None` for the connection of an introduction.
 async fn accept_handshake(
     context: &Context,
     tls_config: Arc<ServerConfig>,
+    holder: &Holder,
     mut stream: TcpStream,
-) -> Result<(Arc<Peer>, Hello, Connection), ConnectionError> {
+) -> Result<Option<(Arc<Peer>, Hello, Connection)>, ConnectionError> {
     configure_inbound_socket(&stream)?;
     let preamble_key = match peek_byte(&stream).await? {
         b'P' | b'\r' => return Err(ConnectionError::UnexpectedProxyHeader),
@@ -121,6 +124,15 @@ async fn accept_handshake(
     };
     let StartHandshake { accepted, io, .. } =
         LazyConfigAcceptor::new(Default::default(), stream).await?;
+    let is_introduction = (accepted.client_hello().alpn())
+        .is_some_and(|mut protocols| protocols.any(|name| name == introduction::ALPN_PROTOCOL));
+    if is_introduction {
+        if let Some(changes) = context.committee_changes.clone().filter(|c| c.is_accepting()) {
+            let handshake = StartHandshake::from_parts(accepted, io);
+            context.introductions.accept_introduction(changes, holder, handshake).await?;
+        }
+        return Ok(None);
+    }
     let key = preamble_key
         .or_else(|| zkpot_tls::parse_alpn_value(&accepted.client_hello(), DIALER_ALPN_PREFIX))
         .ok_or(ConnectionError::WrongProtocol)?;
@@ -137,7 +149,7 @@ async fn accept_handshake(
         return Err(ConnectionError::WrongGenesis { expected, actual });
     }
     write_value(&mut connection, context.boot_id).await?;
-    Ok((peer, hello, connection))
+    Ok(Some((peer, hello, connection)))
 }
 
 /// Reads frames until the connection fails, is replaced, or its peer is removed.
@@ -151,8 +163,9 @@ async fn serve_connection(
     let closed = peer.removed.child_token();
     let lane = &peer.inbound_lanes[hello.class as usize];
     std::mem::replace(&mut *lane.closed.lock(), closed.clone()).cancel();
+    let _close_guard = closed.clone().drop_guard();
     if peer.boot_history.lock().record_connection(hello.boot_id, context.get_monotonic_time()) {
-        tracing::error!(peer = peer.name, "two processes use this peer's key");
+        tracing::error!(peer = peer.get_name(), "two processes use this peer's key");
     }
     peer.accepted_boot_id.send_replace(Some(hello.boot_id));
     peer.accepted.notify_one();
@@ -160,13 +173,13 @@ async fn serve_connection(
     match closed.run_until_cancelled(read).await {
         // The dialer sees the close, reconnects and resends.
         Some(Err(ConnectionError::Io(error))) if error.kind() != InvalidData => {
-            tracing::debug!(peer = peer.name, %error, "inbound connection closed");
+            tracing::debug!(peer = peer.get_name(), %error, "inbound connection closed");
             // Linux reports the last ICMP error, if there was one, instead of the timeout.
             if matches!(error.kind(), TimedOut | HostUnreachable | NetworkUnreachable) {
                 peer.unreachable.notify_waiters();
             }
         }
-        Some(Err(error)) => tracing::warn!(peer = peer.name, %error, "closing a connection"),
+        Some(Err(error)) => tracing::warn!(peer = peer.get_name(), %error, "closing a connection"),
         None => {}
     }
 }
@@ -175,12 +188,18 @@ async fn serve_connection(
 pub(super) struct InboundLane {
     window: Arc<Semaphore>,
     /// Closes the current connection.
-    closed: parking_lot::Mutex<tokio_util::sync::CancellationToken>,
+    closed: parking_lot::Mutex<CancellationToken>,
 }
 
 impl InboundLane {
     pub fn new() -> Self {
-        Self { window: Arc::new(Semaphore::new(RECEIVE_WINDOW)), closed: Default::default() }
+        let closed = CancellationToken::new();
+        closed.cancel();
+        Self { window: Arc::new(Semaphore::new(RECEIVE_WINDOW)), closed: closed.into() }
+    }
+
+    pub fn is_open(&self) -> bool {
+        !self.closed.lock().is_cancelled()
     }
 }
 
@@ -220,6 +239,7 @@ async fn read_frames(
     class: TrafficClass,
     connection: Connection,
 ) -> Result<Infallible, ConnectionError> {
+    let wire_version = parse_wire_version(connection.get_ref().1.alpn_protocol())?;
     let frames = stream::try_unfold(connection, |mut connection| async move {
         loop {
             if let Some(frame) = read_frame(context, peer, holder, class, &mut connection).await? {
@@ -233,11 +253,11 @@ async fn read_frames(
         let (mut envelopes, mut batch_length, mut is_urgent) = (Vec::new(), 0, false);
         for Received { message, length, arrival_time, permit } in batch {
             let message = match message {
+                _ if !peer.get_roles().may_receive(&message) => continue,
                 PeerMessage::Archive(message) => {
                     context.archive_mailbox.deliver_message(peer.public_key, message, permit);
                     continue;
                 }
-                _ if peer.is_retired() => continue,
                 PeerMessage::Consensus(message) => message,
                 PeerMessage::Benchmark(message) => {
                     // The receiver is gone only during shutdown.
@@ -245,13 +265,19 @@ async fn read_frames(
                     continue;
                 }
             };
+            if let Some(preceding) =
+                message.derive_preceding_message(wire_version, arrival_time.wall_ms)
+            {
+                envelopes.push((Event::Message(peer.public_key, preceding), (arrival_time, None)));
+            }
             context.repair_mailbox.offer_message(peer.public_key, &message);
             let now = arrival_time.monotonic;
             // A deferred message keeps its permit, which must not be the whole window.
             is_urgent |= !heartbeats.check_repetition(&message, now, &context.parameters)
                 || permit.num_permits() == RECEIVE_WINDOW;
             batch_length += length;
-            envelopes.push((Event::Message(peer.public_key, message), (arrival_time, permit)));
+            envelopes
+                .push((Event::Message(peer.public_key, message), (arrival_time, Some(permit))));
         }
         let (context, peer) = (Arc::clone(context), Arc::clone(peer));
         let deliver = move || deliver_messages(&context, &peer, envelopes, is_urgent);
@@ -265,7 +291,7 @@ async fn read_frames(
 fn deliver_messages(
     context: &Context,
     peer: &Peer,
-    messages: Vec<(Event, (Timestamp, OwnedSemaphorePermit))>,
+    messages: Vec<(Event, (Timestamp, Option<OwnedSemaphorePermit>))>,
     is_urgent: bool,
 ) {
     let (events, stamps): (Vec<_>, Vec<_>) = messages.into_iter().unzip();
@@ -278,14 +304,14 @@ fn deliver_messages(
         _ => events.into_iter().map(Input::Event).collect(),
     };
     for (input, (arrival_time, permit)) in inputs.into_iter().zip(stamps) {
-        context.inbox.send_deferrable(Envelope { arrival_time, input, permit: Some(permit) });
+        context.inbox.send_deferrable(Envelope { arrival_time, input, permit });
     }
     if is_urgent {
         context.inbox.wake_receiver();
     }
 }
 
-/// Returns `None` for a frame that cannot be decoded on a link of an older wire version, which has
+/// Returns `None` for a frame that cannot be decoded on a link of the oldest wire version, which has
 /// messages that this release no longer handles.
 async fn read_frame(
     context: &Context,
@@ -307,16 +333,14 @@ async fn read_frame(
     connection.read_exact(&mut frame).await?;
     let arrival_time = context.inbox.get_clock().get_timestamp();
     context.metrics.peer_received_bytes.inc_by((size_of::<u32>() + length) as u64);
-    let message: PeerMessage =
-        match run_sized_job(length, move || borsh::from_slice(&frame)).await? {
-            Err(_)
-                if parse_wire_version(connection.get_ref().1.alpn_protocol())?
-                    < NEWEST_WIRE_VERSION =>
-            {
-                return Ok(None);
-            }
-            result => result?,
-        };
+    let message: PeerMessage = match run_sized_job(length, move || borsh::from_slice(&frame))
+        .await?
+    {
+        Err(_) if parse_wire_version(connection.get_ref().1.alpn_protocol())? == WIRE_VERSION => {
+            return Ok(None);
+        }
+        result => result?,
+    };
     if message.get_class() != class {
         return Err(ConnectionError::WrongProtocol);
     }

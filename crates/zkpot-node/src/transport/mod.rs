@@ -8,16 +8,16 @@
 mod boot_history;
 mod cpu_share;
 mod inbound;
+mod introduction;
 mod outbound;
 mod queue;
 #[cfg(test)]
 mod tests;
 mod wire;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::net::SocketAddr;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant};
 
 use parking_lot::{Mutex, RwLock};
@@ -25,19 +25,21 @@ use tokio::net::{TcpListener, TcpStream};
 use tokio::runtime::Handle;
 use tokio::sync::{Notify, OwnedSemaphorePermit, mpsc, watch};
 use tokio_util::sync::CancellationToken;
-use zkpot_consensus::{Checker, Event, Parameters, TrafficClass};
+use zkpot_consensus::{Checker, Event, Message, Parameters, TrafficClass};
 use zkpot_ledger::{BootId, ConfigurationHash, PublicKey, Validator};
 use zkpot_tls::Identity;
 
 use self::boot_history::BootHistory;
 use self::cpu_share::CpuShare;
 use self::inbound::InboundLane;
+use self::introduction::IntroductionAcceptor;
 use self::queue::SendQueue;
 pub(crate) use self::wire::PeerMessage;
 use self::wire::{ARCHIVE_WIRE_VERSION, ConnectionError};
 use crate::archive::ArchiveMailbox;
 use crate::benchmarks::BenchmarkMessage;
 use crate::budget::EvictingBudget;
+use crate::discovery::CommitteeChanges;
 use crate::inbox::Inbox;
 use crate::metrics::Metrics;
 use crate::repair::RepairMailbox;
@@ -58,6 +60,8 @@ pub(crate) struct TransportSettings {
     pub parameters: Parameters,
     /// `None` leaves the signatures to the replica, for tests that read the messages.
     pub checker: Option<Checker>,
+    /// `None` disables introductions, for tests without a ledger.
+    pub committee_changes: Option<Arc<CommitteeChanges>>,
     pub trusted_proxies: TrustedProxies,
     pub stream_decorator: Option<Arc<dyn StreamDecorator>>,
     pub inbox: Inbox,
@@ -88,22 +92,69 @@ struct Context {
     peers: RwLock<BTreeMap<PublicKey, Arc<Peer>>>,
     endpoints: Mutex<Endpoints>,
     large_frames: EvictingBudget,
+    introductions: IntroductionAcceptor,
     last_refusal_log: Mutex<Option<Instant>>,
 }
 
 /// The validators to keep links to.
 #[derive(Default)]
 struct Endpoints {
-    active: BTreeMap<PublicKey, PeerEndpoint>,
-    /// Their links carry only the archive's messages, unless they are also active.
-    retired: BTreeMap<PublicKey, PeerEndpoint>,
+    active: Vec<(PublicKey, PeerEndpoint)>,
+    retired: Vec<(PublicKey, PeerEndpoint)>,
+    bootstrap: Vec<(PublicKey, PeerEndpoint)>,
+}
+
+/// The lists of [`Endpoints`] that have a peer. They decide which messages its link carries.
+#[derive(Clone, Copy)]
+struct Roles {
+    is_active: bool,
+    is_retired: bool,
+    is_bootstrap: bool,
+}
+
+impl Roles {
+    fn is_replica_peer(self) -> bool {
+        self.is_active || self.is_bootstrap
+    }
+
+    fn has_archive_access(self) -> bool {
+        self.is_active || self.is_retired
+    }
+
+    /// A bootstrap peer may have been removed, so it is only asked for the ledger.
+    fn may_send(self, message: &PeerMessage) -> bool {
+        match message {
+            PeerMessage::Archive(_) => self.has_archive_access(),
+            PeerMessage::Consensus(
+                Message::Heartbeat(_)
+                | Message::RecordRequest(_)
+                | Message::StateQuery(_)
+                | Message::SnapshotRequest(_),
+            ) => self.is_replica_peer(),
+            _ => self.is_active,
+        }
+    }
+
+    fn may_receive(self, message: &PeerMessage) -> bool {
+        match message {
+            PeerMessage::Archive(_) => self.has_archive_access(),
+            PeerMessage::Consensus(
+                Message::Heartbeat(_)
+                | Message::Records(_)
+                | Message::StateSummary(..)
+                | Message::Snapshot(_),
+            ) => self.is_replica_peer(),
+            _ => self.is_active,
+        }
+    }
 }
 
 struct Peer {
     public_key: PublicKey,
-    name: String,
-    address: String,
-    is_retired: AtomicBool,
+    name: Mutex<String>,
+    /// The addresses on which it may listen; at least one.
+    addresses: watch::Sender<BTreeSet<String>>,
+    roles: Mutex<Roles>,
     /// Indexed by traffic class.
     queues: [SendQueue; TrafficClass::ALL.len()],
     inbound_lanes: [InboundLane; TrafficClass::ALL.len()],
@@ -129,6 +180,7 @@ impl Transport {
     ) -> Self {
         let context = Arc::new(Context {
             public_key: PublicKey(settings.identity.get_public_key()),
+            introductions: IntroductionAcceptor::new(&settings.identity),
             settings,
             peers: RwLock::default(),
             endpoints: Mutex::default(),
@@ -140,8 +192,8 @@ impl Transport {
         Self { context, runtime: runtime.clone(), supervisor: supervisor.clone() }
     }
 
-    /// Keeps links to these validators, and to those of [`Self::set_retired_peers`].
-    pub fn set_peers(&self, active: BTreeMap<PublicKey, PeerEndpoint>) {
+    /// Keeps links for all messages to these validators. A key may have several addresses.
+    pub fn set_peers(&self, active: Vec<(PublicKey, PeerEndpoint)>) {
         let mut endpoints = self.context.endpoints.lock();
         endpoints.active = active;
         self.update_links(&endpoints);
@@ -157,41 +209,60 @@ impl Transport {
         self.update_links(&endpoints);
     }
 
-    /// A link whose address is unchanged stays open.
-    fn update_links(&self, Endpoints { active, retired }: &Endpoints) {
-        let mut endpoints: BTreeMap<_, _> =
-            retired.iter().chain(active).map(|(key, endpoint)| (*key, endpoint.clone())).collect();
-        endpoints.remove(&self.context.public_key);
+    /// Keeps links to `bootstrap` on which this validator can only fetch the ledger.
+    pub fn set_bootstrap_peers(&self, bootstrap: Vec<(PublicKey, PeerEndpoint)>) {
+        let mut endpoints = self.context.endpoints.lock();
+        endpoints.bootstrap = bootstrap;
+        self.update_links(&endpoints);
+    }
+
+    /// A link stays open for as long as its address is one of the peer's.
+    fn update_links(&self, Endpoints { active, retired, bootstrap }: &Endpoints) {
+        let mut links = BTreeMap::new();
+        for (key, endpoint) in active.iter().chain(retired).chain(bootstrap) {
+            let create_link = || (endpoint.name.clone(), BTreeSet::new());
+            links.entry(*key).or_insert_with(create_link).1.insert(endpoint.address.clone());
+        }
+        links.remove(&self.context.public_key);
         let mut peers = self.context.peers.write();
-        peers.retain(|key, peer| {
-            let is_kept = endpoints.get(key).is_some_and(|new| new.address == peer.address);
-            if !is_kept {
-                peer.removed.cancel();
-            }
-            is_kept
-        });
-        for (public_key, endpoint) in endpoints {
-            let is_retired = !active.contains_key(&public_key);
+        for (_, peer) in peers.extract_if(.., |key, _| !links.contains_key(key)) {
+            peer.removed.cancel();
+        }
+        for (key, (name, addresses)) in links {
+            let [is_active, is_retired, is_bootstrap] = [active, retired, bootstrap]
+                .map(|list| list.iter().any(|(other, _)| *other == key));
+            let roles = Roles { is_active, is_retired, is_bootstrap };
             let peer = peers
-                .entry(public_key)
-                .or_insert_with(|| self.start_link(public_key, endpoint, is_retired));
-            // A new connection makes the replica send what the retired link has dropped.
-            if peer.is_retired.swap(is_retired, Ordering::Relaxed) && !is_retired {
-                peer.unreachable.notify_waiters();
+                .entry(key)
+                .or_insert_with(|| self.start_link(key, name.clone(), addresses.clone(), roles));
+            *peer.name.lock() = name;
+            peer.addresses.send_replace(addresses);
+            let previous = std::mem::replace(&mut *peer.roles.lock(), roles);
+            let is_promoted = (roles.is_active, roles.is_replica_peer())
+                > (previous.is_active, previous.is_replica_peer());
+            if is_promoted {
+                peer.report_connection(&self.context);
             }
         }
     }
 
     /// Returns the peers that the archive's messages can be sent to at present.
     pub fn list_connected_peers(&self) -> Vec<PublicKey> {
-        let is_open =
-            |peer: &Peer| peer.queues[TrafficClass::CatchUp as usize].is_open(ARCHIVE_WIRE_VERSION);
+        let is_open = |peer: &Peer| {
+            peer.get_roles().has_archive_access()
+                && peer.queues[TrafficClass::CatchUp as usize].is_open(ARCHIVE_WIRE_VERSION)
+        };
         self.context.peers.read().values().filter(|p| is_open(p)).map(|p| p.public_key).collect()
+    }
+
+    /// Returns whether the link to `key` carries the replica's messages.
+    pub fn is_replica_peer(&self, key: &PublicKey) -> bool {
+        self.context.find_peer(key).is_some_and(|peer| peer.get_roles().is_replica_peer())
     }
 
     /// Returns the key and name of each peer.
     pub fn get_peer_names(&self) -> BTreeMap<PublicKey, String> {
-        self.context.peers.read().iter().map(|(key, peer)| (*key, peer.name.clone())).collect()
+        self.context.peers.read().iter().map(|(key, peer)| (*key, peer.get_name())).collect()
     }
 
     /// Encodes `message` once and queues it for each peer in `recipients` that can decode it.
@@ -202,7 +273,7 @@ impl Transport {
         };
         let (peers, wire_version) = (self.context.peers.read(), message.get_wire_version());
         for peer in recipients.iter().filter_map(|recipient| peers.get(recipient)) {
-            if peer.is_retired() && !matches!(message, PeerMessage::Archive(_)) {
+            if !peer.get_roles().may_send(message) {
                 continue;
             }
             if !peer.queues[message.get_class() as usize].push_frame(&frame, wire_version) {
@@ -233,14 +304,15 @@ impl Transport {
     fn start_link(
         &self,
         public_key: PublicKey,
-        endpoint: PeerEndpoint,
-        is_retired: bool,
+        name: String,
+        addresses: BTreeSet<String>,
+        roles: Roles,
     ) -> Arc<Peer> {
         let peer = Arc::new(Peer {
             public_key,
-            name: endpoint.name,
-            address: endpoint.address,
-            is_retired: AtomicBool::new(is_retired),
+            name: Mutex::new(name),
+            addresses: watch::Sender::new(addresses),
+            roles: Mutex::new(roles),
             queues: TrafficClass::ALL.map(SendQueue::new),
             inbound_lanes: TrafficClass::ALL.map(|_| InboundLane::new()),
             cpu_share: CpuShare::default(),
@@ -251,6 +323,9 @@ impl Transport {
             removed: CancellationToken::new(),
         });
         let link = outbound::maintain_link(Arc::clone(&self.context), Arc::clone(&peer));
+        let introductions =
+            introduction::repeat_introductions(Arc::clone(&self.context), Arc::clone(&peer));
+        let link = futures::future::join(link, introductions);
         let link = peer.removed.clone().run_until_cancelled_owned(link);
         self.supervisor.spawn_task(&self.runtime, "peer link", async {
             link.await;
@@ -260,13 +335,17 @@ impl Transport {
 }
 
 impl Peer {
-    fn is_retired(&self) -> bool {
-        self.is_retired.load(Ordering::Relaxed)
+    fn get_name(&self) -> String {
+        self.name.lock().clone()
+    }
+
+    fn get_roles(&self) -> Roles {
+        *self.roles.lock()
     }
 
     /// Makes the replica send what the link has dropped. It would take a retired peer for an active one.
     fn report_connection(&self, context: &Context) {
-        if !self.is_retired() {
+        if self.get_roles().is_replica_peer() {
             context.inbox.send_event(Event::PeerConnected(self.public_key));
         }
     }

@@ -7,7 +7,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use futures::future::try_join_all;
+use futures::future::{select_ok, try_join_all};
 use rand::RngExt;
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use tokio_rustls::TlsConnector;
@@ -45,15 +45,15 @@ pub(super) async fn maintain_link(context: Arc<Context>, peer: Arc<Peer>) {
     let first_delay = (FIRST_DIAL_INTERVAL * peer_count).mul_f64(rand::rng().random());
     let _ = tokio::time::timeout(first_delay, peer.accepted.notified()).await;
     loop {
-        let connect = |class| open_connection(&context, &peer, &connector, class);
-        match try_join_all(TrafficClass::ALL.map(connect)).await {
-            Ok(connections) => {
-                run_link(&context, &peer, connections).await;
+        let addresses = Vec::from_iter(peer.addresses.borrow().clone());
+        match open_link(&context, &peer, &addresses, &connector).await {
+            Ok((address, connections)) => {
+                run_link(&context, &peer, address, connections).await;
                 delay = MIN_RECONNECT_DELAY;
                 last_error.clear();
             }
             Err(error) if error.to_string() != last_error => {
-                tracing::info!(peer = peer.name, address = peer.address, %error, "cannot connect");
+                tracing::info!(peer = peer.get_name(), address = addresses.join(", "), %error, "cannot connect");
                 last_error = error.to_string();
             }
             Err(_) => {}
@@ -66,22 +66,63 @@ pub(super) async fn maintain_link(context: Arc<Context>, peer: Arc<Peer>) {
     }
 }
 
-/// Returns the connection and the peer's boot id.
+/// Returns the first of `addresses` at which the peer proves its key, and a connection for each class.
+async fn open_link<'a>(
+    context: &Context,
+    peer: &Peer,
+    addresses: &'a [String],
+    connector: &TlsConnector,
+) -> Result<(&'a str, Vec<(Connection, BootId)>), ConnectionError> {
+    let (address, mut first_connection) = if let [address] = addresses {
+        (address, None)
+    } else {
+        let mut attempts = Vec::new();
+        for address in addresses {
+            let connection = open_connection(context, peer, address, connector);
+            attempts
+                .push(Box::pin(async move { connection.await.map(|each| (address, Some(each))) }));
+        }
+        // Only a `Hello` replaces a connection, so two addresses of one process do not interfere.
+        select_ok(attempts).await?.0
+    };
+    let mut connections = Vec::new();
+    for class in TrafficClass::ALL {
+        let opened = first_connection.take();
+        connections.push(async move {
+            let connection = match opened {
+                Some(connection) => connection,
+                None => open_connection(context, peer, address, connector).await?,
+            };
+            send_hello(context, connection, class).await
+        });
+    }
+    Ok((address, try_join_all(connections).await?))
+}
+
 async fn open_connection(
     context: &Context,
     peer: &Peer,
+    address: &str,
     connector: &TlsConnector,
-    class: TrafficClass,
-) -> Result<(Connection, BootId), ConnectionError> {
-    let mut connection = match connect_tls(context, peer, connector, None).await {
+) -> Result<Connection, ConnectionError> {
+    match connect_tls(context, peer, address, connector, None).await {
         // Release 0.2 closes a connection that lacks the preamble.
         Err(ConnectionError::Io(error))
             if matches!(error.kind(), ConnectionReset | UnexpectedEof) =>
         {
-            connect_tls(context, peer, connector, Some(Preamble::new(context.public_key))).await
+            let preamble = Preamble::new(context.public_key);
+            connect_tls(context, peer, address, connector, Some(preamble)).await
         }
         result => result,
-    }?;
+    }
+}
+
+/// Returns the connection and the peer's boot id.
+async fn send_hello(
+    context: &Context,
+    mut connection: Connection,
+    class: TrafficClass,
+) -> Result<(Connection, BootId), ConnectionError> {
     run_with_timeout("handshake", HANDSHAKE_TIMEOUT, async {
         parse_wire_version(connection.get_ref().1.alpn_protocol())?;
         let hello = Hello { genesis_hash: context.genesis_hash, boot_id: context.boot_id, class };
@@ -93,16 +134,17 @@ async fn open_connection(
 }
 
 /// Without a `preamble` the connection begins with the ClientHello, so a load balancer can route it.
-async fn connect_tls(
+pub(super) async fn connect_tls(
     context: &Context,
     peer: &Peer,
+    address: &str,
     connector: &TlsConnector,
     preamble: Option<Preamble>,
 ) -> Result<Connection, ConnectionError> {
-    let stream = zkpot_tls::connect_tcp(&peer.address).await?;
+    let stream = zkpot_tls::connect_tcp(address).await?;
     set_user_timeout(&stream, WRITE_TIMEOUT)?;
     let mut stream = context.decorate_stream(peer.public_key, stream);
-    let (host, _) = peer.address.rsplit_once(':').unwrap_or_default();
+    let (host, _) = address.rsplit_once(':').unwrap_or_default();
     run_with_timeout("handshake", HANDSHAKE_TIMEOUT, async {
         if let Some(preamble) = preamble {
             write_value(&mut stream, preamble).await?;
@@ -113,13 +155,18 @@ async fn connect_tls(
 }
 
 /// Sends the queued frames until a connection fails.
-async fn run_link(context: &Context, peer: &Peer, connections: Vec<(Connection, BootId)>) {
+async fn run_link(
+    context: &Context,
+    peer: &Peer,
+    address: &str,
+    connections: Vec<(Connection, BootId)>,
+) {
     let boot_id = connections[0].1;
     let mut accepted_boot_id = peer.accepted_boot_id.subscribe();
     let protocols = connections.iter().map(|(stream, _)| stream.get_ref().1.alpn_protocol());
     let wire_version = protocols.flat_map(parse_wire_version).min();
     peer.queues.iter().for_each(|queue| queue.reset(wire_version));
-    tracing::info!(peer = peer.name, wire_version, "connected");
+    tracing::info!(peer = peer.get_name(), wire_version, "connected");
     peer.report_connection(context);
 
     let run_connection = async |((connection, _), queue): ((Connection, _), &SendQueue)| {
@@ -135,15 +182,18 @@ async fn run_link(context: &Context, peer: &Peer, connections: Vec<(Connection, 
             && *accepted_boot_id.borrow_and_update() == Some(boot_id)
         {}
     };
+    let mut addresses = peer.addresses.subscribe();
+    let wait_for_move = async { drop(addresses.wait_for(|all| !all.contains(address)).await) };
     let lanes = try_join_all(connections.into_iter().zip(&peer.queues).map(run_connection));
     let error = tokio::select! {
         Err(error) = lanes => error,
         () = wait_for_restart => ConnectionError::Restarted,
+        () = wait_for_move => ConnectionError::Moved,
         () = peer.unreachable.notified() => ConnectionError::Unreachable,
     };
 
     peer.queues.iter().for_each(|queue| queue.reset(None));
-    tracing::warn!(peer = peer.name, %error, "disconnected");
+    tracing::warn!(peer = peer.get_name(), %error, "disconnected");
     context.metrics.peer_disconnects.inc();
     context.inbox.send_event(Event::PeerDisconnected(peer.public_key));
 }

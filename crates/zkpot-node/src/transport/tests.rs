@@ -56,7 +56,7 @@ impl TestNetwork {
         ([127, 0, 0, 1], self.0[usize::from(index)].get_port()).into()
     }
 
-    fn list_endpoints(&self, indexes: &[u8]) -> BTreeMap<PublicKey, PeerEndpoint> {
+    fn list_endpoints(&self, indexes: &[u8]) -> Vec<(PublicKey, PeerEndpoint)> {
         let describe = |&index: &u8| {
             let address = self.get_address(index).to_string();
             (get_key(index), PeerEndpoint { name: index.to_string(), address })
@@ -84,6 +84,7 @@ impl TestNetwork {
             boot_id: BootId(rand::random()),
             parameters: Parameters::default(),
             checker: None,
+            committee_changes: None,
             trusted_proxies: vec![PROXY_ADDRESS.to_owned()].try_into().unwrap(),
             stream_decorator,
             inbox,

@@ -16,7 +16,7 @@ use socket2::{SockRef, TcpKeepalive};
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use tokio::net::TcpStream;
 use zkpot_consensus::{Message, NEWEST_WIRE_VERSION, TrafficClass, WIRE_VERSION};
-use zkpot_ledger::{BootId, ConfigurationHash, PublicKey};
+use zkpot_ledger::{BootId, ConfigurationHash, PublicKey, Round};
 
 use crate::archive::ArchiveMessage;
 use crate::benchmarks::BenchmarkMessage;
@@ -66,6 +66,10 @@ pub(super) enum ConnectionError {
     WrongKey(PublicKey),
     #[error("a frame has {length} bytes, over the limit of {max_length}")]
     FrameTooLarge { length: usize, max_length: usize },
+    #[error("no stored change of the validators follows the configuration of round {0}")]
+    NoLaterChange(Round),
+    #[error("the address is no longer the peer's")]
+    Moved,
     #[error("the peer closed the connection")]
     Closed,
     #[error("the peer restarted")]

@@ -227,6 +227,9 @@ impl Adversary {
                     attack.observe_agreement_message(sender, content);
                 });
             }
+            Message::Snapshot(snapshot) if !snapshot.is_empty() => {
+                self.old_snapshot.get_or_insert_with(|| snapshot.clone());
+            }
             _ => self.observe_recovery_message(sender, message, &mut monitor.coverage),
         }
     }

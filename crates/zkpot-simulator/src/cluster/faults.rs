@@ -106,6 +106,10 @@ impl Cluster {
                 self.monitor.coverage.increment(Counter::UnsyncedWriteLost);
             }
         }
+        if self.get_status(index).is_some_and(|status| !status.is_recovering && !status.is_restored)
+        {
+            self.hosts[index].disk_origin = DataOrigin::Original;
+        }
         if crash.disk_fault != DiskFault::None && self.may_lose_disk(index) {
             self.replace_disk(index, crash.disk_fault);
         }

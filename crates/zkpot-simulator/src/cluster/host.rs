@@ -318,7 +318,9 @@ impl Cluster {
         }
         if !status.is_recovering {
             process.recovered_at_ms = Some(self.queue.get_time_ms());
-            host.disk_origin = DataOrigin::Original;
+            if !status.is_restored {
+                host.disk_origin = DataOrigin::Original;
+            }
             self.monitor.coverage.increment(Counter::RecoveryCompleted);
             self.monitor.observe_serving(index, status.reported_round)?;
         }

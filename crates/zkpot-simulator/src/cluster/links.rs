@@ -206,9 +206,8 @@ impl Cluster {
 
     fn transmit_message(&mut self, sender: HostIndex, recipient: HostIndex, message: Rc<Message>) {
         let old_wire_hosts = self.setup.old_wire_hosts;
-        if message.get_wire_version() > WIRE_VERSION
-            && (old_wire_hosts.contains(sender) || old_wire_hosts.contains(recipient))
-        {
+        let is_old_link = old_wire_hosts.contains(sender) || old_wire_hosts.contains(recipient);
+        if message.get_wire_version() > WIRE_VERSION && is_old_link {
             return self.monitor.coverage.increment(Counter::MessageDroppedOnOldLink);
         }
         let (kind, class) = (MessageKind::from_message(&message), message.get_class());
@@ -222,6 +221,16 @@ impl Cluster {
             self.schedule_input(delay_ms, recipient, Input::Message(sender, Rc::clone(&message)));
         }
         if let Some(delay_ms) = delivery.arrival {
+            let wall_ms = self.hosts[recipient].read_wall_clock(self.get_time_ms() + delay_ms);
+            if is_old_link
+                && let Some(preceding) = message.derive_preceding_message(WIRE_VERSION, wall_ms)
+            {
+                self.schedule_input(
+                    delay_ms,
+                    recipient,
+                    Input::Message(sender, Rc::new(preceding)),
+                );
+            }
             self.schedule_input(delay_ms, recipient, Input::Message(sender, message));
         }
         if let Some(delay_ms) = delivery.reconnect

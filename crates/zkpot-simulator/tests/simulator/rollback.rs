@@ -4,7 +4,7 @@ use rand::rngs::SmallRng;
 use rand::seq::SliceRandom;
 use rand::{RngExt, SeedableRng};
 use zkpot_ledger::get_quorum_size;
-use zkpot_simulator::{Action, Crash, DiskFault, HostSet, Setup};
+use zkpot_simulator::{Action, Crash, DiskFault, FOREVER_MS, HostSet, Setup};
 
 use crate::support::{ROUND_MS, Steps, TestResult, select_host, start_cluster};
 
@@ -75,4 +75,33 @@ fn undetected_snapshots_wait_for_the_last_validator_after_a_long_outage() -> Tes
     (0..3).try_for_each(|seed| {
         roll_back_quorum(seed, [610_000, 700_000], |count, _| vec![DiskFault::RollBack; count - 1])
     })
+}
+
+#[test]
+fn a_quorum_that_starts_with_unset_clocks_waits_for_the_others() -> TestResult {
+    for seed in 0..SEED_COUNT {
+        let mut random = SmallRng::seed_from_u64(seed);
+        let count = random.random_range(4..=10);
+        let quorum = HostSet::of(0..get_quorum_size(count));
+        // A whole quorum with unset clocks would serve round 0, which the monitor rejects.
+        let unset = HostSet::of(0..random.random_range(1..get_quorum_size(count)));
+        println!("seed {seed}: unset clocks of {unset:?}");
+
+        let mut cluster = start_cluster(Setup { seed, ..Setup::new(count) })?;
+        cluster.save_submission(0)?;
+        cluster.wait_until_reported(1)?;
+        let crash = Crash::from_downtime(FOREVER_MS).with_disk_fault(DiskFault::Wipe);
+        cluster.apply_action(Action::Crash(quorum, crash))?;
+        cluster.stop_hosts(HostSet::ALL - quorum)?;
+        cluster.run_for(200_000)?;
+        cluster.apply_action(Action::SetClocks(unset, -400_000))?;
+        cluster.apply_action(Action::Restart(quorum))?;
+        for host in unset.iter() {
+            cluster.run_for(random.random_range(0..15_000))?;
+            cluster.apply_action(Action::SetClocks(select_host(host), 0))?;
+        }
+        cluster.run_for(300_000)?;
+        cluster.finish_without(HostSet::EMPTY)?;
+    }
+    Ok(())
 }

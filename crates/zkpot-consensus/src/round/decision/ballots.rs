@@ -76,6 +76,13 @@ impl Ballots {
         self.certificates.values()
     }
 
+    /// Returns false once more than f validators have signed `Nullify` for `view` (rule C5).
+    pub fn may_become_final(&self, view: View, scope: &RoundScope) -> bool {
+        let nullify_count =
+            self.collectors.get(&view).map_or(0, |view| view.nullify.iter().count());
+        nullify_count <= scope.get_committee().get_fault_limit()
+    }
+
     /// Returns the ballots of `signer` that have been collected.
     pub fn list_ballots(&self, signer: ValidatorIndex) -> Vec<SignedBallot> {
         let ballots = self.collectors.values().flat_map(|view| {

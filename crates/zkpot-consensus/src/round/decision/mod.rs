@@ -160,7 +160,11 @@ impl Decider {
             Justification::Notarized(record_hash) => {
                 let due_at = entered_at + context.get_retry_interval().get_duration();
                 context.clock.set_timer(Timer::Proposal, due_at);
-                context.clock.is_past(due_at).then_some(Proposal::Notarized(record_hash))
+                // Peers that nullified it without a timeout (rule C6) show no sign of a busy disk.
+                let was_skipped = !self.ballots.may_become_final(view - 1, scope)
+                    && !self.timed_out_views.contains(&(view - 1));
+                let is_due = was_skipped || context.clock.is_past(due_at);
+                is_due.then_some(Proposal::Notarized(record_hash))
             }
         };
         if let Some(proposal) = proposal {
