@@ -274,7 +274,7 @@ impl Backfill {
             })
             .min_by_key(|(round, _)| (*round < self.final_round, *round))?;
         if context.verifications.get_running_backfill_count() >= MAX_UNVERIFIED_COUNT
-            || !context.has_proof_capacity(0, Priority::Backfill)
+            || !context.has_backfill_capacity()
         {
             return None;
         }

@@ -7,6 +7,7 @@ use zkpot_ledger::{
     BootId, CertificateError, Claim, Committee, PublicKey, RecordError, Round, SignatureScheme,
     Signed, Signer,
 };
+use zkpot_model::Statement;
 
 use crate::clock::{Clock, Timeout};
 use crate::effects::EffectQueue;
@@ -69,6 +70,8 @@ pub(crate) struct Context {
     pub max_signing_round: Round,
     /// The arrival time of the oldest client request that the host has yet to pass.
     pub request_backlog: Option<Timestamp>,
+    /// Returns whether a proof of the statement can have this many bytes.
+    pub is_proof_length_valid: fn(&Statement, usize) -> bool,
 }
 
 impl Context {
@@ -84,6 +87,7 @@ impl Context {
             is_recovering: true,
             max_signing_round: 0,
             request_backlog: None,
+            is_proof_length_valid: |_, _| true,
             identity,
             parameters,
         }
@@ -141,6 +145,14 @@ impl Context {
     /// Returns whether `length` more bytes of proofs may await a verdict.
     pub fn has_proof_capacity(&self, length: usize, priority: Priority) -> bool {
         self.verifications.get_proof_bytes() + length <= self.get_max_proof_bytes(priority)
+    }
+
+    /// Returns whether more admitted proofs may be fetched. Reports wait for them, so they have a
+    /// share that the clients' proofs cannot occupy.
+    pub fn has_backfill_capacity(&self) -> bool {
+        self.has_proof_capacity(0, Priority::Backfill)
+            || self.verifications.count_backfill_bytes()
+                < self.parameters.max_pending_proof_bytes / 16
     }
 
     /// Charges `peer` for a request with a large reply, and returns whether to serve it (rule R7).

@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 use std::mem;
 use std::time::Duration;
 
-use zkpot_ledger::{PublicKey, Round, TransactionId};
+use zkpot_ledger::{PublicKey, Round, Transaction, TransactionId};
 
 use crate::clock::LatencyEstimate;
 use crate::{
@@ -22,6 +22,9 @@ pub(crate) enum LocalEvent {
     Message(Message),
     /// A verdict that needs no verifier.
     Verdict(TransactionId, Verdict),
+    /// A quorum has admitted this transaction after its proof was found invalid. The content is given
+    /// if it is held but not stored.
+    InvalidAdmission(Round, TransactionId, Option<Transaction>),
     /// A vote for this transaction has been released to its bank.
     VoteSent(Round, TransactionId),
     /// The record of this round is durable.

@@ -22,7 +22,8 @@ pub struct Parameters {
     #[serde(with = "duration")]
     pub clock_jump_delay: Duration,
     /// The time between heartbeats. It grows in proportion to the number of peers above 50, so
-    /// that an idle validator's work stays constant.
+    /// that an idle validator's work stays constant. So that peers may differ, a value above the
+    /// default only lengthens the timeout, and one below it only makes heartbeats more frequent.
     #[serde(with = "duration")]
     pub heartbeat_interval: Duration,
     /// How many heartbeat intervals of silence make a peer suspected.

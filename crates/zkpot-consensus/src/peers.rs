@@ -84,7 +84,7 @@ pub(crate) struct Peers {
     own_key: PublicKey,
     boot_id: BootId,
     base_interval: Duration,
-    missed_heartbeat_limit: u32,
+    base_timeout: Duration,
     peers: BTreeMap<PublicKey, Peer>,
     /// The source of both sequence numbers and link epochs, so that neither ever repeats.
     counter: u64,
@@ -96,11 +96,14 @@ pub(crate) struct Peers {
 
 impl Peers {
     pub fn new(own_key: PublicKey, boot_id: BootId, parameters: &Parameters) -> Self {
+        // Peers with other parameters send at least at the default interval, and expect no more.
+        let default_interval = Parameters::default().heartbeat_interval;
         Self {
             own_key,
             boot_id,
-            base_interval: parameters.heartbeat_interval,
-            missed_heartbeat_limit: parameters.missed_heartbeat_limit,
+            base_interval: parameters.heartbeat_interval.min(default_interval),
+            base_timeout: parameters.heartbeat_interval.max(default_interval)
+                * parameters.missed_heartbeat_limit,
             peers: BTreeMap::new(),
             counter: 0,
             last_sent_state: None,
@@ -287,7 +290,7 @@ impl Peers {
         resend_interval: Duration,
     ) -> Vec<PublicKey> {
         let now = clock.get_time();
-        let base_timeout = self.get_heartbeat_interval() * self.missed_heartbeat_limit;
+        let base_timeout = self.scale_to_peer_count(self.base_timeout);
         let mut resend_keys = Vec::new();
         for (key, peer) in &mut self.peers {
             // A retransmission after packet loss delays a heartbeat by more than a round trip.
@@ -366,8 +369,12 @@ impl Peers {
     }
 
     fn get_heartbeat_interval(&self) -> Duration {
+        self.scale_to_peer_count(self.base_interval)
+    }
+
+    fn scale_to_peer_count(&self, duration: Duration) -> Duration {
         let peer_count = u32::try_from(self.peers.len()).unwrap_or(u32::MAX);
-        self.base_interval * peer_count.max(FULL_RATE_PEER_COUNT) / FULL_RATE_PEER_COUNT
+        duration * peer_count.max(FULL_RATE_PEER_COUNT) / FULL_RATE_PEER_COUNT
     }
 
     /// Returns the time until the wall clock next reaches a multiple of the interval. All validators

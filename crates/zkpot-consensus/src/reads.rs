@@ -6,8 +6,8 @@ use std::sync::Arc;
 use borsh::BorshSerialize;
 use bytes::Bytes;
 use zkpot_ledger::{
-    CertifiedState, Configuration, FinalHeader, LedgerState, PublicKey, Round, SignatureScheme,
-    StateSnapshot, Transaction, TransactionId,
+    CertifiedState, Configuration, FinalHeader, Header, LedgerState, PublicKey, Round,
+    SignatureScheme, StateSnapshot, Transaction, TransactionId,
 };
 
 use crate::fork_search::{HeaderComparison, compare_header};
@@ -36,6 +36,10 @@ pub(crate) enum Query {
         ids: Vec<TransactionId>,
     },
     OwnTransactions {
+        round: Round,
+        ids: Vec<TransactionId>,
+    },
+    OwnHeaders {
         round: Round,
         ids: Vec<TransactionId>,
     },
@@ -87,6 +91,7 @@ pub struct ReadResult(pub(crate) QueryResult);
 pub(crate) enum QueryResult {
     Reply(PublicKey, Box<Message>),
     OwnTransactions(Vec<(TransactionId, Transaction)>),
+    OwnHeaders(Round, Vec<(TransactionId, Header)>),
     /// The transactions of a round, before which the scanned rounds are empty. `None` if the first
     /// record could not be read.
     NextTransactions(Option<(Round, MissingIds)>),
@@ -118,6 +123,11 @@ impl Read {
             Query::OwnTransactions { round, ids } => {
                 let read = |id| Some((id, history.read_transaction(round, id)?));
                 QueryResult::OwnTransactions(ids.into_iter().filter_map(read).collect())
+            }
+            Query::OwnHeaders { round, ids } => {
+                let read =
+                    |id| Some((id, history.read_transaction(round, id)?.get_header().clone()));
+                QueryResult::OwnHeaders(round, ids.into_iter().filter_map(read).collect())
             }
             Query::NextTransactions { first_round, last_round } => QueryResult::NextTransactions(
                 find_next_transactions(history, first_round, last_round),

@@ -98,6 +98,8 @@ pub(crate) struct Recovery {
     recovered_round: Round,
     retry: Backoff,
     last_relay: Option<PublicKey>,
+    /// For each responder, the relays that were asked after the one of its last relayed answer.
+    pending_relays: BTreeMap<PublicKey, Vec<PublicKey>>,
 }
 
 impl Recovery {
@@ -141,6 +143,13 @@ impl Recovery {
         let is_provisional = answer_context.map_or(source == responder, |each| each.is_provisional);
         // Any peer can obtain the answer. A faulty one must not become the source by replaying it.
         let source = if context.peers.is_reachable(&responder) { responder } else { source };
+        if source != responder {
+            let relays = self.pending_relays.entry(responder).or_default();
+            let Some(index) = relays.iter().position(|relay| *relay == source) else {
+                return Ok(());
+            };
+            relays.drain(..=index);
+        }
         let monotonic = context.clock.get_time();
         let received = ReceivedAnswer {
             answer,
@@ -208,6 +217,9 @@ impl Recovery {
                 // Rule R4 [M]: with exactly a quorum up, one broken link must not block recovery.
                 let relay = self.last_relay.filter(|_| !is_reachable);
                 send_request(relay.unwrap_or(responder), responder, context);
+                let relays = self.pending_relays.entry(responder).or_default();
+                relays.retain(|other| Some(*other) != relay);
+                relays.extend(relay);
             }
         }
         false

@@ -6,7 +6,10 @@ mod synchronization;
 use std::sync::Arc;
 use std::time::Duration;
 
-use zkpot_ledger::{BenchmarkDigest, FinalHeader, LedgerState, PublicKey, Round, TransactionId};
+use zkpot_ledger::{
+    BenchmarkDigest, FinalHeader, LedgerState, PublicKey, Round, Transaction, TransactionId,
+};
+use zkpot_model::Statement;
 
 use crate::backfill::Backfill;
 use crate::catch_up::CatchUp;
@@ -125,6 +128,12 @@ impl Replica {
     /// give unverified votes before their first verdict (rule A4).
     pub fn set_benchmark_stored(&mut self, digest: BenchmarkDigest) {
         self.rounds.iter_mut().for_each(|round| round.handle_stored_benchmark(digest));
+    }
+
+    /// Sets the test of whether a proof of a statement can have a number of bytes. A proof that fails it
+    /// is not stored before its verdict (rule A4). By default every length passes.
+    pub fn set_proof_length_check(&mut self, is_valid: fn(&Statement, usize) -> bool) {
+        self.context.is_proof_length_valid = is_valid;
     }
 
     /// Returns whether a round whose deadline has passed would wait for a request of time `arrival`.
@@ -277,6 +286,11 @@ impl Replica {
             Event::ReadCompleted(ReadResult(QueryResult::OwnTransactions(transactions))) => {
                 self.backfill.handle_own_transactions(transactions, context);
             }
+            Event::ReadCompleted(ReadResult(QueryResult::OwnHeaders(round, headers))) => {
+                if let Some(round) = self.rounds.get_mut(round) {
+                    round.restore_headers(headers);
+                }
+            }
             Event::ReadCompleted(ReadResult(QueryResult::NextTransactions(result))) => {
                 self.backfill.handle_scan(result, context);
             }
@@ -401,15 +415,32 @@ impl Replica {
                 }
             }
             Verdict::Invalid if self.backfill.is_missing(round, &id) => {
-                tracing::error!(round, %id, "a quorum admitted an invalid proof");
-                self.reporter.stop_reporting(round, id, effects);
+                self.stop_reporting(round, id, (!is_stored).then_some(transaction));
+            }
+            Verdict::Invalid if !is_stored && let Some(open_round) = open_round => {
+                open_round.keep_rejected(id, transaction);
             }
             Verdict::Failed => self.backfill.retry_transaction(round, id, &self.context),
             _ => {}
         }
-        if let Some(open_round) = open_round {
+        if let Some(open_round) = self.rounds.get_mut(round) {
             open_round.handle_verdict(id, verdict, &mut self.context);
         }
+    }
+
+    /// Rule P2. `transaction` is stored as evidence, unless it is `None`.
+    fn stop_reporting(
+        &mut self,
+        round: Round,
+        id: TransactionId,
+        transaction: Option<Transaction>,
+    ) {
+        tracing::error!(round, %id, "a quorum admitted an invalid proof");
+        if let Some(transaction) = transaction {
+            self.context.effects.queue_write(Write::Transaction(round, id, transaction));
+            self.rounds.get_mut(round).into_iter().for_each(|round| round.mark_stored(id));
+        }
+        self.reporter.stop_reporting(round, id, &mut self.context.effects);
     }
 
     /// Takes every step that has become possible, until none is left.
@@ -439,6 +470,9 @@ impl Replica {
                 self.handle_input(self.context.checker.check_event(event), now);
             }
             LocalEvent::Verdict(id, verdict) => self.handle_verdict(id, verdict),
+            LocalEvent::InvalidAdmission(round, id, transaction) => {
+                self.stop_reporting(round, id, transaction);
+            }
             LocalEvent::VoteSent(round, id) => {
                 self.rounds
                     .get_mut(round)
@@ -476,7 +510,9 @@ impl Replica {
         }
         // Rule R11 [M]: retired keys could also forge a decision, or the answers that end recovery.
         let (is_seeking_state, context) = (self.state_fetcher.is_active(), &mut self.context);
-        if is_stored
+        let is_due = !self.rounds.get_next().scope.wait_for_own_deadline(context);
+        if is_due
+            && is_stored
             && !(is_seeking_state && context.is_recovering)
             && let Some((record, state)) = self.rounds.take_decided_record(&self.ledger)
         {
@@ -499,7 +535,7 @@ impl Replica {
             self.reporter.handle_recovery_ended(final_round);
         }
         let next_round = self.rounds.get_next();
-        if is_stored && !is_seeking_state {
+        if is_due && is_stored && !is_seeking_state {
             self.catch_up.request_records(final_round, next_round.is_voting(context), context);
         }
         self.history_fetcher.request_page(context);

@@ -75,6 +75,11 @@ impl Verifications {
         self.proof_bytes
     }
 
+    pub fn count_backfill_bytes(&self) -> usize {
+        let jobs = self.jobs.values().filter(|(job, _)| job.priority == Priority::Backfill);
+        jobs.map(|(job, _)| job.transaction.proof.len()).sum()
+    }
+
     /// Returns the number of backfill jobs that the host is working on.
     pub fn get_running_backfill_count(&self) -> usize {
         self.running_backfill_ids.len()

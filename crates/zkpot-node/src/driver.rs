@@ -12,6 +12,7 @@ use zkpot_consensus::{
     Effect, Event, Message, Replica, RequestId, Response, Status, Timestamp, Write,
 };
 use zkpot_ledger::{Balances, LedgerState, Outcome, PublicKey, Round, UnsupportedRules};
+use zkpot_model::{MAX_ROW_COUNT, Statement};
 
 use crate::MessageDecorator;
 use crate::arrival::ArrivalWatermark;
@@ -69,7 +70,8 @@ pub(crate) struct Driver {
 }
 
 impl Driver {
-    pub fn new(replica: Replica, inbox: Inbox, services: Services) -> Self {
+    pub fn new(mut replica: Replica, inbox: Inbox, services: Services) -> Self {
+        replica.set_proof_length_check(is_proof_length_valid);
         let (ledger, reported_round) = (replica.get_ledger(), replica.get_status().reported_round);
         Self {
             unconfirmed_rounds: (reported_round + 1..=ledger.get_round()).collect(),
@@ -392,6 +394,14 @@ impl Driver {
             self.replica.set_benchmark_stored(digest);
         }
     }
+}
+
+/// Returns whether `length` is that of a proof on as many rows as the score of `statement` counts.
+fn is_proof_length_valid(statement: &Statement, length: usize) -> bool {
+    let Statement { context, shape, score, .. } = statement;
+    let row_count = score.get_positive_count() + score.get_negative_count();
+    (1..=MAX_ROW_COUNT as u64).contains(&row_count)
+        && length == zkpot_proof::get_proof_length(shape, row_count as usize, context.proof_version)
 }
 
 fn log_changes(old: &Status, new: &Status) {

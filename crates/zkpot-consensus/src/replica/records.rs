@@ -52,6 +52,9 @@ impl Replica {
                 self.conflicting_header = Some(Arc::new(header));
                 break;
             }
+            if self.rounds.get_next().scope.wait_for_own_deadline(&mut self.context) {
+                break;
+            }
             let state = self.ledger.apply_record(&record)?;
             self.apply_record(FinalRecord { record, certificate }, state);
             self.catch_up.record_progress(peer, self.context.clock.get_time());

@@ -23,7 +23,8 @@ use std::sync::Arc;
 
 use zkpot_ledger::claims::View;
 use zkpot_ledger::{
-    BenchmarkDigest, LedgerState, PublicKey, RoundContext, SignedIntent, TransactionId,
+    BenchmarkDigest, Header, LedgerState, PublicKey, RoundContext, SignedIntent, Transaction,
+    TransactionId,
 };
 
 use self::admission::{AdmissionContext, Admitter};
@@ -189,6 +190,21 @@ impl OpenRound {
         admitter.handle_verdict(id, verdict, &mut round);
     }
 
+    /// Keeps the invalid `transaction`, which is not stored, in case a quorum admits it (rule P2).
+    pub fn keep_rejected(&mut self, id: TransactionId, transaction: Transaction) {
+        self.admitter.keep_rejected(id, transaction);
+    }
+
+    /// Notes that the write of the transaction `id` has been issued.
+    pub fn mark_stored(&mut self, id: TransactionId) {
+        self.store.stored_ids.insert(id);
+    }
+
+    /// Counts the stored transactions with `headers` toward their senders' limits (rule A8).
+    pub fn restore_headers(&mut self, headers: Vec<(TransactionId, Header)>) {
+        headers.iter().for_each(|(id, header)| self.admitter.restore_transaction(*id, header));
+    }
+
     /// Sends the round's state to `peer` if its heartbeat shows that it has just opened the round.
     pub fn handle_heartbeat(&mut self, peer: PublicKey, context: &mut Context) {
         if !context.peers.is_lagging(&peer, self.scope.get_round())
@@ -228,6 +244,9 @@ impl OpenRound {
             false => Response::Refused(Refusal::Sealed { round }),
         };
         self.admitter.end_requests(get_response, context);
+        for id in recorded_ids.as_slice().iter().filter(|id| !self.store.is_admitted(id)) {
+            self.admitter.report_if_invalid(*id, &self.scope, context);
+        }
         [self.store.stored_ids, self.store.verified_ids]
     }
 
@@ -240,7 +259,13 @@ impl OpenRound {
     fn restore_entry(&mut self, entry: JournalEntry) {
         let Self { scope, store, decider, .. } = self;
         match entry {
-            JournalEntry::Admission(admission) => store.insert_admission(admission, scope),
+            JournalEntry::Admission(admission) => {
+                self.admitter.restore_transaction(
+                    admission.certificate.claim.transaction_id,
+                    &admission.header,
+                );
+                store.insert_admission(admission, scope);
+            }
             // Damage to the disk may have removed an admission. Rule R5 then restores the manifest.
             JournalEntry::IdSet(ids) if !ids.as_slice().iter().all(|id| store.is_admitted(id)) => {}
             JournalEntry::IdSet(ids) => drop(store.id_sets.pin_id_set(ids)),

@@ -1,6 +1,7 @@
 //! The facts of one open round that never change, and its outputs.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use zkpot_ledger::{Committee, PublicKey, Round, RoundContext};
 
@@ -9,6 +10,7 @@ use crate::context::Context;
 use crate::message::{Message, RoundMessage};
 use crate::refusal::Refusal;
 use crate::storage::{JournalEntry, Write};
+use crate::timer::Timer;
 use crate::timestamp::{Timestamp, convert_to_ms};
 
 pub(crate) struct RoundScope {
@@ -51,6 +53,18 @@ impl RoundScope {
     pub fn is_within_skew(&self, arrival: Timestamp, context: &Context) -> bool {
         let skew_ms = convert_to_ms(context.parameters.max_clock_skew);
         context.clock.remove_jump(arrival).wall_ms < self.get_deadline_ms().saturating_add(skew_ms)
+    }
+
+    /// Returns whether the deadline is ahead by at most `max_clock_skew`, and then sets its timer. The
+    /// own clock may be the right one, so the round must not become final here yet (rule S1).
+    pub fn wait_for_own_deadline(&self, context: &mut Context) -> bool {
+        let lead_ms = self.get_deadline_ms().saturating_sub(context.clock.get_wall_ms());
+        let is_waiting = (1..=convert_to_ms(context.parameters.max_clock_skew)).contains(&lead_ms);
+        if is_waiting {
+            let deadline = context.clock.get_time() + Duration::from_millis(lead_ms);
+            context.clock.set_timer(Timer::Deadline, deadline);
+        }
+        is_waiting
     }
 
     pub fn is_in_committee(&self) -> bool {

@@ -10,8 +10,9 @@ use super::OpenRound;
 use super::sealing::ClosingLimit;
 use crate::backfill::Backfill;
 use crate::context::Context;
+use crate::reads::Query;
 use crate::timestamp::convert_to_ms;
-use crate::{JournalEntry, RoundSummary};
+use crate::{Effect, JournalEntry, Read, RoundSummary};
 
 pub(crate) struct OpenRounds {
     rounds: [OpenRound; 2],
@@ -75,6 +76,13 @@ impl OpenRounds {
         // Its own manifest and ballots count again, as they do for any peer that receives them.
         for round in self.iter() {
             round.resend_closing_state(&[context.own_key], context);
+            // Rule A8: only an admission has its sender in the journal.
+            let ids = round.store.stored_ids.iter().filter(|id| !round.store.is_admitted(id));
+            let ids: Vec<_> = ids.copied().collect();
+            if !ids.is_empty() {
+                let query = Query::OwnHeaders { round: round.scope.get_round(), ids };
+                context.effects.emit_effect(Effect::Read(Read(query)));
+            }
         }
     }
 

@@ -342,3 +342,19 @@ fn invalid_proofs_exhaust_a_banks_limit_and_do_not_delay_the_round() {
     assert_eq!(response, Response::Refused(Refusal::SubmissionLimit));
     assert_eq!(cluster.wait_for_report(1, milliseconds(50)), []);
 }
+
+#[test]
+fn a_restart_keeps_the_limit_of_a_bank() {
+    let mut cluster = Cluster::start(4);
+    let transactions: Vec<_> =
+        (0..9).map(|score| cluster.consortium.sign_submission(0, 1, score, VALID_PROOF)).collect();
+    for (saved, unadmitted) in transactions[..4].iter().zip(&transactions[4..8]) {
+        cluster.save(saved);
+        cluster.request_vote(1, unadmitted);
+    }
+    cluster.restart(1);
+    cluster.run_for(seconds(1));
+    let response = cluster.request_vote(1, &transactions[8]);
+    assert_eq!(response, Response::Refused(Refusal::SubmissionLimit));
+    assert!(extract_vote(&cluster.request_vote(1, &transactions[7])).is_some());
+}

@@ -205,3 +205,38 @@ fn a_restarted_validator_verifies_its_stored_proofs_again_before_it_reports() {
     cluster.deliver(0, Event::BenchmarkAvailable(cluster.genesis.schedule[0].digest));
     assert_eq!(cluster.wait_for_report(1, seconds(1)).len(), saved_count + 1);
 }
+
+#[test]
+fn proofs_that_await_a_benchmark_do_not_delay_the_fetch_of_an_admitted_transaction() {
+    const PROOF_LENGTH: usize = 1 << 20;
+    let mut cluster = Cluster::start(4);
+    cluster.parameters.max_pending_proof_bytes = 2 * PROOF_LENGTH;
+    cluster.nodes[3].has_benchmark = false;
+    cluster.restart(3);
+    cluster.run_for(seconds(1));
+    for bank_index in 0..2 {
+        let proof = vec![0; PROOF_LENGTH].into();
+        let transaction = cluster.consortium.sign_submission(bank_index, 1, 50, proof);
+        let response = cluster.request_vote(3, &transaction);
+        assert_eq!(response, Response::Refused(Refusal::BenchmarkUnavailable));
+    }
+    // Without `BenchmarkAvailable`, those two keep waiting, as if for a later round's benchmark.
+    cluster.nodes[3].has_benchmark = true;
+    let id = cluster.save_at(0..3, &cluster.sign_submission(2, 1));
+    cluster.run_until(seconds(10), |cluster| cluster.has_transaction(3, 1, id));
+}
+
+#[test]
+fn a_proof_of_the_wrong_length_is_not_stored() {
+    let mut cluster = Cluster::start(4);
+    cluster.save(&cluster.sign_submission(0, 1));
+    cluster.get_replica(0).set_proof_length_check(|_, length| length == INVALID_PROOF.len());
+    let actual = [(1, INVALID_PROOF), (2, vec![0; 1 << 20].into())].map(|(bank_index, proof)| {
+        let bank = Bank::new(cluster.consortium.sign_submission(bank_index, 1, 50, proof));
+        let request_id =
+            cluster.stream_request(0, 1, bank.build_request(&cluster, 0), Duration::ZERO);
+        assert_eq!(cluster.wait_for_response(request_id), Response::Refused(Refusal::InvalidProof));
+        cluster.has_transaction(0, 1, bank.id)
+    });
+    assert_eq!(actual, [true, false]);
+}

@@ -4,7 +4,7 @@ use std::ops::Range;
 
 use zkpot_consensus::{Refusal, Response};
 
-use crate::cluster::{Cluster, ROUND_DURATION, milliseconds, seconds};
+use crate::cluster::{Cluster, INVALID_PROOF, ROUND_DURATION, milliseconds, seconds};
 
 const HOUR_MS: i64 = 3_600_000;
 
@@ -96,5 +96,29 @@ fn a_start_during_a_short_jump_closes_at_most_one_round_early() {
         set_offsets(&mut cluster, restarted_indexes, 0);
         cluster.run_for(seconds(10));
         assert!(cluster.get_status(3).final_round <= 1);
+    }
+}
+
+#[test]
+fn a_round_is_not_final_before_the_deadline_of_a_clock_within_the_skew() {
+    let mut cluster = Cluster::start(4);
+    set_offsets(&mut cluster, 0..3, 1_900);
+    cluster.run_to(ROUND_DURATION - milliseconds(100));
+    let transaction = cluster.consortium.sign_submission(0, 1, 50, INVALID_PROOF);
+    assert_eq!(cluster.request_vote(3, &transaction), Response::Refused(Refusal::InvalidProof));
+    assert_final_on_schedule(&mut cluster, 1);
+}
+
+#[test]
+fn a_validator_with_its_own_heartbeat_interval_keeps_its_quorum() {
+    for interval in [milliseconds(50), seconds(1)] {
+        let mut cluster = Cluster::start(4);
+        cluster.parameters.heartbeat_interval = interval;
+        cluster.restart(0);
+        cluster.run_for(seconds(2));
+        for _ in 0..100 {
+            cluster.run_for(milliseconds(37));
+            assert!(cluster.get_status(0).has_quorum, "{interval:?}");
+        }
     }
 }

@@ -238,3 +238,32 @@ fn relays_no_answer_that_is_longer_than_a_correct_one() {
     });
     assert_eq!(relay_counts, [1, 0]);
 }
+
+#[test]
+fn a_faulty_relay_does_not_block_recovery_while_a_link_is_down() {
+    let mut cluster = Cluster::start(4);
+    cluster.drop_messages(|_, _, message| {
+        matches!(message, Message::Round(_, RoundMessage::Inventory(_)))
+    });
+    let admission = Bank::new(cluster.sign_submission(0, 1)).collect_votes(&mut cluster, 0..4);
+    assert_eq!(count_acks(&mut cluster, &admission, [1]), 1);
+    let answer = Rc::new(RefCell::new(None));
+    let observed_answer = Rc::clone(&answer);
+    // Validator 3 serves nothing but copies of the answer of validator 1, which 0 cannot reach.
+    cluster.drop_messages(move |from, to, message| {
+        if from == 1 && matches!(message, Message::RecoveryAnswer(..)) {
+            observed_answer.replace(Some(message.clone()));
+        }
+        from + to == 1 || from == 3 && !matches!(message, Message::Heartbeat(_))
+    });
+    cluster.wipe(0);
+    let end = cluster.now + seconds(20);
+    cluster.one_way_delay = milliseconds(20);
+    while cluster.get_status(0).is_recovering {
+        assert!(cluster.step(end), "validator 0 is still recovering");
+        let copy = answer.borrow().clone();
+        copy.into_iter()
+            .for_each(|copy| cluster.deliver(0, Event::Message(cluster.get_key(3), copy)));
+    }
+    assert_eq!(cluster.get_status(0).open_rounds[0].admitted_count, 1);
+}

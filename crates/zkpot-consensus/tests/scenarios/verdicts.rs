@@ -1,6 +1,6 @@
 //! Validators whose verdicts on one proof differ (rule P2).
 
-use zkpot_consensus::{Refusal, Response};
+use zkpot_consensus::{Message, Refusal, Response};
 
 use crate::bank::Bank;
 use crate::cluster::{Cluster, INVALID_PROOF, ROUND_DURATION, milliseconds, seconds};
@@ -68,4 +68,24 @@ fn a_failed_verifier_is_neither_an_invalid_proof_nor_a_vote() {
     assert!(!cluster.has_transaction(3, 1, id));
     cluster.nodes[3].is_verifier_working = true;
     cluster.run_until(seconds(2), |cluster| cluster.has_transaction(3, 1, id));
+}
+
+#[test]
+fn a_validator_stops_reporting_and_keeps_a_proof_that_it_rejected_before_its_admission() {
+    for has_admission in [true, false] {
+        let mut cluster = Cluster::start(4);
+        cluster.nodes[..3].iter_mut().for_each(|node| node.wrong_verdict_count = usize::MAX);
+        cluster.drop_messages(move |_, to, message| match message {
+            Message::Transactions(..) => true,
+            Message::Round(..) => to == 3 && !has_admission,
+            _ => false,
+        });
+        let transaction = cluster.consortium.sign_submission(0, 1, 50, INVALID_PROOF);
+        assert_eq!(cluster.request_vote(3, &transaction), Response::Refused(Refusal::InvalidProof));
+        let id = cluster.save_at(0..3, &transaction);
+        cluster.run_to(3 * ROUND_DURATION + seconds(5));
+        let status = cluster.get_status(3);
+        assert_eq!((status.invalid_admission, cluster.nodes[3].reported_round), (Some((1, id)), 0));
+        assert!(cluster.has_transaction(3, 1, id));
+    }
 }

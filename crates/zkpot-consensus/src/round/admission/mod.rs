@@ -11,7 +11,8 @@ use std::time::Duration;
 
 use zkpot_ledger::claims::{Ack, UnverifiedVote, Vote};
 use zkpot_ledger::{
-    Admission, BodyKind, Intent, Progress, SignedIntent, Threshold, Transaction, TransactionId,
+    Admission, BodyKind, Header, Intent, Progress, SignedIntent, Threshold, Transaction,
+    TransactionId,
 };
 
 use self::open_votes::OpenVotes;
@@ -35,6 +36,9 @@ const MAX_WAITING_REQUEST_COUNT: usize = 4;
 /// Votes whose verdicts time out within this long of each other share one wake-up.
 const VERDICT_TIMER_SLACK: Duration = Duration::from_millis(2);
 
+/// The most bytes of invalid proofs that a round keeps in memory, in case a quorum admits one.
+const MAX_REJECTED_PROOF_BYTES: usize = 16 << 20;
+
 /// What admission uses of its round and its replica.
 pub(super) struct AdmissionContext<'a> {
     pub scope: &'a RoundScope,
@@ -48,6 +52,7 @@ pub(super) struct AdmissionContext<'a> {
 struct AcceptedTransaction {
     sender: SenderKey,
     priority: Priority,
+    has_valid_length: bool,
     /// `None` while its proof is queued or awaits the benchmark.
     verdict: Option<Verdict>,
 }
@@ -70,6 +75,9 @@ pub(super) struct Admitter {
     open_votes: OpenVotes,
     /// When the requests for each transaction stop waiting for its verdict (rule A5).
     verdict_timeouts: BTreeSet<(Duration, TransactionId)>,
+    /// Invalid transactions that are not stored, and the bytes of their proofs (rule P2).
+    rejected_transactions: BTreeMap<TransactionId, Transaction>,
+    rejected_proof_bytes: usize,
     /// Whether the host or a verdict has shown that the round's benchmark is stored.
     pub has_benchmark: bool,
 }
@@ -97,11 +105,8 @@ impl Admitter {
     /// Returns whether each transaction that was on time here, or has a vote of this validator, is
     /// admitted or invalid (rule S2 [M]).
     pub fn has_admitted_all(&self, store: &RoundStore) -> bool {
-        let is_invalid = |id| {
-            self.transactions.get(id).is_some_and(|entry| entry.verdict == Some(Verdict::Invalid))
-        };
         let mut ids = self.senders.iterate_on_time_ids().chain(&store.stored_ids);
-        ids.all(|id| store.is_admitted(id) || is_invalid(id))
+        ids.all(|id| store.is_admitted(id) || self.is_invalid(id))
     }
 
     /// Votes now or after the verdict, unless it returns a refusal.
@@ -237,7 +242,43 @@ impl Admitter {
         let admission = Admission { header, certificate };
         round.scope.write_journal(JournalEntry::Admission(admission.clone()), round.context);
         round.store.insert_admission(admission, round.scope);
+        self.report_if_invalid(id, round.scope, round.context);
         id
+    }
+
+    /// Tells the replica if the admitted transaction `id` has been found invalid (rule P2).
+    pub fn report_if_invalid(
+        &mut self,
+        id: TransactionId,
+        scope: &RoundScope,
+        context: &mut Context,
+    ) {
+        if self.is_invalid(&id) {
+            let transaction = self.rejected_transactions.remove(&id);
+            context.effects.notify_replica(LocalEvent::InvalidAdmission(
+                scope.get_round(),
+                id,
+                transaction,
+            ));
+        }
+    }
+
+    /// Keeps the invalid `transaction` until the round is final, if there is room.
+    pub fn keep_rejected(&mut self, id: TransactionId, transaction: Transaction) {
+        let byte_count = self.rejected_proof_bytes + transaction.proof.len();
+        if byte_count <= MAX_REJECTED_PROOF_BYTES {
+            self.rejected_proof_bytes = byte_count;
+            self.rejected_transactions.insert(id, transaction);
+        }
+    }
+
+    /// Counts a transaction of an earlier run of the process toward its sender's limit (rule A8).
+    pub fn restore_transaction(&mut self, id: TransactionId, header: &Header) {
+        self.senders.restore_transaction(header.into(), id);
+    }
+
+    fn is_invalid(&self, id: &TransactionId) -> bool {
+        self.transactions.get(id).is_some_and(|entry| entry.verdict == Some(Verdict::Invalid))
     }
 
     /// Handles an intent whose signature has been checked (rule S2).
@@ -308,7 +349,12 @@ impl Admitter {
         let sender = SenderKey::from(transaction.get_header());
         let priority =
             self.senders.charge_transaction(sender, id, transaction.proof.len(), round.context)?;
-        let accepted = AcceptedTransaction { sender, priority, verdict: None };
+        let statement =
+            round.scope.rules.get_configuration().build_statement(transaction.get_header());
+        let has_valid_length = statement.is_none_or(|statement| {
+            (round.context.is_proof_length_valid)(&statement, transaction.proof.len())
+        });
+        let accepted = AcceptedTransaction { sender, priority, has_valid_length, verdict: None };
         let mut due_at = arrival.monotonic;
         if self.may_vote_unverified(accepted, requester, round) {
             due_at += compute_queue_delay(&id, round.scope, round.context);
@@ -352,6 +398,7 @@ impl Admitter {
             && accepted.priority == Priority::Receipt
             && round.scope.rules.get_configuration().has_version_3_rules()
             && round.context.effects.has_capacity()
+            && accepted.has_valid_length
             // A single validator's certificate has no room for an unverified vote.
             && committee.get_required_count(Threshold::OneCorrect) < committee.get_quorum_size()
     }

@@ -1,7 +1,7 @@
 //! What each sender has shown in one round: which transactions were on time (rules A1 and A2), and
 //! how much work it has caused (rule A8).
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use zkpot_ledger::{BodyKind, Header, PublicKey, TransactionId};
 
@@ -44,6 +44,8 @@ enum Punctuality {
 struct Sender {
     seen_ids: Vec<(TransactionId, Punctuality)>,
     accepted_ids: Vec<TransactionId>,
+    /// Those that an earlier run of the process stored or admitted, and this one has not accepted.
+    restored_ids: BTreeSet<TransactionId>,
     has_sent_invalid_proof: bool,
 }
 
@@ -115,8 +117,12 @@ impl Senders {
         proof_length: usize,
         context: &Context,
     ) -> Result<Priority, Refusal> {
-        let Sender { accepted_ids, has_sent_invalid_proof, .. } = self.0.entry(key).or_default();
-        if accepted_ids.len() >= context.parameters.max_transactions_per_sender {
+        let Sender { accepted_ids, restored_ids, has_sent_invalid_proof, .. } =
+            self.0.entry(key).or_default();
+        if !restored_ids.contains(&id)
+            && accepted_ids.len() + restored_ids.len()
+                >= context.parameters.max_transactions_per_sender
+        {
             return Err(Refusal::SubmissionLimit);
         }
         let is_demoted = *has_sent_invalid_proof
@@ -126,8 +132,13 @@ impl Senders {
         if !context.has_proof_capacity(proof_length, priority) {
             return Err(Refusal::Overloaded);
         }
+        restored_ids.remove(&id);
         accepted_ids.push(id);
         Ok(priority)
+    }
+
+    pub fn restore_transaction(&mut self, key: SenderKey, id: TransactionId) {
+        self.0.entry(key).or_default().restored_ids.insert(id);
     }
 
     pub fn record_invalid_proof(&mut self, key: SenderKey) {
