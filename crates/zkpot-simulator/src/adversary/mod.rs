@@ -249,6 +249,14 @@ impl Adversary {
             attacker.send_after(0, sender, victims, Message::clone(message));
             monitor.coverage.increment(Counter::MessageReplayed);
         }
+        // A liar is rarely asked for two snapshots, so it obtains one to serve later.
+        if attacker.behaviors.contains(Behavior::LieInCatchUp)
+            && self.old_snapshot.is_none()
+            && monitor.get_ledger().get_round() > 0
+            && let Some(sender) = attacker.byzantine.iter().next()
+        {
+            attacker.send_after(0, sender, attacker.correct, Message::SnapshotRequest(1));
+        }
         let round = monitor.get_ledger().get_round() + attacker.random.random_range(1..=2);
         if attacker.draw_behavior(Behavior::CloseEarly, 0.1) {
             self.attack_round(round, monitor, |attack| {
