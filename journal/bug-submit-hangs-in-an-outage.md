@@ -8,7 +8,7 @@
 
 **Fix.** That read has the timeout of the submission, and then gives `unreachable` or `no_quorum`. If an earlier submission of the model to
 the round may be recorded, that one is sent again instead. Python's `submit` limits only its first read, so that a short outage does not end
-a wait for a holdout. `prove`, `verify` and `benchmark fetch` have no retry time, and still wait.
+a wait for a holdout. `prove`, `verify` and `benchmark fetch` fail at once if at most f validators answer.
 
 **Tests.** `a_submission_that_needs_a_record_is_refused_in_an_outage`.
 

@@ -35,6 +35,13 @@ def test_second_run_gets_the_same_receipts(devnet, benchmark):
     assert len(list(config.parent.glob("state/submissions/1/*.transaction"))) == 2
 
 
+def test_second_run_ignores_a_submission_for_a_later_round(devnet, benchmark):
+    config = devnet.allocate_config()
+    (config.parent / "state/submissions/50").mkdir(parents=True)
+    first, second = (Bank(config).submit(create_model(benchmark)) for _ in range(2))
+    assert first == second
+
+
 def test_second_run_saves_the_registered_model(devnet, benchmark, tmp_path):
     config, model = devnet.allocate_config(), create_model(benchmark)
     Bank(config).register(create_model(benchmark))

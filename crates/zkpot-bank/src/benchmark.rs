@@ -11,7 +11,10 @@ pub async fn fetch_benchmark(session: &Session, round: Round) -> Result<Benchmar
     let client = session.get_client();
     let scheduled = match client.get_configuration(round) {
         configuration if !configuration.has_curators() => configuration.get_benchmark(round),
-        _ => client.fetch_round_benchmark(round).await?.map(|benchmark| benchmark.scheduled),
+        _ => {
+            client.check_benchmark_source(round).await?;
+            client.fetch_round_benchmark(round).await?.map(|benchmark| benchmark.scheduled)
+        }
     };
     Ok(session.load_benchmark(scheduled.ok_or(BankError::NoBenchmark(round))?.digest).await?)
 }

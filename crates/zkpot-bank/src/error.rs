@@ -2,6 +2,7 @@
 //!
 //! [`SendReport`]: crate::SendReport
 
+use zkpot_api::ErrorCode;
 use zkpot_client::{ReadError, SessionError};
 use zkpot_files::FileError;
 use zkpot_ledger::{
@@ -18,9 +19,9 @@ pub enum BankError {
          not been added yet"
     )]
     UnknownBank { key: PublicKey, round: Round },
-    /// Nothing was sent, because a read failed. `is_reachable` is false if no validator answered.
+    /// Nothing was sent, because a read failed. `code` is `None` if no validator answered.
     #[error("{message}")]
-    Unavailable { round: Round, is_reachable: bool, message: String },
+    Unavailable { round: Round, code: Option<ErrorCode>, message: String },
     #[error("{cause}")]
     ModelTooLarge { round: Round, cause: HeaderError },
     #[error("{0}; expected the output of `zkpot model train` or `zkpot model import`")]
@@ -85,6 +86,11 @@ pub enum BankError {
 }
 
 impl BankError {
+    /// Returns whether a submission ended because the validators lack the benchmark's rows.
+    pub fn is_benchmark_unavailable(&self) -> bool {
+        matches!(self, Self::Unavailable { code: Some(ErrorCode::BenchmarkUnavailable), .. })
+    }
+
     /// Returns the error of an operation for `round` that followed `synchronization`. If that failed,
     /// the configuration may be outdated, so an error that depends on it is reported as the outage.
     pub(crate) fn apply_synchronization(
@@ -109,7 +115,7 @@ impl BankError {
             ),
             _ => return self,
         };
-        Self::Unavailable { round, is_reachable, message }
+        Self::Unavailable { round, code: is_reachable.then_some(ErrorCode::NoQuorum), message }
     }
 }
 

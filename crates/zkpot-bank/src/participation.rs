@@ -256,11 +256,10 @@ impl Bank {
     }
 
     fn find_equal_model(&self, model_file: &ModelFile) -> Result<Option<ModelFile>, BankError> {
-        let (round, send_log) = (self.session.get_next_round(), self.session.get_send_log());
+        let round = self.session.get_next_round();
         let mut commitments = Vec::new();
         for kind in [TransactionKind::Registration, TransactionKind::Submission] {
-            let Some(last_round) = send_log.list_rounds(kind)?.pop() else { continue };
-            commitments.extend(self.list_commitments(kind, last_round)?);
+            commitments.extend(self.list_last_commitments(kind)?);
         }
         let commitment = self.compute_commitment(round, model_file.get_private_model());
         if commitment.is_ok_and(|commitment| commitments.contains(&commitment)) {

@@ -65,6 +65,8 @@ impl Bank {
         round: Option<Round>,
     ) -> Result<Transaction, BankError> {
         let prove = |round| async move {
+            let check = self.get_client().check_benchmark_source(round).await;
+            check.map_err(|error| self.explain_read_error(error, round))?;
             let benchmark = self.fetch_round_benchmark(round).await?;
             Ok(self.create_submission(round, benchmark, model).await?.0)
         };

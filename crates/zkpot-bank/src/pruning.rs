@@ -129,12 +129,12 @@ impl Bank {
         }
         for kind in [TransactionKind::Registration, TransactionKind::Submission] {
             let rounds = self.session.get_send_log().list_rounds(kind)?;
-            // The last submission also names the seed that a second run reuses.
-            let last_round = rounds.last().filter(|_| kind == TransactionKind::Submission);
-            for &later in rounds.iter().filter(|r| **r > round).chain(last_round) {
+            for later in rounds.into_iter().filter(|later| *later > round) {
                 commitments.extend(self.list_commitments(kind, later)?);
             }
         }
+        // The last submission also names the seed that a second run reuses.
+        commitments.extend(self.list_last_commitments(TransactionKind::Submission)?);
         names.extend(commitments.into_iter().map(format_model_name));
         Ok(names)
     }

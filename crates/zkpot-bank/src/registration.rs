@@ -207,6 +207,21 @@ impl Bank {
         Ok(commitments.collect())
     }
 
+    /// Returns the commitments of `kind` in the last round up to the open one that has any, and in the
+    /// next round. A file for a later round was sent too early, and says nothing about the last model.
+    pub(crate) fn list_last_commitments(
+        &self,
+        kind: TransactionKind,
+    ) -> Result<Vec<Commitment>, BankError> {
+        let (open_round, rounds) =
+            (self.session.get_next_round(), self.session.get_send_log().list_rounds(kind)?);
+        let mut commitments = self.list_commitments(kind, open_round + 1)?;
+        if let Some(round) = rounds.into_iter().rfind(|round| *round <= open_round) {
+            commitments.extend(self.list_commitments(kind, round)?);
+        }
+        Ok(commitments)
+    }
+
     /// Returns the first holdout benchmark whose cut-off is in `round` or later.
     pub fn find_next_holdout(&self, round: Round) -> Option<ScheduledBenchmark> {
         let chain = self.session.get_client().get_chain();

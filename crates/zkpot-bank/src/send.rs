@@ -1,8 +1,9 @@
 //! Sends a transaction of any participant, and reports the outcome.
 
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
-use zkpot_client::{ReadError, Session, SessionError, SubmitOptions};
+use zkpot_api::ErrorCode;
+use zkpot_client::{ReadError, Session, SessionError, SubmitOptions, get_time_ms};
 use zkpot_ledger::{Body, Round, Transaction};
 
 use crate::{BankError, SendReport};
@@ -11,6 +12,7 @@ use crate::{BankError, SendReport};
 const LAST_ANSWER_TIMEOUT: Duration = Duration::from_secs(1);
 /// Even without retries, busy validators get this long for a receipt.
 const MIN_TIMEOUT: Duration = Duration::from_secs(5);
+const DOWNLOAD_RETRY_DELAY: Duration = Duration::from_millis(500);
 
 /// How long to try. The default suits an unattended sender.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -76,6 +78,35 @@ impl SendOptions {
         };
         let message =
             format!("nothing was sent, because round {round} depends on earlier records: {cause}");
-        Err(BankError::Unavailable { round, is_reachable: true, message })
+        Err(BankError::Unavailable { round, code: Some(ErrorCode::NoQuorum), message })
+    }
+
+    /// Repeats `prove` for `retry_timeout` while it cannot download the benchmark of `round`.
+    pub(crate) async fn retry_download<T, F: Future<Output = Result<T, BankError>>>(
+        &self,
+        round: Round,
+        deadline_ms: u64,
+        prove: impl Fn() -> F,
+    ) -> Result<T, BankError> {
+        let start_time = Instant::now();
+        let remaining = Duration::from_millis(deadline_ms.saturating_sub(get_time_ms()));
+        loop {
+            let (code, error) = match prove().await {
+                Err(error @ BankError::BenchmarkAbsent(_)) => {
+                    (ErrorCode::BenchmarkUnavailable, error)
+                }
+                Err(
+                    error @ BankError::Session(SessionError::Read(
+                        ReadError::Failed { .. } | ReadError::Unconfirmed { .. },
+                    )),
+                ) => (ErrorCode::NoQuorum, error),
+                result => return result,
+            };
+            if start_time.elapsed() >= self.retry_timeout.unwrap_or(remaining) {
+                let message = format!("nothing was sent: {error}");
+                return Err(BankError::Unavailable { round, code: Some(code), message });
+            }
+            tokio::time::sleep(DOWNLOAD_RETRY_DELAY).await;
+        }
     }
 }

@@ -189,11 +189,8 @@ impl ModelRefusal {
             BankError::ModelTooLarge { round, .. } => {
                 (round, FailureCode::Refusal(ErrorCode::TooLarge))
             }
-            BankError::Unavailable { round, is_reachable: false, .. } => {
-                (round, FailureCode::Unreachable)
-            }
-            BankError::Unavailable { round, .. } => {
-                (round, FailureCode::Refusal(ErrorCode::NoQuorum))
+            BankError::Unavailable { round, code, .. } => {
+                (round, code.map_or(FailureCode::Unreachable, FailureCode::Refusal))
             }
             _ => return None,
         };

@@ -87,8 +87,12 @@ impl Bank {
         let load_submission = |round: Round| async move {
             let round = round.max(first_round);
             let benchmark = options.limit_read(round, self.fetch_round_benchmark(round)).await?;
-            let guard = self.submission_lock.lock().await;
-            Ok((self.load_submission(round, benchmark, model).await?, guard))
+            let deadline_ms = client.get_configuration(round).timing.get_deadline_ms(round);
+            let prove = || async move {
+                let guard = self.submission_lock.lock().await;
+                Ok((self.load_submission(round, benchmark, model).await?, guard))
+            };
+            options.retry_download(round, deadline_ms, prove).await
         };
         let prove =
             || prove_before_deadline(stored.timing, 0, &*self.report_progress, load_submission);

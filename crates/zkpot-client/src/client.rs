@@ -13,7 +13,7 @@ use zkpot_ledger::{
 use zkpot_tls::Identity;
 
 use crate::linking::Links;
-use crate::{Connector, Endpoint, RequestError, TcpConnector};
+use crate::{Connector, Endpoint, ReadError, RequestError, TcpConnector};
 
 /// Returns the wall clock, in Unix milliseconds.
 pub fn get_time_ms() -> u64 {
@@ -170,7 +170,19 @@ impl Client {
         self.links.is_synchronized_since(1)
     }
 
-    pub(crate) fn is_known_final(&self, round: Round) -> bool {
+    /// Fails if the benchmark of `round` depends on a record, and at most f validators answer. A caller
+    /// without a timeout would otherwise wait for that record until the deadline.
+    pub async fn check_benchmark_source(&self, round: Round) -> Result<(), ReadError> {
+        if self.get_configuration(round).find_determining_round(round).is_some()
+            && !self.links.is_synchronized_since(self.get_open_round().max(1))
+        {
+            self.synchronize().await?.require_confirmation()?;
+        }
+        Ok(())
+    }
+
+    /// Returns whether a read has proven that `round` is final.
+    pub fn is_known_final(&self, round: Round) -> bool {
         round <= self.lock_state().final_round
     }
 

@@ -226,6 +226,27 @@ impl<'a> SendLog<'a> {
             .collect())
     }
 
+    /// Returns the headers of [`SendLog::list_transactions`], and those of the receipts whose
+    /// transaction's file has been pruned or damaged.
+    pub fn list_headers(
+        &self,
+        kind: TransactionKind,
+        round: Round,
+    ) -> Result<Vec<Header>, FileError> {
+        let transactions = self.list_transactions(kind, round)?;
+        let mut headers = Vec::from_iter(transactions.iter().map(Transaction::get_header).cloned());
+        for path in list_directory(&self.get_directory(kind, round))? {
+            if path.extension().is_some_and(|name| name == RECEIPT_EXTENSION)
+                && headers.iter().all(|header| self.get_receipt_path(header) != path)
+                && let Ok(StoredReceipt(proof)) = StoredReceipt::read_file(&path)
+                && let Ok(header) = verify_admission(&self.session.get_client().get_chain(), &proof)
+            {
+                headers.push(header.clone());
+            }
+        }
+        Ok(headers)
+    }
+
     /// Returns the stored receipt of `header`. One that is damaged or cannot be verified is an error.
     pub fn find_receipt(&self, header: &Header) -> Result<Option<AdmissionProof>, SessionError> {
         if !self.has_receipt_file(header)? {

@@ -234,6 +234,9 @@ impl Bank {
             async move {
                 let report = match sending.await {
                     Ok(report) => to_json(&report),
+                    Err(error) if error.is_benchmark_unavailable() => {
+                        return Err(Error::new(ErrorKind::NoBenchmark, error));
+                    }
                     Err(error) => to_json(&ModelRefusal::from_error(&error).ok_or(error)?),
                 };
                 bank.get_client().wait_for_deliveries().await;

@@ -118,7 +118,7 @@ impl Agent {
         let mut next_step_time = Instant::now();
         let start_round = self.context.start_round;
         for round in self.unchecked_rounds.clone() {
-            if (round..=round + 1).contains(&start_round) {
+            if (round..=round.saturating_add(1)).contains(&start_round) {
                 self.start_step(
                     Step::Submit,
                     round,
@@ -208,7 +208,10 @@ impl Agent {
                 self.start_step(
                     Step::Synchronize,
                     round,
-                    self.context.clone().synchronize_configuration(),
+                    self.context.clone().synchronize_configuration(
+                        round,
+                        self.open_round.has_tried_synchronization,
+                    ),
                 );
             }
             self.start_sending();

@@ -3,11 +3,13 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
+use std::time::Duration;
 
 use tokio::sync::Mutex;
+use tokio::time::timeout;
 use zkpot_api::ErrorCode;
 use zkpot_client::{ReadError, SessionError, TransactionKind};
-use zkpot_ledger::{Digest, Round, RoundBenchmark, Signer, TransactionId};
+use zkpot_ledger::{ACTIVATION_DELAY, Digest, Round, RoundBenchmark, Signer, TransactionId};
 use zkpot_model::{ModelShape, PrivateModel};
 use zkpot_train::ModelFile;
 
@@ -17,6 +19,9 @@ use crate::next_step::{AdmittedModel, Goal, NextStep};
 use crate::participation::Plan;
 use crate::registration::format_schema_model_name;
 use crate::{Bank, BankError, SendOptions, SendReport, Status};
+
+/// While the ledger is stalled, the agent synchronizes at this interval.
+const RECORD_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// What a step has done.
 #[derive(Debug, Default)]
@@ -57,13 +62,27 @@ pub(super) struct StepContext {
 }
 
 impl StepContext {
-    /// A change is final at least one round before it takes effect, so once per round suffices.
-    /// The round's registration, submission and download wait for this step.
-    pub async fn synchronize_configuration(self) -> Result<StepReport, BankError> {
-        self.bank.get_client().wait_for_start_time().await;
+    /// Complete once a quorum has answered after the last record that can change `round` was final. The
+    /// round's registration, submission and download wait only for the first attempt, and only a later
+    /// one waits for that record.
+    pub async fn synchronize_configuration(
+        self,
+        round: Round,
+        is_repeated: bool,
+    ) -> Result<StepReport, BankError> {
+        let (client, record_round) =
+            (self.bank.get_client(), round.saturating_sub(ACTIVATION_DELAY));
+        client.wait_for_start_time().await;
+        let is_final = || {
+            record_round < client.get_chain().get_trusted().activation_round
+                || client.is_known_final(record_round)
+        };
+        if is_repeated && !is_final() {
+            let _ = timeout(RECORD_TIMEOUT, client.wait_for_round(record_round)).await;
+        }
+        let was_final = is_final();
         self.bank.get_client().open_connections(self.bank.session.get_next_round());
         let read = self.bank.session.synchronize().await;
-        let round = self.bank.session.get_next_round();
         let is_complete = match read {
             Err(SessionError::Read(error @ ReadError::Denied(_))) => {
                 return Err(self.bank.explain_read_error(error, round));
@@ -75,7 +94,7 @@ impl StepContext {
         let notice = next_schema
             .filter(|next| is_complete && next.schema_digest.0 != model_schema)
             .map(|next| Event::from_error(round, Step::ReadModel, &BankError::SchemaChange(next)));
-        Ok(StepReport { is_complete, ..StepReport::complete(notice) })
+        Ok(StepReport { is_complete: is_complete && was_final, ..StepReport::complete(notice) })
     }
 
     pub async fn register_model(self, round: Round) -> Result<StepReport, BankError> {
@@ -168,10 +187,9 @@ impl StepContext {
 
     pub async fn check_inclusion(self, round: Round) -> Result<StepReport, BankError> {
         let (client, send_log) = (self.bank.get_client(), self.bank.session.get_send_log());
-        let (transactions, mut events) =
-            (send_log.list_transactions(TransactionKind::Submission, round)?, Vec::new());
-        for transaction in &transactions {
-            let header = transaction.get_header();
+        let (headers, mut events) =
+            (send_log.list_headers(TransactionKind::Submission, round)?, Vec::new());
+        for header in &headers {
             let explanation = explain_result(client, header).await?;
             // This also replaces a damaged receipt with an inclusion proof.
             if send_log.is_unanswered(header)? || send_log.find_receipt(header).is_err() {
@@ -188,7 +206,7 @@ impl StepContext {
             }
         }
         client.close_idle_connections();
-        if !transactions.is_empty()
+        if !headers.is_empty()
             && let Err(error) = self.bank.prune_state(round).await
         {
             events.push(Event::from_error(round, Step::Prune, &error));

@@ -1,4 +1,4 @@
-//! `zkpot verify`: checks a submission file. Only a rolling holdout needs the network.
+//! `zkpot verify`: checks a submission file. Without a network it uses the stored configurations.
 
 use std::fmt;
 use std::path::PathBuf;
@@ -9,7 +9,7 @@ use anyhow::{Context, ensure};
 use clap::Args;
 use serde::Serialize;
 use zkpot_bank::SubmissionReport;
-use zkpot_client::verify_submission;
+use zkpot_client::{Session, verify_submission};
 use zkpot_files::FileFormat;
 use zkpot_ledger::{BenchmarkDigest, HeaderError, Transaction};
 use zkpot_model::Benchmark;
@@ -32,16 +32,33 @@ pub struct Arguments {
 
 impl Arguments {
     pub fn run(self, output: Output) -> anyhow::Result<ExitCode> {
-        let session = self.config.open_session()?;
         let transaction = Transaction::read_file(&self.submission)?;
-        let submission = SubmissionReport::new(&session, &transaction)?;
+        let report = block_on(async {
+            let session = self.config.connect_session().await?;
+            let is_configuration_confirmed = session.get_client().has_synchronized();
+            let mut result = self.verify_transaction(&session, &transaction).await;
+            if !is_configuration_confirmed {
+                result = result.context("no quorum answered, so the configuration may be outdated");
+            }
+            Ok(Report { submission: result?, is_configuration_confirmed })
+        })?;
+        output.print_report(&report)?;
+        Ok(ExitCode::SUCCESS)
+    }
+
+    async fn verify_transaction(
+        &self,
+        session: &Session,
+        transaction: &Transaction,
+    ) -> anyhow::Result<SubmissionReport> {
+        let submission = SubmissionReport::new(session, transaction)?;
         let round = transaction.get_header().round;
         let committee = session.get_client().get_chain().get_committee(round)?;
         let configuration = committee.get_configuration();
         // Only a record names a rolling holdout.
         let scheduled = if configuration.has_curators() {
-            let benchmark =
-                block_on(async { Ok(session.get_client().fetch_round_benchmark(round).await?) });
+            session.get_client().check_benchmark_source(round).await?;
+            let benchmark = session.get_client().fetch_round_benchmark(round).await;
             benchmark?.map(|benchmark| benchmark.scheduled)
         } else {
             configuration.get_benchmark(round)
@@ -61,9 +78,8 @@ impl Arguments {
         {
             verifier.warm_up_for(&statement);
         }
-        verify_submission(&verifier, committee.get_configuration(), &transaction)?;
-        output.print_report(&Report { submission })?;
-        Ok(ExitCode::SUCCESS)
+        verify_submission(&verifier, committee.get_configuration(), transaction)?;
+        Ok(submission)
     }
 }
 
@@ -72,6 +88,8 @@ impl Arguments {
 struct Report {
     #[serde(flatten)]
     submission: SubmissionReport,
+    /// Whether a quorum confirmed the configuration. Otherwise it may be outdated.
+    is_configuration_confirmed: bool,
 }
 
 impl fmt::Display for Report {

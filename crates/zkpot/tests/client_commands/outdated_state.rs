@@ -1,11 +1,14 @@
 //! Banks whose state directory is old, incomplete or one of several, and banks in an outage.
 
 use std::fs;
+use std::io::Read;
+use std::net::TcpStream;
 use std::time::Duration;
 
 use serde_json::Value;
 use zkpot_bank::{Bank, OutcomeName, ProgressEvent, SendOptions, read_model_file};
 use zkpot_client::get_time_ms;
+use zkpot_devnet::PortLease;
 use zkpot_files::{FileFormat, IfExists};
 use zkpot_ledger::{Body, Registration, Round, SecretKey, Transaction};
 use zkpot_model::Benchmark;
@@ -207,6 +210,10 @@ fn a_submission_that_needs_a_record_is_refused_in_an_outage() {
     let command = format!("submit {} --model model-0 --retry-seconds 0", select_bank(0));
     let report = cluster.run_command(command).unwrap_err();
     assert_eq!([&report["outcome"], &report["error_code"]], ["refused", "unreachable"]);
+    for command in ["prove --model model-0", "benchmark fetch"] {
+        let failure = cluster.get_failure(format!("{command} {} --output out", select_bank(0)));
+        assert!(failure.contains("no validator supplied"), "{failure}");
+    }
 }
 
 #[test]
@@ -254,4 +261,63 @@ fn a_resend_continues_a_submission_that_ended_at_its_registration() {
             event = events.recv() => assert_eq!(event, Some(ProgressEvent::AwaitingHoldout { round: 1 })),
         }
     });
+}
+
+/// Creates one validator whose round 1 stays open.
+fn create_with_long_round() -> Cluster {
+    Cluster::create_with(Workspace::with_generated_data(), 1, |consortium| {
+        consortium.settings.timing.round_duration_ms = LONG_ROUND_MS;
+    })
+}
+
+#[test]
+fn verify_learns_the_configuration_of_a_new_bank() {
+    let cluster = start_with_holdout(1002, 1000);
+    let edit = format!(
+        "add_bank = {{ name = 'new', public_key = '{}' }}",
+        cluster.generate_key("new.key")
+    );
+    let round = apply_edit(&cluster, &edit);
+    cluster.write_text("new.toml", "genesis = 'genesis.zkc'\nkey = 'new.key'");
+    cluster
+        .run_command(format!(
+            "prove --config new.toml --model model-0 --round {round} --output out"
+        ))
+        .unwrap();
+    let report = cluster.run_command(format!("verify out {AUDITOR}")).unwrap();
+    assert_eq!(report["is_configuration_confirmed"], true);
+}
+
+#[test]
+fn submit_repeats_a_failed_download() {
+    let mut cluster = create_with_long_round();
+    cluster.write_text("other.toml", "genesis = 'genesis.zkc'\nkey = 'bank-0/bank.key'");
+    let command = "submit --config other.toml --model model-0 --retry-seconds";
+    let mut process = cluster.spawn_command(format!("{command} 100"));
+    assert_eq!(cluster.get_failure(format!("{command} 1")), "unreachable");
+    cluster.start_validators();
+    process.wait_for_result().unwrap();
+}
+
+#[test]
+fn the_agent_reports_a_pruned_submission_beside_one_for_the_greatest_round() {
+    let cluster = start_with_holdout(1002, 1000);
+    let report = cluster.run_command(format!("submit {} --model model-0", select_bank(0))).unwrap();
+    fs::remove_file(cluster.get_path(report["submission_file"].as_str().unwrap())).unwrap();
+    fs::create_dir(cluster.get_path(&format!("bank-0/state/submissions/{}", Round::MAX))).unwrap();
+    cluster.wait_until_open(get_round(&report) + 1);
+    let command =
+        format!("agent {} --model model-0 --last-round {}", select_bank(0), report["round"]);
+    assert_eq!(cluster.run_command(command).unwrap()["submission_id"], report["submission_id"]);
+}
+
+#[test]
+fn the_metrics_server_closes_its_oldest_connection() {
+    let (cluster, lease) = (create_with_long_round(), PortLease::acquire_any().unwrap());
+    let address = format!("127.0.0.1:{}", lease.get_port());
+    let _agent = spawn_agent(&cluster, &format!("model-0 --metrics-address {address}"));
+    wait_until("the agent listens", || TcpStream::connect(&address).is_ok());
+    let mut streams = Vec::from_iter((0..40).map(|_| TcpStream::connect(&address).unwrap()));
+    streams[0].set_read_timeout(Some(Duration::from_secs(30))).unwrap();
+    assert_eq!(streams[0].read(&mut [0]).unwrap(), 0);
 }

@@ -1,0 +1,51 @@
+//! The agent against the client's mock validators.
+
+#[allow(dead_code, reason = "the client's tests use the other behaviours")]
+#[path = "../../zkpot-client/tests/client/mock.rs"]
+mod mock;
+
+use std::time::Duration;
+
+use zkpot_bank::{Agent, Bank, Event, OutcomeName};
+use zkpot_files::{FileFormat, IfExists};
+use zkpot_ledger::{Edit, ModelLimit, Round};
+use zkpot_model::Benchmark;
+use zkpot_train::SyntheticPopulation;
+
+use self::mock::{MockCluster, sign_change};
+
+#[tokio::test]
+async fn learns_a_change_that_becomes_final_during_its_first_round() {
+    let population = SyntheticPopulation::new(1, 4).unwrap();
+    let benchmark = population.generate_benchmark(0, 200, Benchmark::PUBLIC_SALT).unwrap();
+    let edits = vec![Edit::SetMaxHiddenUnits(8)];
+    let cluster = MockCluster::start_with(3, |consortium| {
+        let settings = &mut consortium.settings;
+        settings.schema_digest = benchmark.get_schema().get_digest().into();
+        settings.schedule[0].digest = benchmark.get_digest().into();
+        settings.model_limit = ModelLimit::MaxHiddenUnits(1);
+    })
+    .await;
+    cluster.lock_ledger().benchmark = Some(benchmark.into());
+    let (directory, operators) =
+        (tempfile::tempdir().unwrap(), cluster.get_consortium().validator_keys);
+    let mut change = Some(sign_change(&cluster.genesis, &operators[0], &operators, 1, edits));
+    cluster.open_session(&directory);
+    let model_path = directory.path().join("model");
+    population
+        .train_bank_model(0, &[8], 0)
+        .unwrap()
+        .write_file(&model_path, IfExists::Fail)
+        .unwrap();
+
+    let agent = Agent::new(Bank::open(&directory.path().join("bank.toml")).unwrap(), &model_path);
+    let run = agent.unwrap().run_rounds(Round::MAX, |event| {
+        // The first event is the refusal of the model, which follows the round's synchronization.
+        if let Some(change) = change.take() {
+            cluster.lock_ledger().append_round(&[change]);
+        }
+        if let Event::Submission(report) = event { Err(report.outcome) } else { Ok(()) }
+    });
+    let result = tokio::time::timeout(Duration::from_secs(60), run).await;
+    assert_eq!(result, Ok(Err(OutcomeName::Saved)));
+}
