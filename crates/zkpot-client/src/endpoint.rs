@@ -29,7 +29,7 @@ use zkpot_submission::sanitize_text;
 use zkpot_tls::Identity;
 
 pub(crate) use self::direct::ChannelLease;
-use crate::connection::{Channel, Connection, ConnectionPool};
+use crate::connection::{Channel, Connection, ConnectionPool, STALL_TIMEOUT};
 use crate::download::Resource;
 use crate::reads::REPORT_WAIT;
 use crate::{Connector, RequestError, TcpConnector};
@@ -42,23 +42,36 @@ const MAX_CONCURRENT_REQUESTS: usize = 512;
 struct Limits {
     /// It starts once there is a connection, so that a slow name look-up cannot use it up.
     timeout: Duration,
+    /// The limit on the wait for the response's first byte, if that is shorter.
+    header_timeout: Option<Duration>,
     max_length: usize,
 }
 
 /// A receipt, a record's header, an entry or a status.
-const SMALL_RESPONSE: Limits =
-    Limits { timeout: Duration::from_secs(5), max_length: 2 * MAX_HEADER_LENGTH };
+const SMALL_RESPONSE: Limits = Limits {
+    timeout: Duration::from_secs(5),
+    header_timeout: None,
+    max_length: 2 * MAX_HEADER_LENGTH,
+};
 /// Its Borsh encoding has a fixed length, and no padding.
 const GATEWAY_RESPONSE: Limits =
     Limits { max_length: size_of::<GatewayStatus>(), ..SMALL_RESPONSE };
 /// A transaction, or the balances of the most banks.
-const MEDIUM_RESPONSE: Limits =
-    Limits { timeout: Duration::from_secs(30), max_length: 2 * Transaction::MAX_ENCODED_LENGTH };
+const MEDIUM_RESPONSE: Limits = Limits {
+    timeout: Duration::from_secs(30),
+    header_timeout: None,
+    max_length: 2 * Transaction::MAX_ENCODED_LENGTH,
+};
 /// A page of headers with the certificates of the most validators.
 const PAGE_RESPONSE: Limits = Limits { max_length: 8 << 20, ..MEDIUM_RESPONSE };
-/// A benchmark, or a record, which fits a frame between validators and so is no longer.
-const LARGE_RESPONSE: Limits =
-    Limits { timeout: Duration::from_secs(300), max_length: Benchmark::MAX_LENGTH as usize };
+/// A record or a state, each of which fits a frame between validators.
+const LEDGER_RESPONSE: Limits = Limits { max_length: 256 << 20, ..LARGE_RESPONSE };
+/// A benchmark.
+const LARGE_RESPONSE: Limits = Limits {
+    timeout: Duration::from_secs(300),
+    header_timeout: Some(STALL_TIMEOUT),
+    max_length: Benchmark::MAX_LENGTH as usize,
+};
 
 /// Which record to read.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -139,7 +152,7 @@ impl Endpoint {
         wait: Duration,
     ) -> Result<FinalRecord, RequestError> {
         let request = self.build_get(paths::RECORD, &[&round]);
-        self.fetch_with_wait(request, wait, LARGE_RESPONSE).await
+        self.fetch_with_wait(request, wait, LEDGER_RESPONSE).await
     }
 
     /// Returns a record's header. The validator waits for at most `wait` until it is final.
@@ -273,7 +286,7 @@ impl Endpoint {
 
     /// Returns the state after `round`, the last round of a period.
     pub async fn fetch_state(&self, round: Round) -> Result<LedgerState, RequestError> {
-        self.fetch_value(self.build_get(paths::STATE, &[&round]), LARGE_RESPONSE).await
+        self.fetch_value(self.build_get(paths::STATE, &[&round]), LEDGER_RESPONSE).await
     }
 
     /// Returns the hash of that state.
@@ -293,7 +306,9 @@ impl Endpoint {
         digest: BenchmarkDigest,
     ) -> Result<Benchmark, RequestError> {
         let request = self.build_get(paths::BENCHMARK, &[&digest]);
-        let file = self.fetch_bytes(request, LARGE_RESPONSE).await?;
+        // The validator may have to reconstruct a pruned holdout first.
+        let file =
+            self.fetch_bytes(request, Limits { header_timeout: None, ..LARGE_RESPONSE }).await?;
         Benchmark::decode_file(&file).map_err(RequestError::from_invalid)
     }
 
@@ -387,7 +402,12 @@ impl Endpoint {
     ) -> Result<T, RequestError> {
         let query = WaitQuery { wait_ms: wait.as_millis().try_into().ok() };
         let request = request.query(&query);
-        self.fetch_value(request, Limits { timeout: limits.timeout + wait, ..limits }).await
+        let header_timeout = limits.header_timeout.map(|timeout| timeout + wait);
+        self.fetch_value(
+            request,
+            Limits { timeout: limits.timeout + wait, header_timeout, ..limits },
+        )
+        .await
     }
 
     fn build_get(&self, template: &str, parameters: &[&dyn Display]) -> RequestBuilder {
@@ -422,7 +442,7 @@ impl Endpoint {
     async fn fetch_bytes(
         &self,
         request: RequestBuilder,
-        Limits { timeout, max_length }: Limits,
+        limits @ Limits { timeout, .. }: Limits,
     ) -> Result<Vec<u8>, RequestError> {
         let RequestBuilder { method, path, body, is_json, range } = request;
         let mut request = self.pool.build_request(method, &path, body)?;
@@ -437,13 +457,15 @@ impl Endpoint {
         let permit = tokio::time::timeout(timeout, self.request_permits.acquire()).await;
         let _permit = permit.map_err(report_timeout)?;
         let send_request = |connection| {
-            let exchange = self.send_request(connection, request.clone(), max_length);
+            let exchange = self.send_request(connection, request.clone(), limits);
             tokio::time::timeout(timeout, exchange)
         };
         if let Some(connection) = self.pool.take_idle_connection() {
-            match send_request(connection).await.map_err(report_timeout)? {
-                // The validator may have closed the idle connection while the request was in flight.
-                Err(RequestError::Unanswered(_)) if request.method().is_idempotent() => {}
+            match send_request(connection).await.map_err(report_timeout).flatten() {
+                // The validator may have closed the idle connections, or a firewall may have dropped them.
+                Err(RequestError::Unanswered(_)) if request.method().is_idempotent() => {
+                    self.pool.close_idle_connections();
+                }
                 result => return result,
             }
         }
@@ -454,9 +476,10 @@ impl Endpoint {
         &self,
         mut connection: Connection,
         request: Request<Bytes>,
-        max_length: usize,
+        limits: Limits,
     ) -> Result<Vec<u8>, RequestError> {
-        let result = connection.send_request(request, max_length).await;
+        let result =
+            connection.send_request(request, limits.max_length, limits.header_timeout).await;
         self.finish_request(connection, &result);
         result
     }

@@ -14,6 +14,7 @@ use zkpot_ledger::{
 };
 
 use crate::query::receive_until;
+use crate::reads::HEDGE_DELAY;
 use crate::{Client, Endpoint, ReadError, RequestError, RoundSelector, get_time_ms};
 
 /// The least time that a validator holds a poll, and so that a faulty one can hide the result.
@@ -25,6 +26,8 @@ const POLL_BACKOFF_DIVISOR: u64 = 30;
 /// The mean time between two banks' polls. Each needs a handshake, and more of those would delay the
 /// round that the banks wait for. See `journal/downloads.md`.
 const POLL_INTERVAL: Duration = Duration::from_micros(250);
+/// A faulty validator can choose its response time.
+const MAX_HEDGE_DELAY: Duration = Duration::from_millis(200);
 const RETRY_DELAY: Duration = Duration::from_millis(200);
 
 impl Client {
@@ -75,6 +78,9 @@ impl Client {
 
     /// Returns the first successful answer to `poll`, which takes the time that a validator may wait
     /// for `round`. The next validator is asked as soon as that time has passed or a poll has failed.
+    ///
+    /// If `round` should be final already, the first pass over the validators waits for none of them, so
+    /// that a silent one costs only a hedge delay.
     async fn poll_validators<T, F: Future<Output = Result<T, RequestError>>>(
         &self,
         round: Round,
@@ -87,10 +93,20 @@ impl Client {
             committee.get_configuration().check_rules_supported().map_err(ChainError::from)?;
             let (endpoints, start_time) = (self.order_endpoints(), Instant::now());
             let mut denial_count = 0;
+            let configuration = committee.get_configuration();
+            let age_ms = get_time_ms().saturating_sub(configuration.timing.get_deadline_ms(round));
+            let is_hedged = poll_count == 0
+                && (self.is_known_final(round)
+                    || age_ms > configuration.get_settlement_interval_ms());
             for endpoint in &endpoints[..get_quorum_size(endpoints.len())] {
-                let wait =
-                    choose_poll_duration(committee.get_configuration(), round, get_time_ms());
-                let end_time = Instant::now() + wait;
+                let (wait, delay) = if is_hedged {
+                    let response_time = endpoint.get_response_time().unwrap_or_default();
+                    (Duration::ZERO, MAX_HEDGE_DELAY.min(HEDGE_DELAY + response_time))
+                } else {
+                    let wait = choose_poll_duration(configuration, round, get_time_ms());
+                    (wait, wait)
+                };
+                let end_time = Instant::now() + delay;
                 poll_count += 1;
                 // A long wait would otherwise leave a connection of every bank at most validators.
                 let endpoint = Arc::clone(endpoint);
@@ -167,5 +183,17 @@ mod tests {
             let actual = choose_poll_duration(&configuration, 1, now_ms);
             assert_eq!(actual, Duration::from_secs(expected_seconds));
         }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn ten_silent_validators_delay_the_read_of_an_old_round_by_under_a_second() {
+        let client = Client::new(TestConsortium::new(1, 31, 1).build_genesis(), None);
+        let (start_time, poll_count) = (Instant::now(), std::cell::Cell::new(0));
+        let poll = |_, _| {
+            poll_count.update(|count| count + 1);
+            sleep(Duration::from_secs(if poll_count.get() <= 10 { 3_600 } else { 0 })).map(Ok)
+        };
+        client.poll_validators(1, poll).await.unwrap();
+        assert!(start_time.elapsed() < Duration::from_secs(1), "{:?}", start_time.elapsed());
     }
 }

@@ -10,12 +10,13 @@ use tokio::time::{Instant, sleep_until};
 use zkpot_api::ErrorCode;
 use zkpot_ledger::{ChainError, RecordHash, Round, Threshold, get_quorum_size};
 
+use crate::reads::HEDGE_DELAY;
 use crate::{Client, Endpoint, RequestError};
 
 const MAX_HEDGE_DELAY: Duration = Duration::from_secs(5);
 /// How long to wait for a quorum once f + 1 validators, so at least one correct one, have answered.
 const QUORUM_TIMEOUT: Duration = Duration::from_secs(2);
-/// The interval at which two more validators are asked for each answer that an agreement lacks.
+/// The longest interval at which two more validators are asked for each answer that an agreement lacks.
 const AGREEMENT_HEDGE_DELAY: Duration = Duration::from_secs(1);
 
 /// Why no validator supplied something.
@@ -151,11 +152,15 @@ impl Client {
         endpoints.shuffle(&mut rand::rng());
         let (validator_count, required_count) =
             (endpoints.len(), Threshold::OneCorrect.get_required_count(endpoints.len()));
+        let fetch = |endpoint| {
+            let send_time = Instant::now();
+            fetch(endpoint).map_ok(move |answer| (answer, send_time.elapsed()))
+        };
         let mut unasked = endpoints.iter().map(|endpoint| name_failure(endpoint, &fetch));
         let (mut requests, mut answers, mut failures) =
             (FuturesUnordered::new(), Vec::new(), Vec::new());
         let (mut hedge_time, mut end_time) = (Instant::now() + AGREEMENT_HEDGE_DELAY, None);
-        let mut best_count = 0;
+        let (mut best_count, mut start_time, mut max_latency) = (0, Instant::now(), Duration::ZERO);
         while best_count + requests.len() + unasked.len() >= required_count {
             let missing_count = required_count.saturating_sub(best_count + requests.len());
             requests.extend(unasked.by_ref().take(missing_count));
@@ -164,18 +169,25 @@ impl Client {
             }
             let timeout_time = if unasked.len() > 0 { Some(hedge_time) } else { end_time };
             match receive_until(&mut requests, timeout_time).await {
-                Some(Ok(answer)) => {
+                Some(Ok((answer, latency))) => {
+                    max_latency = max_latency.max(latency);
                     let count = 1 + answers.iter().filter(|other| **other == answer).count();
                     if count == required_count {
                         return Ok(answer);
                     }
                     best_count = best_count.max(count);
+                    // These answers show how long a correct validator takes.
+                    if 3 * best_count >= required_count {
+                        let delay = HEDGE_DELAY + 3 * max_latency;
+                        hedge_time = start_time + delay.min(AGREEMENT_HEDGE_DELAY);
+                    }
                     answers.push(answer);
                 }
                 Some(Err(failure)) => failures.push(failure),
                 None if unasked.len() > 0 => {
                     requests.extend(unasked.by_ref().take(2 * (required_count - best_count)));
-                    hedge_time = Instant::now() + AGREEMENT_HEDGE_DELAY;
+                    start_time = Instant::now();
+                    hedge_time = start_time + AGREEMENT_HEDGE_DELAY;
                 }
                 None => break,
             }

@@ -3,10 +3,10 @@
 use std::time::Duration;
 
 use zkpot_api::ErrorCode;
-use zkpot_ledger::{PublicKey, ValidatorIndex};
+use zkpot_ledger::{PublicKey, SignedIntent, ValidatorIndex};
 
 use crate::refusal::is_transient;
-use crate::schedule::{SPARE_RETRY_DELAY, Schedule};
+use crate::schedule::{MAX_CLOCK_SKEW, SPARE_RETRY_DELAY, Schedule};
 use crate::{RequestError, RequestKind};
 
 /// A phase's time is when it times out.
@@ -86,8 +86,12 @@ pub(crate) struct Recipient {
     pub is_late: bool,
     /// Whether it has been told that the round need not wait for its vote.
     pub is_withdrawn: bool,
+    /// The renewal of its vote. Signing all renewals again could take a token longer than their interval.
+    pub renewal: Option<SignedIntent>,
     /// Why its last connection failed.
     pub connection_error: Option<RequestError>,
+    /// When the first handshake or request after its last response or closure started.
+    pub silence_start_time: Option<Duration>,
     failure_count: u32,
     timeout_count: u32,
 }
@@ -103,7 +107,9 @@ impl Recipient {
             may_have_arrival: false,
             is_late: false,
             is_withdrawn: false,
+            renewal: None,
             connection_error: None,
+            silence_start_time: None,
             failure_count: 0,
             timeout_count: 0,
         }
@@ -157,7 +163,28 @@ impl Recipient {
             (phase, _) => (phase, None),
         };
         self.phase = phase;
+        if command.is_some() {
+            self.silence_start_time.get_or_insert(now);
+        }
         command
+    }
+
+    /// Forgets the connection to an address that the validator has left.
+    pub fn abandon_connection(&mut self) {
+        self.may_have_arrival |= matches!(self.phase, Phase::Awaiting(RequestKind::Vote, _));
+        (self.is_connected, self.connection_error, self.silence_start_time) = (false, None, None);
+        if !matches!(self.phase, Phase::Late | Phase::Excluded) {
+            self.phase = Phase::Ready;
+        }
+    }
+
+    /// Rule B5: returns whether it has not answered, within the timeout, what was on time by any correct
+    /// clock. If it is only slow, it keeps the round open itself (rule S2), so no renewal has to.
+    pub fn is_silent(&self, context: &Context) -> bool {
+        let Context { now, schedule, .. } = *context;
+        self.silence_start_time.is_some_and(|time| {
+            schedule.is_on_time_at(time + MAX_CLOCK_SKEW) && now >= time + schedule.request_timeout
+        })
     }
 
     /// Returns when a poll yields a command, unless another input comes first.

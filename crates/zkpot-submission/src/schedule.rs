@@ -16,7 +16,7 @@ pub(crate) const SPARE_RETRY_DELAY: Duration = Duration::from_millis(500);
 const MIN_RETRY_DELAY: Duration = Duration::from_millis(125);
 const MAX_RETRY_DELAY: Duration = Duration::from_secs(2);
 /// The validators' default `max_clock_skew`.
-const MAX_CLOCK_SKEW: Duration = Duration::from_secs(2);
+pub(crate) const MAX_CLOCK_SKEW: Duration = Duration::from_secs(2);
 
 /// The limits on one submission.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]

@@ -5,14 +5,14 @@
 //! handshakes. An attached submission gets a connection at once, and applies its own timeouts.
 
 use std::convert::Infallible;
-use std::sync::{Arc, Mutex};
+use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
 
 use tokio::sync::{mpsc, oneshot};
 use tokio::time::{Instant, sleep_until, timeout};
 use tokio_util::task::AbortOnDropHandle;
 use zkpot_ledger::{ConfigurationHash, DirectRequest, Notice, PublicKey};
-use zkpot_submission::{Event, REQUEST_TIMEOUT};
+use zkpot_submission::{Event, REQUEST_TIMEOUT, RequestKind};
 
 use super::ConnectionPool;
 use super::transport::{Response, Transport};
@@ -22,6 +22,9 @@ use crate::RequestError;
 const MAX_PING_INTERVAL: Duration = Duration::from_secs(30);
 /// A connection is replaced at most this long after its end, and at least a twentieth as long.
 const MAX_RECONNECT_DELAY: Duration = Duration::from_secs(20);
+/// A connection whose request or ping has been unanswered for this long gets no further submission. A
+/// firewall may have dropped it, and a new one costs only two round trips.
+const MAX_REUSABLE_SILENCE: Duration = Duration::from_secs(2);
 
 /// An event of one connection of a submission.
 #[derive(Debug)]
@@ -63,23 +66,38 @@ pub(crate) enum Status {
     Idle,
     /// A write is blocked, or an HTTP response is outstanding.
     Busy,
+    /// The validator has owed a response for [`MAX_REUSABLE_SILENCE`], and has sent nothing since.
+    Unresponsive,
+}
+
+/// What a channel's task publishes.
+#[derive(Debug)]
+struct SharedState {
+    status: Status,
+    /// When the first request or ping after the validator's last response was sent.
+    silence_start_time: Option<Instant>,
+}
+
+fn lock_state(state: &Mutex<SharedState>) -> MutexGuard<'_, SharedState> {
+    state.lock().expect("the lock is never held across a panic")
 }
 
 /// Dropping it closes the connection.
 #[derive(Debug)]
 pub(crate) struct Channel {
     commands: mpsc::UnboundedSender<Command>,
-    status: Arc<Mutex<Status>>,
+    state: Arc<Mutex<SharedState>>,
     task: AbortOnDropHandle<Infallible>,
 }
 
 impl Channel {
     /// Creates a channel that connects on demand, or else at a random time.
     pub fn spawn(pool: Arc<ConnectionPool>) -> Self {
-        let ((commands, receiver), status) =
-            (mpsc::unbounded_channel(), Arc::new(Mutex::new(Status::Closed)));
-        let task = Task { pool, commands: receiver, status: Arc::clone(&status), attachment: None };
-        Self { commands, status, task: AbortOnDropHandle::new(tokio::spawn(task.run())) }
+        let (commands, receiver) = mpsc::unbounded_channel();
+        let state =
+            Arc::new(Mutex::new(SharedState { status: Status::Closed, silence_start_time: None }));
+        let task = Task { pool, commands: receiver, state: Arc::clone(&state), attachment: None };
+        Self { commands, state, task: AbortOnDropHandle::new(tokio::spawn(task.run())) }
     }
 
     pub fn get_status(&self) -> Status {
@@ -87,7 +105,11 @@ impl Channel {
         if self.task.is_finished() {
             return Status::Closed;
         }
-        *self.status.lock().expect("the lock is never held across a panic")
+        let state = lock_state(&self.state);
+        match state.silence_start_time {
+            Some(time) if time.elapsed() >= MAX_REUSABLE_SILENCE => Status::Unresponsive,
+            _ => state.status,
+        }
     }
 
     /// Connects now, unless there is a connection.
@@ -126,7 +148,7 @@ impl Channel {
 struct Task {
     pool: Arc<ConnectionPool>,
     commands: mpsc::UnboundedReceiver<Command>,
-    status: Arc<Mutex<Status>>,
+    state: Arc<Mutex<SharedState>>,
     attachment: Option<Attachment>,
 }
 
@@ -135,7 +157,8 @@ impl Task {
         loop {
             self.wait_for_demand().await;
             let Err(error) = self.serve_connection().await;
-            self.set_status(Status::Closed);
+            *lock_state(&self.state) =
+                SharedState { status: Status::Closed, silence_start_time: None };
             self.report_event(Event::Closed(error), None);
             self.attachment = None;
         }
@@ -186,11 +209,13 @@ impl Task {
                         return Err(describe_silence());
                     }
                     (timer, is_pinged) = (Instant::now() + REQUEST_TIMEOUT, true);
+                    self.expect_response();
                     let ping = timeout(REQUEST_TIMEOUT, transport.send_ping());
                     ping.await.map_err(|_| describe_silence())??
                 }
             };
             if let Some(Response { answer, newest_hash, is_announcement }) = response {
+                lock_state(&self.state).silence_start_time = None;
                 (timer, is_pinged) = (draw_time(MAX_PING_INTERVAL, 0.5), false);
                 if let Some(hash) = newest_hash.filter(|_| is_announcement) {
                     // A quorum of other validators may have answered first.
@@ -216,10 +241,16 @@ impl Task {
                 transport.start_submission(notice).await?;
                 self.report_event(Event::Connected, None);
             }
-            Command::Send(request) => return transport.send_request(*request).await,
+            Command::Send(request) => {
+                if RequestKind::from_request(&request).is_some() {
+                    self.expect_response();
+                }
+                return transport.send_request(*request).await;
+            }
             Command::Probe(probe) if transport.is_stream() => {
                 probes.retain(|probe| !probe.is_closed());
                 probes.push(probe);
+                self.expect_response();
                 return transport.send_ping().await;
             }
             Command::Open | Command::Probe(_) | Command::Flush(_) => {}
@@ -238,7 +269,11 @@ impl Task {
     }
 
     fn set_status(&self, status: Status) {
-        *self.status.lock().expect("the lock is never held across a panic") = status;
+        lock_state(&self.state).status = status;
+    }
+
+    fn expect_response(&self) {
+        lock_state(&self.state).silence_start_time.get_or_insert_with(Instant::now);
     }
 }
 

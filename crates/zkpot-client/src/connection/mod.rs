@@ -20,7 +20,7 @@ use hyper::Request;
 use hyper::body::{Body, Incoming};
 use hyper::client::conn::http1;
 use hyper_util::rt::TokioIo;
-use tokio::time::Instant;
+use tokio::time::{Instant, timeout};
 use zkpot_api::{ApiError, CONFIGURATION_HEADER};
 use zkpot_ledger::{ConfigurationHash, MAX_HEADER_LENGTH};
 use zkpot_submission::sanitize_text;
@@ -34,8 +34,10 @@ pub(crate) use self::proxy::normalize_host;
 pub(crate) use self::transport::post_request;
 use crate::RequestError;
 
-/// A validator closes a connection that is idle for 120 s.
-const MAX_IDLE_DURATION: Duration = Duration::from_secs(90);
+/// A firewall or a proxy may silently drop a connection that is idle for 30 s.
+const MAX_IDLE_DURATION: Duration = Duration::from_secs(20);
+/// A download fails once no byte of it has arrived for this long.
+pub(crate) const STALL_TIMEOUT: Duration = Duration::from_secs(20);
 /// An error may quote a transaction's header.
 const MAX_ERROR_LENGTH: usize = 2 * MAX_HEADER_LENGTH;
 
@@ -78,18 +80,25 @@ impl Connection {
             && self.idle_start_time.elapsed() < MAX_IDLE_DURATION
     }
 
-    /// Returns the body of a successful response, if it has at most `max_length` bytes. The
-    /// connection can be reused after success and after [`RequestError::Api`].
+    /// Returns the body of a successful response, if it has at most `max_length` bytes and starts
+    /// within any `header_timeout`. The connection can be reused after success and after
+    /// [`RequestError::Api`].
     pub(crate) async fn send_request(
         &mut self,
         request: Request<Bytes>,
         max_length: usize,
+        header_timeout: Option<Duration>,
     ) -> Result<Vec<u8>, RequestError> {
         let Self { sender, driver, configuration_hash, .. } = self;
         // The request is queued before the driver flushes the end of the TLS handshake.
         let response = sender.send_request(request.map(Full::new));
         let mut exchange = std::pin::pin!(async {
-            let (parts, body) = response.await.map_err(describe_interruption)?.into_parts();
+            let response = match header_timeout {
+                Some(duration) => (timeout(duration, response).await)
+                    .map_err(|_| RequestError::Unanswered(format!("timeout of {duration:?}")))?,
+                None => response.await,
+            };
+            let (parts, body) = response.map_err(describe_interruption)?.into_parts();
             let hash = parts.headers.get(CONFIGURATION_HEADER);
             *configuration_hash = hash.and_then(|hash| hash.to_str().ok()?.parse().ok());
             let max_length = if parts.status.is_success() { max_length } else { MAX_ERROR_LENGTH };
@@ -124,7 +133,9 @@ async fn read_body(mut body: Incoming, max_length: usize) -> Result<Vec<u8>, Req
     };
     check_length(body.size_hint().lower())?;
     let mut bytes = Vec::new();
-    while let Some(frame) = body.frame().await {
+    let report_stall =
+        |_| RequestError::Unanswered(format!("timeout of {STALL_TIMEOUT:?} within the body"));
+    while let Some(frame) = timeout(STALL_TIMEOUT, body.frame()).await.map_err(report_stall)? {
         let chunk = frame.map_err(describe_interruption)?.into_data().unwrap_or_default();
         check_length((bytes.len() + chunk.len()) as u64)?;
         bytes.extend_from_slice(&chunk);

@@ -9,7 +9,9 @@ use hyper::{Method, Request};
 use tokio::io::AsyncWriteExt;
 use tokio_util::codec::{FramedRead, LengthDelimitedCodec};
 use zkpot_api::{ApiError, ClientFrame, NOTICE_HEADER, ServerFrame, paths};
-use zkpot_ledger::{ConfigurationHash, DirectRequest, DirectResponse, MAX_HEADER_LENGTH, Notice};
+use zkpot_ledger::{
+    ConfigurationHash, DirectRequest, DirectResponse, MAX_HEADER_LENGTH, Notice, Progress,
+};
 use zkpot_submission::{RequestKind, sanitize_text};
 
 use super::pool::{Socket, TlsStream};
@@ -20,6 +22,9 @@ use crate::RequestError;
 const MAX_RESPONSE_LENGTH: usize = 2 * MAX_HEADER_LENGTH;
 /// Room for a vote or an ack.
 const READ_BUFFER_LENGTH: usize = 512;
+
+/// An unverified vote, and then an error after its `Configuration` frame.
+const MAX_FRAMES_PER_REQUEST: u64 = 3;
 
 /// Anything that the validator has sent.
 pub(super) struct Response {
@@ -45,8 +50,13 @@ enum Protocol {
 struct Stream {
     frames: FramedRead<TlsStream, LengthDelimitedCodec>,
     request_count: u32,
-    /// The numbers of the current submission's last vote request and last admission.
+    /// The numbers of the current submission's last vote request and last admission, until their
+    /// final responses.
     request_numbers: [Option<u32>; 2],
+    /// Whether that vote request has had its one response that is not final.
+    has_unverified_vote: bool,
+    /// The most frames that a correct validator can still send in answer to those of the client.
+    frame_credit: u64,
     newest_hash: Option<ConfigurationHash>,
 }
 
@@ -72,6 +82,8 @@ impl<'a> Transport<'a> {
                     Protocol::Stream(Box::new(Stream {
                         frames: FramedRead::with_capacity(*socket, codec, READ_BUFFER_LENGTH),
                         request_count: 0,
+                        has_unverified_vote: false,
+                        frame_credit: 0,
                         request_numbers: [None; 2],
                         newest_hash: None,
                     }))
@@ -122,6 +134,7 @@ impl<'a> Transport<'a> {
                 stream.request_count = stream.request_count.wrapping_add(1);
                 if let Some(kind) = kind {
                     stream.request_numbers[kind as usize] = Some(stream.request_count);
+                    stream.has_unverified_vote &= kind != RequestKind::Vote;
                 }
                 // A repeated notice would replace the earlier one's arrival time.
                 let notice = compute_notice(&request).filter(|notice| Some(*notice) != sent_notice);
@@ -173,6 +186,7 @@ impl Stream {
         notice: Option<Notice>,
         frame: &ClientFrame,
     ) -> Result<(), RequestError> {
+        self.frame_credit += MAX_FRAMES_PER_REQUEST;
         let socket = self.frames.get_mut();
         let send = async {
             if let Some(notice) = notice {
@@ -189,6 +203,8 @@ impl Stream {
     }
 
     fn decode_frame(&mut self, bytes: &[u8]) -> Result<Response, RequestError> {
+        let describe_excess = || RequestError::from_invalid("more frames than were requested");
+        self.frame_credit = self.frame_credit.checked_sub(1).ok_or_else(describe_excess)?;
         let frame = borsh::from_slice(bytes).map_err(RequestError::from_invalid)?;
         let is_announcement = matches!(frame, ServerFrame::Configuration(_));
         let answer = match frame {
@@ -199,6 +215,15 @@ impl Stream {
             ServerFrame::Response(number, result) => {
                 let mut kinds = [RequestKind::Vote, RequestKind::Admission].into_iter();
                 let kind = kinds.find(|kind| self.request_numbers[*kind as usize] == Some(number));
+                let is_unverified =
+                    matches!(result, Ok(DirectResponse::Progress(Progress::UnverifiedVote { .. })));
+                match kind {
+                    Some(RequestKind::Vote) if is_unverified && !self.has_unverified_vote => {
+                        self.has_unverified_vote = true;
+                    }
+                    Some(kind) => self.request_numbers[kind as usize] = None,
+                    None => {}
+                }
                 let result = result
                     .map_err(|error| ApiError { message: sanitize_text(&error.message), ..error });
                 kind.map(|kind| (kind, result))
@@ -232,7 +257,7 @@ pub(crate) async fn post_request(
         pool.build_request(Method::POST, paths::DIRECT, body.into())?,
         compute_notice(request),
     );
-    let body = connection.send_request(request, MAX_RESPONSE_LENGTH).await?;
+    let body = connection.send_request(request, MAX_RESPONSE_LENGTH, None).await?;
     borsh::from_slice(&body).map_err(RequestError::from_invalid)
 }
 
@@ -242,7 +267,7 @@ async fn check_health(
     notice: Option<Notice>,
 ) -> Result<(), RequestError> {
     let request = add_notice(pool.build_request(Method::GET, paths::HEALTH, Bytes::new())?, notice);
-    connection.send_request(request, MAX_RESPONSE_LENGTH).await.map(drop)
+    connection.send_request(request, MAX_RESPONSE_LENGTH, None).await.map(drop)
 }
 
 fn add_notice(mut request: Request<Bytes>, notice: Option<Notice>) -> Request<Bytes> {

@@ -15,8 +15,8 @@ use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use rand::seq::SliceRandom;
 use tokio::sync::Semaphore;
-use tokio::time::{Instant, sleep_until, timeout};
-use zkpot_api::Manifest;
+use tokio::time::{Instant, sleep, sleep_until, timeout};
+use zkpot_api::{ErrorCode, Manifest};
 use zkpot_files::FileFormat;
 use zkpot_ledger::{BenchmarkDigest, FinalHeader, FinalRecord, Round, Verified};
 use zkpot_model::Benchmark;
@@ -29,6 +29,10 @@ use crate::{Client, Endpoint, ReadError, RequestError};
 const PROBE_HEDGE_DELAY: Duration = Duration::from_millis(500);
 /// Concurrent downloads share the client's link, so each further one waits twice as long.
 const SECOND_DOWNLOAD_DELAY: Duration = Duration::from_secs(4);
+/// The interval at which a whole download looks for a manifest, since faulty sources can prolong it.
+const MANIFEST_RETRY_INTERVAL: Duration = Duration::from_secs(2);
+/// The first delay instead, if a manifest would make f + 1 validators reconstruct a pruned holdout.
+const PRUNED_MANIFEST_DELAY: Duration = Duration::from_secs(30);
 
 /// Bytes that are equal on all correct validators.
 #[derive(Clone, Copy, Debug, strum::Display)]
@@ -43,12 +47,59 @@ pub(crate) enum Resource {
 impl Client {
     /// Returns the benchmark with the given digest.
     pub async fn fetch_benchmark(&self, digest: BenchmarkDigest) -> Result<Benchmark, ReadError> {
-        let file = self.download_resource(Resource::Benchmark { digest }).await?;
+        match self.fetch_agreed_manifest(Resource::Benchmark { digest }).await {
+            Some(manifest) => self.download_benchmark(digest, &manifest).await,
+            None => {
+                // A validator that lacks the file says so here, without waiting for a download.
+                let probe = |endpoint: Arc<Endpoint>| async move {
+                    match endpoint.fetch_manifest(Resource::Benchmark { digest }).await {
+                        // Release 0.2 lacks the route.
+                        Err(error) if error.get_code() == Some(ErrorCode::NotFound) => Ok(()),
+                        result => result.map(drop),
+                    }
+                };
+                let download = Box::pin(self.download_whole_benchmark(digest, probe));
+                Box::pin(self.race_with_manifest(digest, download, MANIFEST_RETRY_INTERVAL)).await
+            }
+        }
+    }
+
+    /// Runs the whole `download`, and replaces it with one in chunks if, after `delay`, f + 1 validators
+    /// agree on a manifest.
+    async fn race_with_manifest(
+        &self,
+        digest: BenchmarkDigest,
+        download: impl Future<Output = Result<Benchmark, ReadError>>,
+        mut delay: Duration,
+    ) -> Result<Benchmark, ReadError> {
+        let wait_for_manifest = async {
+            loop {
+                sleep(std::mem::replace(&mut delay, MANIFEST_RETRY_INTERVAL)).await;
+                if let Some(manifest) =
+                    self.fetch_agreed_manifest(Resource::Benchmark { digest }).await
+                {
+                    return manifest;
+                }
+            }
+        };
+        let manifest = tokio::select! {
+            result = download => return result,
+            manifest = wait_for_manifest => manifest,
+        };
+        self.download_benchmark(digest, &manifest).await
+    }
+
+    async fn download_benchmark(
+        &self,
+        digest: BenchmarkDigest,
+        manifest: &Manifest,
+    ) -> Result<Benchmark, ReadError> {
+        let file = self.download_resource(Resource::Benchmark { digest }, manifest).await?;
         // Decoding takes seconds for the largest file, and must not delay a submission.
-        let decoding = tokio::task::spawn_blocking(move || Benchmark::decode_file(&file?).ok());
+        let decoding = tokio::task::spawn_blocking(move || Benchmark::decode_file(&file));
         match decoding.await {
-            Ok(Some(benchmark)) if benchmark.get_digest() == digest.0 => Ok(benchmark),
-            _ => Box::pin(self.fetch_whole_benchmark(digest)).await,
+            Ok(Ok(benchmark)) if benchmark.get_digest() == digest.0 => Ok(benchmark),
+            _ => Box::pin(self.download_whole_benchmark(digest, probe_gateway)).await,
         }
     }
 
@@ -57,28 +108,34 @@ impl Client {
         &self,
         FinalHeader { header, certificate }: FinalHeader,
     ) -> Result<Option<Verified<FinalRecord>>, ReadError> {
-        let bytes = self.download_resource(Resource::Record { round: header.round }).await?;
-        Ok(bytes.and_then(|bytes| {
-            let record = borsh::from_slice(&bytes).ok()?;
-            self.get_chain().verify_record(FinalRecord { record, certificate }).ok()
-        }))
+        let resource = Resource::Record { round: header.round };
+        let Some(manifest) = self.fetch_agreed_manifest(resource).await else { return Ok(None) };
+        let bytes = self.download_resource(resource, &manifest).await?;
+        let Ok(record) = borsh::from_slice(&bytes) else { return Ok(None) };
+        Ok(self.get_chain().verify_record(FinalRecord { record, certificate }).ok())
     }
 
     /// Returns `None` if f + 1 validators do not agree on a manifest: fewer are reachable, hold
     /// `resource`, or run a release after 0.2. One validator may still supply all of it.
-    async fn download_resource(&self, resource: Resource) -> Result<Option<Vec<u8>>, ReadError> {
+    async fn fetch_agreed_manifest(&self, resource: Resource) -> Option<Manifest> {
         let fetch =
             |endpoint: Arc<Endpoint>| async move { endpoint.fetch_manifest(resource).await };
-        let result = self.query_agreement(resource.to_string(), fetch).await;
+        self.query_agreement(resource.to_string(), fetch).await.ok()
+    }
+
+    async fn download_resource(
+        &self,
+        resource: Resource,
+        manifest: &Manifest,
+    ) -> Result<Vec<u8>, ReadError> {
         // An order by response time would leave the links of the most distant validators unused.
         let mut endpoints = self.get_endpoints();
         endpoints.shuffle(&mut rand::rng());
         // The connections of all banks' manifests would otherwise stay open throughout the burst.
         endpoints.iter().skip(1).for_each(|endpoint| endpoint.close_idle_connections());
-        let Ok(manifest) = result else { return Ok(None) };
         let fetch_range = |index: usize, range| endpoints[index].fetch_range(resource, range);
-        let result = download_chunks(&manifest, endpoints.len(), fetch_range).await;
-        result.map(Some).map_err(|(index, cause)| {
+        let result = download_chunks(manifest, endpoints.len(), fetch_range).await;
+        result.map_err(|(index, cause)| {
             let validator = endpoints[index].get_validator().name.clone();
             ReadError::Failed { resource: resource.to_string(), validator, cause }
         })
@@ -90,10 +147,20 @@ impl Client {
         &self,
         digest: BenchmarkDigest,
     ) -> Result<Benchmark, ReadError> {
-        let download_permits = &Semaphore::new(1);
+        let download = Box::pin(self.download_whole_benchmark(digest, probe_gateway));
+        Box::pin(self.race_with_manifest(digest, download, PRUNED_MANIFEST_DELAY)).await
+    }
+
+    /// Downloads the file from one of the validators that pass `probe`.
+    async fn download_whole_benchmark<F: Future<Output = Result<(), RequestError>>>(
+        &self,
+        digest: BenchmarkDigest,
+        probe: impl Fn(Arc<Endpoint>) -> F,
+    ) -> Result<Benchmark, ReadError> {
+        let (download_permits, probe) = (&Semaphore::new(1), &probe);
         let fetch = |endpoint: Arc<Endpoint>| async move {
             // A silent validator is passed over here, and holds no permit.
-            endpoint.fetch_gateway_status().await?;
+            probe(Arc::clone(&endpoint)).await?;
             let _permit = download_permits.acquire().await.expect("the semaphore stays open");
             let benchmark = endpoint.fetch_benchmark(digest).await?;
             check_answer(benchmark.get_digest() == digest.0, "another benchmark")?;
@@ -109,6 +176,10 @@ impl Client {
             delay *= 2;
         }
     }
+}
+
+async fn probe_gateway(endpoint: Arc<Endpoint>) -> Result<(), RequestError> {
+    endpoint.fetch_gateway_status().await.map(drop)
 }
 
 /// Returns the file of `manifest`, or the index of the last source that failed, with the cause.

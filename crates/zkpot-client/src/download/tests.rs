@@ -2,15 +2,22 @@
 
 use std::cell::Cell;
 use std::future::pending;
+use std::io;
 
+use borsh::BorshDeserialize;
 use futures::FutureExt;
-use futures::future::{join_all, try_join_all};
+use futures::future::{BoxFuture, join_all, try_join_all};
 use rand::SeedableRng;
 use rand::rngs::StdRng;
+use tokio::io::{AsyncReadExt, AsyncWriteExt, DuplexStream};
 use tokio::time::sleep;
+use zkpot_api::GatewayStatus;
+use zkpot_ledger::Validator;
 use zkpot_ledger::testing::TestConsortium;
+use zkpot_model::{FeatureColumn, FeatureSchema};
 
 use super::*;
+use crate::{ByteStream, Connector};
 
 const VALIDATOR_COUNT: usize = 31;
 const FAULTY_COUNT: usize = 10;
@@ -149,4 +156,101 @@ async fn fails_once_every_validator_has_sent_wrong_bytes() {
     let result = download_chunks(manifest, 4, fetch_range).await;
     assert!(matches!(result, Err((3, RequestError::InvalidAnswer(_)))));
     assert_eq!(request_count.get(), 4);
+}
+
+#[tokio::test(start_paused = true)]
+async fn ten_silent_validators_delay_an_agreement_by_a_few_round_trips() {
+    let client = Client::new(TestConsortium::new(1, VALIDATOR_COUNT, 1).build_genesis(), None);
+    let (start_time, request_count) = (Instant::now(), Cell::new(0));
+    let fetch = |_| {
+        request_count.update(|count| count + 1);
+        let delay_ms = if request_count.get() % 3 == 0 { 300_000 } else { 40 };
+        sleep(Duration::from_millis(delay_ms)).map(Ok)
+    };
+    client.query_agreement(String::new(), fetch).await.unwrap();
+    assert!(start_time.elapsed() < Duration::from_millis(250), "{:?}", start_time.elapsed());
+}
+
+/// Validators that get a benchmark at `release_time`. The faulty ones claim to hold it, and trickle it.
+#[derive(Clone, Debug)]
+struct TricklingNetwork {
+    faulty_validators: Vec<Validator>,
+    file: Vec<u8>,
+    release_time: Instant,
+}
+
+impl Connector for TricklingNetwork {
+    fn connect<'a>(
+        &'a self,
+        validator: &'a Validator,
+        _: &'a str,
+    ) -> BoxFuture<'a, io::Result<Box<dyn ByteStream>>> {
+        let (client_end, server_end) = tokio::io::duplex(1 << 20);
+        let is_faulty = self.faulty_validators.contains(validator);
+        tokio::spawn(self.clone().serve_request(server_end, is_faulty));
+        Box::pin(async { Ok(Box::new(client_end) as Box<dyn ByteStream>) })
+    }
+}
+
+impl TricklingNetwork {
+    async fn serve_request(self, mut stream: DuplexStream, is_faulty: bool) -> io::Result<()> {
+        let mut request = Vec::with_capacity(1 << 10);
+        stream.read_buf(&mut request).await?;
+        let request = String::from_utf8(request).unwrap();
+        // The faulty validators answer first.
+        sleep(Duration::from_millis(if is_faulty { 0 } else { 3_000 })).await;
+        let (status, body) = if request.contains("/gateway") {
+            let status = GatewayStatus::deserialize_reader(&mut io::repeat(0))?;
+            (200, borsh::to_vec(&status)?)
+        } else if !is_faulty && Instant::now() < self.release_time {
+            (409, br#"{"code":"benchmark_unavailable","message":""}"#.to_vec())
+        } else if request.contains("/manifest") {
+            (200, borsh::to_vec(&Manifest::from_reader(&self.file[..], self.file.len() as u64)?)?)
+        } else {
+            (200, self.file.clone())
+        };
+        let head = format!("HTTP/1.0 {status} \r\ncontent-length: {}\r\n\r\n", body.len());
+        stream.write_all(head.as_bytes()).await?;
+        if is_faulty && body == self.file {
+            loop {
+                stream.write_u8(0).await?;
+                sleep(Duration::from_secs(1)).await;
+            }
+        }
+        stream.write_all(&body).await
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn ten_trickling_validators_hide_neither_a_benchmark_nor_its_absence() {
+    let schema = FeatureSchema::new(vec![FeatureColumn::new_linear("a", 0.0, 1.0)], "b".into());
+    let benchmark =
+        Benchmark::new(schema.unwrap(), [0; 32], vec![0; 999], vec![true; 999]).unwrap();
+    let digest = BenchmarkDigest(benchmark.get_digest());
+    let mut consortium = TestConsortium::new(1, VALIDATOR_COUNT, 1);
+    for validator in &mut consortium.settings.validators {
+        validator.api_url = validator.api_url.replace("https:", "http:");
+    }
+    let faulty_validators = &consortium.settings.validators[..FAULTY_COUNT];
+    for is_released in [false, true] {
+        let start_time = Instant::now();
+        let network = TricklingNetwork {
+            faulty_validators: faulty_validators.to_vec(),
+            file: benchmark.encode_file(),
+            release_time: start_time + Duration::from_secs(if is_released { 0 } else { 3_600 }),
+        };
+        let client =
+            Client::new(consortium.build_genesis(), None).with_connector(Arc::new(network));
+        // The client prefers validators that have answered a read.
+        for validator in faulty_validators {
+            client.get_endpoint(validator).measure_read(async { Ok(()) }).await.unwrap();
+        }
+        if is_released {
+            assert_eq!(client.fetch_whole_benchmark(digest).await.as_ref(), Ok(&benchmark));
+        } else {
+            let result = client.fetch_benchmark(digest).await;
+            assert!(matches!(result, Err(ReadError::Absent { .. })), "{result:?}");
+        }
+        assert!(start_time.elapsed() < Duration::from_secs(90), "{:?}", start_time.elapsed());
+    }
 }

@@ -47,8 +47,13 @@ impl Endpoint {
     /// Returns the newest configuration that the validator knows, if the channel is a stream that no
     /// submission uses, and the validator answers on it.
     pub(crate) async fn probe_channel(&self) -> Option<ConfigurationHash> {
+        if self.lock_channel().as_ref()?.get_status() == Status::Unresponsive {
+            self.open_channel();
+        }
         let answer = self.lock_channel().as_ref()?.probe_configuration();
-        timeout(REQUEST_TIMEOUT, answer).await.ok()?.ok()
+        let result = timeout(REQUEST_TIMEOUT, answer).await;
+        // Whatever has dropped the stream has probably dropped the idle connections too.
+        result.inspect_err(|_| self.close_idle_connections()).ok()?.ok()
     }
 
     pub(crate) fn close_channel(&self) {
@@ -65,7 +70,7 @@ impl Endpoint {
         let channel = self.lock_channel().take().filter(|channel| match channel.get_status() {
             Status::Idle => true,
             Status::Connecting => is_deadline_distant,
-            Status::Closed | Status::Busy => false,
+            Status::Closed | Status::Busy | Status::Unresponsive => false,
         });
         let (channel, is_reusable) =
             (channel.unwrap_or_else(|| self.spawn_channel()), attachment.notice.is_none());

@@ -24,6 +24,8 @@ const DEADLINE_MARGIN: Duration = Duration::from_secs(2);
 const MAX_SHORT_PROOF_LENGTH: usize = 16 << 10;
 /// The limit on writing a withdrawal.
 const FLUSH_TIMEOUT: Duration = Duration::from_millis(500);
+/// The sender signs a handshake, a vote request and a renewal.
+const SIGNATURES_PER_VALIDATOR: u32 = 3;
 const RECORD_RETRY_DELAY: Duration = Duration::from_millis(500);
 
 /// The result of a task.
@@ -82,7 +84,7 @@ impl Driver {
         should_stop: impl Fn(&SubmissionMachine) -> bool,
     ) -> Option<SubmitOutcome> {
         while !should_stop(&self.machine) {
-            match self.machine.poll_action(sender, self.start_time.elapsed()) {
+            match self.poll_action(sender) {
                 Action::Finish(outcome) => {
                     self.release_finished_links();
                     return Some(outcome);
@@ -91,6 +93,21 @@ impl Driver {
             }
         }
         None
+    }
+
+    /// Returns the machine's next action. The timeouts are for the validators, so they are extended by the
+    /// time that `sender` needs for its first signatures. A token can take 200 ms for each.
+    fn poll_action(&mut self, sender: &dyn Signer) -> Action {
+        let now = self.start_time.elapsed();
+        let action = self.machine.poll_action(sender, now);
+        if matches!(action, Action::Send { request: DirectRequest::Vote(_), .. })
+            && self.machine.get_requests().len()
+                <= self.machine.get_committee().get_validator_count()
+        {
+            self.machine
+                .extend_timeouts((self.start_time.elapsed() - now) * SIGNATURES_PER_VALIDATOR);
+        }
+        action
     }
 
     /// Gets the certificate to the validators that were slower than the quorum, or the withdrawal to all.

@@ -10,7 +10,7 @@ use futures::future::BoxFuture;
 use tokio::io::{AsyncReadExt, AsyncWrite, AsyncWriteExt, DuplexStream, WriteHalf};
 use tokio_rustls::TlsAcceptor;
 use zkpot_api::{BenchmarkRelease, ErrorCode};
-use zkpot_client::{ByteStream, Connector, Endpoint, RequestError};
+use zkpot_client::{ByteStream, Connector, Endpoint, RequestError, RoundSelector};
 use zkpot_ledger::testing::{derive_key, describe_validator};
 use zkpot_ledger::{BenchmarkDigest, SecretKey, Validator};
 use zkpot_tls::{ClientPolicy, Identity, create_server_config};
@@ -155,5 +155,30 @@ async fn rejects_a_redirect_an_oversized_body_and_an_unfinished_body() {
         let server = ScriptedServer { responses: vec![response], ..ScriptedServer::default() };
         let error = send_request(&create_endpoint(server)).await.unwrap_err();
         assert!(error.to_string().contains(expected_text), "{response:?}: {error}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn repeats_an_idempotent_request_if_the_idle_connection_is_silent() {
+    let server =
+        ScriptedServer { responses: vec![EMPTY_RESPONSE, ""], ..ScriptedServer::default() };
+    let endpoint = create_endpoint(server);
+    // A proxy may drop a connection that has been idle for 30 s.
+    for (idle_seconds, is_delayed) in [(0, false), (30, false), (1, true)] {
+        tokio::time::sleep(Duration::from_secs(idle_seconds)).await;
+        let start_time = tokio::time::Instant::now();
+        assert_eq!(endpoint.fetch_metrics().await, Ok(String::new()));
+        assert_eq!(!start_time.elapsed().is_zero(), is_delayed);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_download_that_stalls_before_or_within_its_body_fails_within_half_a_minute() {
+    for response in ["", "HTTP/1.1 200 OK\r\ncontent-length: 9\r\n\r\na"] {
+        let server = ScriptedServer { responses: vec![response], ..ScriptedServer::default() };
+        let (endpoint, start_time) = (create_endpoint(server), tokio::time::Instant::now());
+        let result = endpoint.fetch_record(RoundSelector::Latest, Duration::ZERO).await;
+        assert!(matches!(result, Err(RequestError::Unanswered(_))), "{result:?}");
+        assert!(start_time.elapsed() <= Duration::from_secs(30), "{response:?}");
     }
 }

@@ -12,7 +12,9 @@ use tokio::time::{Instant, sleep};
 use zkpot_api::ClientFrame;
 use zkpot_client::{ByteStream, Client, Connector, SubmitOptions, SubmitOutcome, get_time_ms};
 use zkpot_ledger::testing::TestConsortium;
-use zkpot_ledger::{Committee, Ed25519, Timing, Validator};
+use zkpot_ledger::{
+    Committee, Digest, Ed25519, PublicKey, SecretKey, Signature, Signer, Timing, Validator,
+};
 
 use crate::mock::ROUND_DURATION_MS;
 use crate::stream_server::StreamServer;
@@ -26,6 +28,8 @@ struct ServerConnection {
     frames: Vec<ClientFrame>,
     /// Whether a middlebox drops everything on it.
     is_silent: bool,
+    /// How often the validator sends each answer.
+    answer_count: usize,
 }
 
 #[derive(Debug)]
@@ -55,12 +59,18 @@ impl Connector for Network {
         let record_frame = move |frame: &ClientFrame| {
             let connection = &mut shared.lock().unwrap()[index];
             connection.frames.push(frame.clone());
-            !connection.is_silent
+            if connection.is_silent { 0 } else { connection.answer_count }
         };
         let server = StreamServer::new(&self.committee, key);
         let task = tokio::spawn(server.serve_connection(server_end, record_frame)).abort_handle();
         let (start_time, frames) = (Instant::now(), Vec::new());
-        connections.push(ServerConnection { start_time, task, frames, is_silent: false });
+        connections.push(ServerConnection {
+            start_time,
+            task,
+            frames,
+            is_silent: false,
+            answer_count: 1,
+        });
         Box::pin(async { Ok(Box::new(client_end) as Box<dyn ByteStream>) })
     }
 }
@@ -210,4 +220,86 @@ async fn banks_start_a_round_at_spread_times_within_its_first_quarter() {
         assert!(max_delay_ms <= expected_window_ms, "{max_delay_ms}");
         assert!(max_delay_ms + elapsed_ms >= expected_window_ms * 9 / 10, "{max_delay_ms}");
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_stream_that_repeats_its_responses_is_closed() {
+    let (network, client) = Network::connect_client().await;
+    network.lock_connections()[0].answer_count = 100;
+    assert_eq!(network.submit_score(&client, 1).await, Duration::ZERO);
+    sleep(Duration::from_millis(1)).await;
+    let connections = &network.lock_connections()[..VALIDATOR_COUNT];
+    let are_closed = Vec::from_iter(connections.iter().map(|c| c.task.is_finished()));
+    assert_eq!(are_closed, [true, false, false, false]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_connection_with_an_unanswered_request_or_probe_is_not_reused() {
+    for is_probed in [false, true] {
+        let (network, client) = Network::connect_client().await;
+        network.lock_connections().iter_mut().for_each(|connection| connection.is_silent = true);
+        let duration = Duration::from_secs(3);
+        if is_probed {
+            tokio::time::timeout(duration, client.synchronize()).await.unwrap_err();
+        } else {
+            let transaction = network.consortium.sign_submission(0, 1, 1, vec![0].into());
+            let options = SubmitOptions { retry_timeout: Some(duration), timeout: Some(duration) };
+            let report = client.submit(&network.consortium.bank_keys[0], &transaction, &options);
+            assert!(matches!(report.await.unwrap().outcome, SubmitOutcome::Refused(_)));
+            client.wait_for_deliveries().await;
+        }
+        assert_eq!(network.submit_score(&client, 2).await, Duration::ZERO, "{is_probed}");
+    }
+}
+
+/// A key whose signatures each block for `delay`, as those of a token do.
+#[derive(Debug)]
+struct SlowSigner {
+    key: SecretKey,
+    delay: Duration,
+    signature_count: AtomicUsize,
+}
+
+impl Signer for SlowSigner {
+    fn get_public_key(&self) -> PublicKey {
+        self.key.get_public_key()
+    }
+
+    fn sign_digest(&self, digest: &Digest) -> Signature {
+        std::thread::sleep(self.delay);
+        self.signature_count.fetch_add(1, Relaxed);
+        self.key.sign_digest(digest)
+    }
+}
+
+/// Returns the outcome of a submission with `timeout`, and the number of its signatures.
+async fn submit_with_slow_signer(
+    silent_count: usize,
+    delay: Duration,
+    timeout: Duration,
+) -> (SubmitOutcome, usize) {
+    let (network, client) = Network::connect_client().await;
+    network.lock_connections()[..silent_count].iter_mut().for_each(|c| c.is_silent = true);
+    let key = network.consortium.bank_keys[0].clone();
+    let signer = SlowSigner { key, delay, signature_count: 0.into() };
+    let transaction = network.consortium.sign_submission(0, 1, 1, vec![0].into());
+    let options = SubmitOptions { retry_timeout: Some(timeout), timeout: Some(timeout) };
+    let report = client.submit(&signer, &transaction, &options).await.unwrap();
+    (report.outcome, signer.signature_count.into_inner())
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_renewal_of_a_vote_is_signed_once() {
+    let (_, signature_count) =
+        submit_with_slow_signer(2, Duration::ZERO, Duration::from_secs(9)).await;
+    // The vote requests, the two voters' renewals, and the withdrawals.
+    assert_eq!(signature_count, VALIDATOR_COUNT + 2 + VALIDATOR_COUNT);
+}
+
+/// It runs in real time, because a signature blocks.
+#[tokio::test]
+async fn the_time_of_signing_does_not_count_toward_the_timeout() {
+    let duration = Duration::from_millis(700);
+    let (outcome, _) = submit_with_slow_signer(0, duration, 3 * duration).await;
+    assert!(matches!(outcome, SubmitOutcome::Saved(_)), "{outcome:?}");
 }

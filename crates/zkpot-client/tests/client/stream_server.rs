@@ -22,18 +22,20 @@ impl StreamServer {
         Self(Arc::new((committee.clone(), key.clone(), Arc::new(config))))
     }
 
-    /// Answers the frames that `should_answer` accepts, until the connection ends.
-    pub async fn serve_connection(
+    /// Answers each frame as many times as `count_answers` returns, until the connection ends.
+    pub async fn serve_connection<C: Into<usize>>(
         self,
         socket: impl ByteStream,
-        mut should_answer: impl FnMut(&ClientFrame) -> bool,
+        mut count_answers: impl FnMut(&ClientFrame) -> C,
     ) -> io::Result<()> {
         let (committee, key, config) = &*self.0;
         let mut socket = TlsAcceptor::from(Arc::clone(config)).accept(socket).await?;
         loop {
             let mut bytes = vec![0; socket.read_u32_le().await? as usize];
             socket.read_exact(&mut bytes).await?;
-            let answer = match Some(borsh::from_slice(&bytes)?).filter(&mut should_answer) {
+            let frame = borsh::from_slice(&bytes)?;
+            let answer_count: usize = count_answers(&frame).into();
+            let answer = match (answer_count > 0).then_some(frame) {
                 Some(ClientFrame::Request(number, request)) => {
                     let progress = sign_request(committee, key, &request);
                     ServerFrame::Response(number, Ok(DirectResponse::Progress(progress)))
@@ -43,7 +45,9 @@ impl StreamServer {
                 }
                 Some(ClientFrame::Notice(_)) | None => continue,
             };
-            socket.write_all(&borsh::to_vec(&borsh::to_vec(&answer)?)?).await?;
+            socket
+                .write_all(&borsh::to_vec(&borsh::to_vec(&answer)?)?.repeat(answer_count))
+                .await?;
         }
     }
 }

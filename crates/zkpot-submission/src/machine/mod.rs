@@ -17,7 +17,7 @@ use zkpot_ledger::{
 };
 
 use self::outcome::Outlook;
-use crate::recipient::{Command, Context, Input, Phase, Recipient};
+use crate::recipient::{Command, Context, Input, Phase, Prospect, Recipient};
 use crate::schedule::{RENEWAL_INTERVAL, Schedule};
 use crate::signatures::SignatureCollector;
 use crate::{Action, Answer, RequestKind, RequestRecord, SubmitOptions};
@@ -143,9 +143,27 @@ impl SubmissionMachine {
         {
             return;
         }
+        let new_validators = &committee.get_configuration().validators;
+        for recipient in &mut self.recipients {
+            let old = &self.committee.get_configuration().validators[usize::from(recipient.index)];
+            let new = new_validators.iter().find(|new| new.public_key == recipient.key);
+            if new.is_some_and(|new| new.api_url != old.api_url) {
+                recipient.abandon_connection();
+                self.actions.push_back(Action::Disconnect { validator: recipient.key });
+            }
+        }
         self.committee = committee;
         (self.votes, self.acks, self.witnesses, self.certificate) = Default::default();
         self.select_recipients();
+    }
+
+    /// Adds `duration` to both limits of the [`SubmitOptions`].
+    pub fn extend_timeouts(&mut self, duration: Duration) {
+        let Schedule { retry_end_time, end_time, .. } = &mut self.schedule;
+        *end_time = end_time.saturating_add(duration);
+        if !retry_end_time.is_zero() {
+            *retry_end_time = retry_end_time.saturating_add(duration);
+        }
     }
 
     /// Returns the committee that the requests go to.
@@ -244,9 +262,14 @@ impl SubmissionMachine {
     /// Rule B5: renews the votes while they are expected to become a certificate, and otherwise withdraws
     /// them, so that the round does not wait.
     fn send_intent(&mut self, sender: &dyn Signer, outlook: Outlook, now: Duration) {
+        let context = self.build_context(now);
+        let is_awaited = |r: &Recipient| {
+            r.get_prospect(&context) != Prospect::Impossible && !r.is_silent(&context)
+        };
         let intent = match outlook {
             _ if self.certificate.is_some() => return,
             Outlook::Feasible if now < self.renewal_time => return,
+            Outlook::Feasible if !self.have_recipients(Threshold::Quorum, is_awaited) => return,
             Outlook::Feasible => Intent::Renew,
             Outlook::Unlikely | Outlook::Infeasible => Intent::Withdraw,
         };
@@ -261,7 +284,12 @@ impl SubmissionMachine {
             if is_addressed {
                 recipient.is_withdrawn = intent == Intent::Withdraw;
                 let round = self.committee.get_round();
-                let signed = SignedIntent::sign(sender, round, self.attempt, recipient.key, intent);
+                let sign =
+                    || SignedIntent::sign(sender, round, self.attempt, recipient.key, intent);
+                let signed = match intent {
+                    Intent::Renew => *recipient.renewal.get_or_insert_with(sign),
+                    Intent::Withdraw => sign(),
+                };
                 let request = DirectRequest::Intent(signed);
                 self.actions.push_back(Action::Send { validator: recipient.key, request });
             }

@@ -21,6 +21,9 @@ impl SubmissionMachine {
         let Some(position) = self.recipients.iter().position(|r| r.key == validator) else {
             return self.handle_retired_event(validator, event, now);
         };
+        if event != Event::Connected {
+            self.recipients[position].silence_start_time = None;
+        }
         let input = match event {
             Event::Connected => Some(Input::Connected),
             Event::Closed(error) => Some(Input::Closed(error)),

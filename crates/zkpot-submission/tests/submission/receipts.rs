@@ -157,3 +157,17 @@ fn false_signatures_do_not_keep_a_reset_connection_from_being_retried() {
     });
     assert!(check_receipt(&network, &run) < 10 * ROUND_TRIP, "{:?}", run.outcome_time);
 }
+
+#[test]
+fn a_validator_whose_old_address_is_silent_is_contacted_at_its_new_one() {
+    let mut network = Network { remaining_ms: 6_000, ..Network::new(3) };
+    let mut stale = network.consortium.clone();
+    stale.settings.validators[30].api_url = "https://old.example".into();
+    network.stale_committee = Some(Committee::new(1, stale.build_genesis(), &Ed25519));
+    let run = network.run_submission(|call| match call.index {
+        0..10 => refuse_connection(),
+        30 if call.time.is_zero() => Vec::new(),
+        _ => call.answer_correctly(),
+    });
+    assert!(check_receipt(&network, &run) <= 7 * ROUND_TRIP, "{:?}", run.outcome_time);
+}

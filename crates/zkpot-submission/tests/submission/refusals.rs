@@ -173,3 +173,17 @@ fn a_bank_over_its_limit_is_told_so_while_only_a_quorum_is_up() {
         assert_eq!(run.get_outcome_name(), expected);
     }
 }
+
+#[test]
+fn votes_are_not_renewed_for_validators_that_have_been_silent_since_before_the_deadline() {
+    let behaviours: [Behaviour; 2] = [|_| Vec::new(), |call| call.answer_with(Vec::new())];
+    for silent in behaviours {
+        let run = Network::new(3)
+            .run_submission(combine_behaviours(11, silent, |c| c.answer_correctly()));
+        let mut renewals = run.requests.iter().filter(|(_, _, request)| {
+            matches!(request, DirectRequest::Intent(signed) if signed.intent == Intent::Renew)
+        });
+        let (last_time, ..) = renewals.next_back().unwrap();
+        assert!(*last_time < Duration::from_secs(11), "{last_time:?}");
+    }
+}

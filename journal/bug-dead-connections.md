@@ -1,0 +1,14 @@
+# A client reused connections that a firewall had dropped
+
+**Found by** an independent, model-run test of the bank's clients.
+
+**Symptom.** After one silent drop, every `submit` of a Python `Bank` got `no_quorum`. Reads failed behind a proxy that allowed the documented 30 s of idleness.
+
+**Cause.** A stream counted as reusable once a request was sent, and each submission reset its ping. HTTP connections were reused for 90 s, and a timeout on one was not retried.
+
+**Fix.** A stream whose request or ping has been unanswered for 2 s gets no further submission. It is not closed while a submission waits on it, because it may hold that submission's arrival time.
+HTTP connections are reused for 20 s. A timeout on one closes the validator's other idle connections, and the read is repeated on a new one.
+
+**Tests.** `a_connection_with_an_unanswered_request_or_probe_is_not_reused` and `repeats_an_idempotent_request_if_the_idle_connection_is_silent`.
+
+**Cost.** A handshake after 20 s without a read, and with a validator that is over 2 s behind. The first request on a dropped connection still waits for its timeout.

@@ -1,0 +1,14 @@
+# A correct bank that reached no quorum delayed every record
+
+**Found by** an independent, model-run test of faults of disks and links.
+
+**Symptom.** An agent with silent connections to two of four validators delayed each record by the settlement interval.
+
+**Cause.** An unanswered handshake or request counted as a possible vote until T + S, so the bank renewed its other votes until then.
+
+**Fix.** The bank stops renewing while a quorum needs a validator that has been silent for the request timeout, since at least 2.4 s before the deadline. It neither withdraws nor gives up.
+A validator that is only slow has that request on time, so rule S2 keeps the round open without renewals. They resume with its answer.
+
+**Tests.** `votes_are_not_renewed_for_validators_that_have_been_silent_since_before_the_deadline`.
+
+**Cost.** None. A bank that starts within the last 2.4 s still renews until T + S, because a slow validator may then need witnesses.
