@@ -40,6 +40,10 @@ const MIN_HANDSHAKE_LIMIT: usize = 256;
 const CONNECTIONS_PER_BANK: usize = 3;
 /// The descriptors of peers, their handshakes, storage, downloads and background connections.
 const RESERVED_FILE_DESCRIPTOR_COUNT: usize = 4_096;
+/// The least limit on the files that requests hold open. It grows by one for two banks.
+pub(super) const MIN_OPEN_FILE_LIMIT: usize = 256;
+/// The part of the reserved descriptors that those files may use.
+const RESERVED_OPEN_FILE_COUNT: usize = 1_024;
 /// At least one in this many of the other descriptors is for the connections that await a handshake.
 const QUEUE_SHARE_DIVISOR: usize = 8;
 #[cfg(target_os = "linux")]
@@ -166,9 +170,14 @@ impl Acceptor {
     }
 
     fn place_connection(self: &Arc<Self>, incoming: Incoming) {
+        let (open_count, capacity) = self.compute_capacities();
+        let max_file_count =
+            RESERVED_OPEN_FILE_COUNT.saturating_add(self.descriptor_count - open_count - capacity);
+        let file_count = MIN_OPEN_FILE_LIMIT + self.api.view.count_banks() / 2;
+        self.api.open_files.set_capacity(file_count.min(max_file_count));
         let placement = match self.tls_configs {
             Some(_) => {
-                let ((_, capacity), mut queue) = (self.compute_capacities(), self.queue.lock());
+                let mut queue = self.queue.lock();
                 queue.set_capacity(capacity);
                 queue.push_connection(incoming.1, incoming)
             }
@@ -304,7 +313,7 @@ impl Acceptor {
             return Ok(());
         };
         let handshake = accept_unless_closed(tls_configs, &client.socket);
-        let mut stream = timeout(STEP_TIMEOUT, handshake).await??;
+        let mut stream = client.socket.limit_client_delay(STEP_TIMEOUT, handshake).await??;
         drop(handshake_reservation);
         let (transport, session) = stream.get_mut();
         session.set_buffer_limit(Some(BUFFER_LENGTH));

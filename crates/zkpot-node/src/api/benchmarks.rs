@@ -30,6 +30,7 @@ use super::upload::{receive_upload, refuse_write};
 use super::{Api, ApiState, check_recovered};
 use crate::StorageError;
 use crate::benchmarks::{ImportError, check_schema_benchmark};
+use crate::budget::Reservation;
 
 /// Each has about 1 KB.
 const CACHED_MANIFEST_COUNT: usize = 256;
@@ -59,13 +60,15 @@ impl ManifestCache {
 }
 
 impl Api {
-    /// Returns the file of a stored benchmark or of a pruned holdout, and its length.
+    /// Returns the file of a stored benchmark or of a pruned holdout, its length, and the reservation of
+    /// its descriptor.
     async fn open_benchmark(
         self: &Arc<Self>,
         client: &Client,
         digest: BenchmarkDigest,
-    ) -> ApiResult<(File, u64)> {
+    ) -> ApiResult<(File, u64, Reservation)> {
         self.get_reported_round()?;
+        let reservation = self.open_files.acquire_reservation(&client.holder, 1);
         let stored = match self.benchmarks.find_path(digest) {
             Some(path) => File::open(path).await,
             None => Err(io::ErrorKind::NotFound.into()),
@@ -82,7 +85,7 @@ impl Api {
             // An empty file has no frame that could fail the checksum.
             let result = ChecksumStream::new(length).add_bytes(&[]);
             result.inspect_err(|error| report_damage(self, digest, error))?;
-            Ok((file, length))
+            Ok((file, length, reservation))
         };
         self.check_read(open.await.map_err(StorageError::Io))
     }
@@ -119,7 +122,7 @@ pub(super) async fn get_benchmark(
     PathParameters(digest): PathParameters<BenchmarkDigest>,
     headers: HeaderMap,
 ) -> ApiResult<Response> {
-    let (mut file, file_length) = api.open_benchmark(&client, digest).await?;
+    let (mut file, file_length, file_reservation) = api.open_benchmark(&client, digest).await?;
     let part = match Part::from_headers(&headers, file_length) {
         Ok(part) => part,
         Err(error) => return Ok(error.into_response()),
@@ -133,7 +136,7 @@ pub(super) async fn get_benchmark(
     let pacer = api.download_pacer.clone();
     // The error replaces the last frame, so no client receives a whole damaged file.
     let frames = ReaderStream::with_capacity(file.take(length), FRAME_LENGTH).map(move |frame| {
-        let _ = &reservation;
+        let _ = (&reservation, &file_reservation);
         let result = frame.and_then(|frame| {
             checksum.as_mut().map_or(Ok(()), |checksum| checksum.add_bytes(&frame)).map(|()| frame)
         });
@@ -163,7 +166,7 @@ pub(super) async fn get_benchmark_manifest(
         if let Some(manifest) = &*entry.lock().await {
             return Ok(responder.build_response(manifest));
         }
-        let ((file, length), entry) =
+        let ((file, length, _reservation), entry) =
             (api.open_benchmark(&client, digest).await?, Arc::clone(&entry));
         let file = CheckedFile(file.into_std().await, ChecksumStream::new(length));
         // Only a running read locks the entry, so that no client waits in the queue of another.
@@ -243,6 +246,7 @@ pub(super) async fn put_benchmark(
         client.public_key.is_some_and(|key| is_curator(key) || configuration.is_operator(&key));
     let budgets = api.upload_budgets.get_budgets(client.public_key, has_reservation);
     let import = async {
+        let _reservation = api.open_files.acquire_reservation(&client.holder, 1);
         let mut file: File = api.benchmarks.create_upload_file().map_err(refuse_write)?.into();
         let blocks = receive_upload(body, &mut file, &budgets).await?;
         let round = api.get_reported_round()? + 1;

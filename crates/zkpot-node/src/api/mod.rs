@@ -107,6 +107,8 @@ struct Api {
     /// The bytes of the ordinary and of the background requests between the API and the replica.
     queued_request_bytes: [Arc<Semaphore>; 2],
     upload_budgets: UploadBudgets,
+    /// The descriptors of the benchmark files that requests hold.
+    open_files: EvictingBudget,
     response_bytes: EvictingBudget,
     read_slots: Arc<Semaphore>,
     background_read_slots: Arc<Semaphore>,
@@ -139,6 +141,7 @@ pub(crate) async fn serve_api(settings: ApiSettings, listener: ApiListener) {
         received_request_bytes: [(); 2].map(|()| EvictingBudget::new(MEMORY_BUDGET)),
         queued_request_bytes: [(); 2].map(|()| Arc::new(Semaphore::new(MEMORY_BUDGET))),
         upload_budgets: UploadBudgets::default(),
+        open_files: EvictingBudget::new(acceptor::MIN_OPEN_FILE_LIMIT),
         response_bytes: EvictingBudget::new(MEMORY_BUDGET),
         read_slots: Arc::new(Semaphore::new(MAX_CONCURRENT_READ_COUNT)),
         background_read_slots: Arc::new(Semaphore::new(MAX_BACKGROUND_READ_COUNT)),

@@ -101,7 +101,7 @@ pub(super) async fn read_body(
         Ok((bytes, reservation))
     };
     let timeout = get_body_timeout(capacity);
-    tokio::time::timeout(timeout, read).await.unwrap_or_else(|_| {
+    client.socket.limit_client_delay(timeout, read).await.unwrap_or_else(|_| {
         Err(refuse_malformed(format!("the body did not arrive within {} s", timeout.as_secs())))
     })
 }

@@ -106,7 +106,10 @@ async fn read_frame(
     }
     let reservation = api.get_reception_budget(client).acquire_reservation(&client.holder, length);
     let mut bytes = vec![0; length];
-    timeout(get_body_timeout(length), reader.read_exact(&mut bytes)).await??;
+    client
+        .socket
+        .limit_client_delay(get_body_timeout(length), reader.read_exact(&mut bytes))
+        .await??;
     Ok(decode_bytes(bytes).map(|frame| Box::new((frame, length, reservation))))
 }
 

@@ -93,6 +93,9 @@ pub(super) async fn get_transaction(
     ReportedRound(round): ReportedRound,
     responder: Responder,
 ) -> ApiResult<Response> {
+    if round == 0 {
+        return Err(refuse_round(round));
+    }
     let transaction = api.read_transactions(&client, round, move |_, load| load(id)).await?;
     Ok(responder.wrap_bytes(
         Encoding::Borsh,

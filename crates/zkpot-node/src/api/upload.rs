@@ -1,7 +1,7 @@
 //! Receives benchmark uploads into temporary files.
 //!
-//! A round without its benchmark is empty, so no upload evicts another. Uploads share a budget of
-//! disk space, which counts the bytes that have arrived. One key can use a quarter of it. Four members
+//! A round without its benchmark is empty, so no upload loses its disk space to another. Uploads
+//! share a budget of it, which counts the bytes that have arrived. One key can use a quarter of it. Four members
 //! can exhaust it with wrong files, so the curator and each operator have one upload outside it.
 
 use std::collections::HashMap;

@@ -3,6 +3,7 @@
 use std::pin::Pin;
 use std::sync::Arc;
 use std::task::{Context, Wake, Waker};
+use std::time::Instant;
 
 use futures::task::AtomicWaker;
 use parking_lot::Mutex;
@@ -13,6 +14,8 @@ use rustix::event::PollFlags;
 #[derive(Debug)]
 pub(super) struct Activity {
     pub state: Mutex<TaskState>,
+    /// When the task first had nothing left to do after its last read.
+    pub idle_start_time: Mutex<Option<Instant>>,
     waker: AtomicWaker,
 }
 
@@ -36,7 +39,11 @@ impl TaskState {
 
 impl Activity {
     pub fn new() -> Arc<Self> {
-        Arc::new(Self { state: Mutex::new(TaskState::RUNNING), waker: AtomicWaker::new() })
+        Arc::new(Self {
+            state: Mutex::new(TaskState::RUNNING),
+            idle_start_time: Mutex::default(),
+            waker: AtomicWaker::new(),
+        })
     }
 
     pub async fn observe_future<F: Future>(self: Arc<Self>, mut future: Pin<Box<F>>) -> F::Output {
@@ -47,7 +54,11 @@ impl Activity {
             let result = future.as_mut().poll(&mut Context::from_waker(&waker));
             // A future that ends may have started the next one, which then owns the state.
             if result.is_pending() {
-                self.state.lock().is_running = false;
+                let mut state = self.state.lock();
+                state.is_running = false;
+                if !state.is_woken {
+                    self.idle_start_time.lock().get_or_insert_with(Instant::now);
+                }
             }
             result
         })

@@ -5,15 +5,12 @@ use std::time::Duration;
 
 use zkpot_consensus::Timestamp;
 
-use super::socket::PendingInput;
+use super::socket::{NOTICE_TIMEOUT, PendingInput};
 use super::{ClientSocket, SocketTable};
 
 /// A scan pauses for this long between two passes, and as long again for each 100 sockets that
 /// remain, so that it takes about a tenth of its thread.
 const PASS_INTERVAL: Duration = Duration::from_millis(1);
-/// How long a client may take in all to follow its notice with the request. Time in which the validator
-/// has work on the connection does not count.
-const NOTICE_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// A time before which no further request can be stamped, except on a background connection, or after a
 /// notice whose client has exceeded [`NOTICE_TIMEOUT`].

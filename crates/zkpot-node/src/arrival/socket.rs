@@ -4,11 +4,13 @@ use std::collections::VecDeque;
 use std::io::{self, Read};
 use std::net::TcpStream;
 use std::os::fd::{AsFd, AsRawFd, BorrowedFd, RawFd};
+use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
+use tokio::time::timeout;
 use tokio_util::sync::CancellationToken;
 use zkpot_consensus::Timestamp;
 use zkpot_ledger::Notice;
@@ -19,6 +21,9 @@ use crate::inbox::Clock;
 
 /// Input beyond this many unread samples gets the time of the socket's newest input.
 const MAX_SAMPLE_COUNT: usize = 32;
+/// How long a client may take in all to follow its notice with the request. Time in which the validator
+/// has work on the connection does not count.
+pub(super) const NOTICE_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// It closes with its last handle.
 pub(crate) struct ClientSocket {
@@ -39,8 +44,40 @@ struct InputState {
     last_read_time: Option<Timestamp>,
     /// The notice of the next request, and when it had arrived.
     notice: Option<(Notice, Timestamp)>,
+    /// What the client has left of [`NOTICE_TIMEOUT`].
+    notice_allowance: Duration,
+    /// The total time for which the task was idle before the input that it has read arrived.
+    client_delay: Duration,
     /// Whether reading pauses until the replica has taken the client's earlier requests.
     is_paused: bool,
+}
+
+impl InputState {
+    /// Counts the `delay` before input that arrived at `arrival`. Any delay beyond the allowance
+    /// postpones the notice, so a long upload that ends soon after the deadline is still on time.
+    fn charge_delay(&mut self, delay: Duration, arrival: Timestamp) {
+        self.client_delay += delay;
+        let excess = delay.saturating_sub(self.notice_allowance);
+        self.notice_allowance = self.notice_allowance.saturating_sub(delay);
+        match &mut self.notice {
+            Some((_, time)) if delay > NOTICE_TIMEOUT => *time = arrival,
+            Some((_, time)) if !excess.is_zero() => {
+                *time = subtract_age(
+                    arrival,
+                    arrival.monotonic.saturating_sub(time.monotonic + excess),
+                );
+            }
+            _ => {}
+        }
+    }
+}
+
+fn subtract_age(Timestamp { monotonic, wall_ms }: Timestamp, age: Duration) -> Timestamp {
+    let age = age.min(monotonic);
+    Timestamp {
+        monotonic: monotonic - age,
+        wall_ms: wall_ms.saturating_sub(age.as_millis() as u64),
+    }
 }
 
 /// Why a request with an earlier stamp can still come from a socket.
@@ -68,13 +105,41 @@ impl ClientSocket {
         self.input.lock().is_paused = true;
         let output = future.await;
         self.input.lock().is_paused = false;
+        *self.activity.idle_start_time.lock() = None;
         output
+    }
+
+    /// Awaits `future`, which reads this socket, until the client has delayed it by `max_delay`. Unlike a
+    /// timeout, it counts no time for which the input waited in the validator.
+    pub async fn limit_client_delay<F: Future>(
+        &self,
+        max_delay: Duration,
+        future: F,
+    ) -> io::Result<F::Output> {
+        let max_total_delay = self.get_client_delay() + max_delay;
+        let (mut future, mut remaining) = (pin!(future), max_delay);
+        while !remaining.is_zero() {
+            if let Ok(output) = timeout(remaining, &mut future).await {
+                return Ok(output);
+            }
+            remaining = max_total_delay.saturating_sub(self.get_client_delay());
+        }
+        Err(io::ErrorKind::TimedOut.into())
+    }
+
+    /// Returns the client's total delay. That before unread input counts once the input is read.
+    fn get_client_delay(&self) -> Duration {
+        let idle_start_time = *self.activity.idle_start_time.lock();
+        let idle_start_time = idle_start_time.filter(|_| !self.is_ready(PollFlags::IN));
+        self.input.lock().client_delay
+            + idle_start_time.map_or(Duration::ZERO, |time| time.elapsed())
     }
 
     /// Notes that the input that has been read ends with `notice`, which replaces an earlier one.
     pub fn set_notice(&self, notice: Option<Notice>) {
         let mut input = self.input.lock();
         input.notice = notice.zip(input.last_read_time);
+        input.notice_allowance = NOTICE_TIMEOUT;
     }
 
     pub fn has_notice(&self) -> bool {
@@ -95,22 +160,27 @@ impl ClientSocket {
         poll(&mut descriptors, Some(&Timespec::default())).is_ok_and(|count| count > 0)
     }
 
-    /// Reads without blocking, and not beyond the end of a sample. Returns the length that it has read,
-    /// and the length that it asked for.
-    pub(super) fn read_input(&self, buffer: &mut [u8]) -> io::Result<(usize, usize)> {
+    /// Reads without blocking, and not beyond the end of a sample. Returns the length.
+    pub(super) fn read_input(&self, buffer: &mut [u8]) -> io::Result<usize> {
         let mut input = self.input.lock();
         let max_length =
             input.samples.front().map_or(usize::MAX, |sample| sample.0).min(buffer.len());
         let length = (&self.stream).read(&mut buffer[..max_length])?;
-        input.last_read_time = Some(match input.samples.front_mut() {
+        let arrival = match input.samples.front_mut() {
             Some((unread_length, time)) => {
                 *unread_length -= length;
                 *time
             }
             None => self.get_newest_input_time(),
-        });
+        };
+        input.last_read_time = Some(arrival);
+        if let Some(idle_start_time) = self.activity.idle_start_time.lock().take() {
+            let idle_duration = idle_start_time.elapsed();
+            let input_age = self.clock.get_timestamp().monotonic.saturating_sub(arrival.monotonic);
+            input.charge_delay(idle_duration.saturating_sub(input_age), arrival);
+        }
         input.samples.pop_front_if(|(unread_length, _)| *unread_length == 0);
-        Ok((length, max_length))
+        Ok(length)
     }
 
     /// Fixes the arrival time of the unread input that has none yet.
@@ -152,12 +222,7 @@ impl ClientSocket {
     fn get_newest_input_time(&self) -> Timestamp {
         // In this order, a preemption can only make the result later.
         let age = read_tcp_info(self).input_age;
-        let Timestamp { monotonic, wall_ms } = self.clock.get_timestamp();
-        let age = age.min(monotonic);
-        Timestamp {
-            monotonic: monotonic - age,
-            wall_ms: wall_ms.saturating_sub(age.as_millis() as u64),
-        }
+        subtract_age(self.clock.get_timestamp(), age)
     }
 }
 

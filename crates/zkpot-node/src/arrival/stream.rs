@@ -66,7 +66,8 @@ impl AsyncRead for ClientStream {
         buffer: &mut ReadBuf<'_>,
     ) -> Poll<io::Result<()>> {
         self.poll_transfer(context, PollFlags::IN, |socket| {
-            socket.read_input(buffer.initialize_unfilled())
+            // A read also ends at a TCP urgent mark, so only `WouldBlock` shows that no input is left.
+            socket.read_input(buffer.initialize_unfilled()).map(|length| (length, length))
         })
         .map_ok(|length| buffer.advance(length))
     }
@@ -102,5 +103,35 @@ impl AsyncWrite for ClientStream {
 
     fn poll_shutdown(self: Pin<&mut Self>, _: &mut Context<'_>) -> Poll<io::Result<()>> {
         Poll::Ready(self.0.get_ref().stream.shutdown(Shutdown::Write))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::net::{TcpListener, TcpStream};
+
+    use tokio::io::AsyncReadExt;
+
+    use super::*;
+    use crate::arrival::SocketTable;
+    use crate::inbox::Clock;
+
+    #[tokio::test]
+    async fn reads_the_input_after_an_urgent_byte() {
+        let (listener, clock) =
+            (TcpListener::bind("127.0.0.1:0").unwrap(), Arc::new(crate::SystemClock));
+        let mut client = TcpStream::connect(listener.local_addr().unwrap()).unwrap();
+        client.set_nodelay(true).unwrap();
+        client.write_all(b"a").unwrap();
+        socket2::SockRef::from(&client).send_out_of_band(b"!").unwrap();
+        client.write_all(b"b").unwrap();
+        let (socket_table, _) = SocketTable::new(listener, Clock::new(clock)).unwrap();
+        let mut stream = ClientStream::new(socket_table.accept_socket().unwrap().0).unwrap();
+        let mut bytes = Vec::with_capacity(16);
+        while bytes.len() < 2 {
+            let read = tokio::time::timeout(crate::tests::TIMEOUT, stream.read_buf(&mut bytes));
+            assert!(read.await.unwrap().unwrap() > 0);
+        }
+        assert_eq!(bytes, b"ab");
     }
 }

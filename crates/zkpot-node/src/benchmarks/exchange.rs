@@ -1,14 +1,14 @@
 //! Fetches missing benchmarks from peers, and serves stored ones to them.
 //!
-//! The digest authenticates a file, so any peer may supply it. The peers that offer a benchmark are
-//! tried in turn, and each gets one turn per query, so a faulty one only delays the download.
+//! The digest authenticates a file, so any peer may supply it.
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+mod download;
+
+use std::collections::{BTreeMap, BTreeSet};
 use std::fs::File;
 use std::io::{self, Read, Seek, SeekFrom, Write};
 use std::path::Path;
 use std::sync::Arc;
-use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
@@ -19,14 +19,12 @@ use zkpot_files::FileFormat;
 use zkpot_ledger::{BenchmarkDigest, PublicKey};
 use zkpot_model::Benchmark;
 
+use self::download::{Download, Request};
 use super::{BenchmarkStore, Inventory};
 use crate::transport::{BenchmarkDelivery, PeerMessage, Transport};
 
 /// Every chunk but the last has this length.
 const CHUNK_LENGTH: usize = 1 << 20;
-const CHUNK_TIMEOUT: Duration = Duration::from_secs(5);
-const MIN_QUERY_INTERVAL: Duration = Duration::from_millis(100);
-const MAX_QUERY_INTERVAL: Duration = Duration::from_secs(5);
 
 /// A message about a benchmark's file.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -39,19 +37,6 @@ pub(crate) enum BenchmarkMessage {
     ChunkRequest(BenchmarkDigest, u32),
     /// The chunk with this index.
     Chunk(BenchmarkDigest, u32, Bytes),
-}
-
-struct Download {
-    /// The peers that have offered the file since the last query.
-    offers: BTreeSet<PublicKey>,
-    /// Those that have not failed. The first one is the current source.
-    sources: VecDeque<PublicKey>,
-    /// The chunks so far, in a temporary file.
-    file: Option<File>,
-    chunk_count: u32,
-    /// When the requested chunk times out or, without a source, when the next query is due.
-    due_time: Instant,
-    query_interval: Duration,
 }
 
 struct Exchange {
@@ -73,7 +58,8 @@ pub(crate) async fn exchange_benchmarks(
     let (downloads, announced) = Default::default();
     let mut exchange = Exchange { store, transport, downloads, announced };
     loop {
-        let next_due = exchange.downloads.iter().map(|(digest, d)| (d.due_time, *digest)).min();
+        let next_due =
+            exchange.downloads.iter().map(|(digest, d)| (d.get_due_time(), *digest)).min();
         let wait_until_due = async {
             let (due_time, digest) = next_due?;
             sleep_until(due_time).await;
@@ -98,14 +84,7 @@ impl Exchange {
             needed.into_iter().partition(|digest| inventory.contains_benchmark(*digest));
         self.downloads.retain(|digest, _| missing.contains(digest));
         for digest in missing {
-            self.downloads.entry(digest).or_insert_with(|| Download {
-                offers: BTreeSet::new(),
-                sources: VecDeque::new(),
-                file: None,
-                chunk_count: 0,
-                due_time: Instant::now(),
-                query_interval: MIN_QUERY_INTERVAL,
-            });
+            self.downloads.entry(digest).or_insert_with(|| Download::new(Instant::now()));
         }
         let available = &scheduled & &stored;
         for digest in available.difference(&self.announced) {
@@ -122,12 +101,7 @@ impl Exchange {
             BenchmarkMessage::Query(_) => {}
             BenchmarkMessage::Offer(digest) => {
                 let Some(download) = self.downloads.get_mut(&digest) else { return };
-                if download.offers.insert(peer) {
-                    download.sources.push_back(peer);
-                    if download.sources.len() == 1 {
-                        self.request_chunk(digest);
-                    }
-                }
+                download.add_offer(peer, Instant::now());
             }
             BenchmarkMessage::ChunkRequest(digest, index) => {
                 let Some(path) = self.store.find_path(digest) else { return };
@@ -153,14 +127,12 @@ impl Exchange {
         chunk: Bytes,
     ) {
         let Some(download) = self.downloads.get_mut(&digest) else { return };
-        if download.sources.front() != Some(&peer) || index != download.chunk_count {
-            return;
-        }
+        let Some(source) = download.find_source(peer, index) else { return };
         if (index as usize * CHUNK_LENGTH + chunk.len()) as u64 > Benchmark::MAX_LENGTH {
-            return self.abandon_source(digest);
+            return download.abandon_source(peer, Instant::now());
         }
         let (store, file, is_last) =
-            (Arc::clone(&self.store), download.file.take(), chunk.len() != CHUNK_LENGTH);
+            (Arc::clone(&self.store), source.file.take(), chunk.len() != CHUNK_LENGTH);
         let append_chunk = move || {
             let mut file = file.map_or_else(|| store.create_upload_file(), Ok)?;
             file.write_all(&chunk).map(|()| file)
@@ -170,48 +142,31 @@ impl Exchange {
                 Ok(file) => file,
                 Err(error) => {
                     tracing::error!(%digest, %error, "cannot write a benchmark's download");
-                    return self.abandon_source(digest);
+                    return download.abandon_source(peer, Instant::now());
                 }
             };
         if !is_last {
-            (download.file, download.chunk_count) = (Some(file), index + 1);
-            return self.request_chunk(digest);
+            source.file = Some(file);
+            return download.count_chunk(peer, Instant::now());
         }
         match self.store.import_upload(digest, |_| Ok(None), file).await {
             Ok(()) => drop(self.downloads.remove(&digest)),
             result => {
                 tracing::warn!(%peer, %digest, ?result, "cannot use a peer's benchmark");
-                self.abandon_source(digest);
+                download.abandon_source(peer, Instant::now());
             }
         }
     }
 
     fn handle_timeout(&mut self, digest: BenchmarkDigest) {
         let Some(download) = self.downloads.get_mut(&digest) else { return };
-        if !download.sources.is_empty() {
-            return self.abandon_source(digest);
+        match download.poll_request(Instant::now()) {
+            Some(Request::Query) => self.broadcast_message(BenchmarkMessage::Query(digest)),
+            Some(Request::Chunk(peer, index)) => {
+                self.send_message(peer, BenchmarkMessage::ChunkRequest(digest, index));
+            }
+            None => {}
         }
-        download.offers.clear();
-        download.due_time = Instant::now() + download.query_interval;
-        download.query_interval = MAX_QUERY_INTERVAL.min(download.query_interval * 2);
-        self.broadcast_message(BenchmarkMessage::Query(digest));
-    }
-
-    fn abandon_source(&mut self, digest: BenchmarkDigest) {
-        let Some(download) = self.downloads.get_mut(&digest) else { return };
-        download.sources.pop_front();
-        (download.file, download.chunk_count) = (None, 0);
-        download.due_time = Instant::now() + download.query_interval;
-        self.request_chunk(digest);
-    }
-
-    /// Asks the current source, if there is one, for the next chunk.
-    fn request_chunk(&mut self, digest: BenchmarkDigest) {
-        let Some(download) = self.downloads.get_mut(&digest) else { return };
-        let Some(&source) = download.sources.front() else { return };
-        download.due_time = Instant::now() + CHUNK_TIMEOUT;
-        let request = BenchmarkMessage::ChunkRequest(digest, download.chunk_count);
-        self.send_message(source, request);
     }
 
     fn send_message(&self, peer: PublicKey, message: BenchmarkMessage) {

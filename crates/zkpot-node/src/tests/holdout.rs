@@ -1,13 +1,17 @@
 //! How a holdout benchmark reaches the validators.
 
+use std::io::{Read, Write};
 use std::sync::Arc;
+use std::time::Duration;
 
+use futures::TryStreamExt;
+use tokio_util::io::{ReaderStream, StreamReader};
 use zkpot_api::{Availability, BenchmarkRelease, ErrorCode};
 use zkpot_client::RequestError;
 use zkpot_files::{FileFormat, IfExists};
 use zkpot_ledger::testing::derive_key;
 use zkpot_ledger::{
-    Announcement, BenchmarkDigest, Body, Evaluation, Participant, Registration, Release,
+    Announcement, BenchmarkDigest, Body, Evaluation, Participant, PublicKey, Registration, Release,
     ScheduledBenchmark, SecretKey, Signer, Transaction,
 };
 use zkpot_model::Benchmark;
@@ -16,7 +20,7 @@ use zkpot_proof::testing::{ValueDistribution, generate_benchmark};
 
 use super::cluster::{TestCluster, assert_recorded};
 use super::wait_until;
-use crate::{ApiAccess, Node, NodeError};
+use crate::{ApiAccess, ByteStream, Node, NodeError, StreamDecorator};
 
 /// A consortium whose round 3 uses a holdout benchmark with cut-off round 1.
 struct HoldoutCluster {
@@ -203,4 +207,57 @@ fn the_curator_of_a_scheduled_holdout_loses_its_access_once_that_is_replaced() {
         cluster.finalize_round(round);
     }
     assert_eq!(cluster.expect_code(endpoint.fetch_status()), ErrorCode::Unauthorized);
+}
+
+/// Each connection receives 1 MiB in 6 s.
+#[derive(Debug)]
+struct SlowLink;
+
+impl StreamDecorator for SlowLink {
+    fn decorate_stream(&self, _: PublicKey, stream: Box<dyn ByteStream>) -> Box<dyn ByteStream> {
+        let (reader, writer) = tokio::io::split(stream);
+        let chunks = ReaderStream::with_capacity(reader, 16 << 10).and_then(|chunk| async {
+            tokio::time::sleep(Duration::from_secs(6) * chunk.len() as u32 / (1 << 20)).await;
+            Ok(chunk)
+        });
+        Box::new(tokio::io::join(StreamReader::new(Box::pin(chunks)), writer))
+    }
+}
+
+#[test]
+fn fetches_a_file_whose_chunks_take_longer_than_their_first_timeout() {
+    let mut fixture = HoldoutCluster::new(4, 120_000);
+    fixture.cluster.start_nodes(0..4);
+    fixture.cluster.stop_node(3);
+    fixture.cluster.finalize_round(1);
+    let release = fixture.release_file(&fixture.curator, &fixture.holdout);
+    fixture.cluster.runtime.block_on(release).unwrap();
+    fixture.cluster.stream_decorator = Some(Arc::new(SlowLink));
+    fixture.cluster.start_nodes([3]);
+    wait_until(|| fixture.is_served_by(3));
+}
+
+#[cfg(target_os = "linux")]
+#[test]
+fn one_banks_unread_downloads_hold_a_bounded_number_of_files() {
+    let mut fixture = HoldoutCluster::new(1, 300_000);
+    fixture.cluster.start_nodes([0]);
+    let cluster = &fixture.cluster;
+    cluster.finalize_round(1);
+    cluster.runtime.block_on(fixture.release_file(&fixture.curator, &fixture.holdout)).unwrap();
+    let start_download = |_| {
+        let mut stream = cluster.open_stream(0, Some(&cluster.consortium.bank_keys[1]));
+        write!(stream, "GET /v1/benchmarks/{} HTTP/1.1\r\n\r\n", fixture.digest).unwrap();
+        stream.read_exact(&mut [0]).unwrap();
+        stream
+    };
+    let _streams = Vec::from_iter((0..300).map(start_download));
+    let path =
+        cluster.get_path(&format!("data-0/benchmarks/{}", fixture.digest)).canonicalize().unwrap();
+    wait_until(|| {
+        let entries = std::fs::read_dir("/proc/self/fd").unwrap().flatten();
+        let targets = entries.flat_map(|entry| entry.path().read_link());
+        targets.filter(|target| *target == path).count() <= 258
+    });
+    assert!(fixture.is_served_by(0));
 }

@@ -237,3 +237,21 @@ fn serves_a_banks_reads_while_many_slow_reads_of_another_bank_are_pending() {
     drop(pipe);
     assert_eq!(result, Some(Ok(())));
 }
+
+#[test]
+fn unusual_failures_have_their_documented_status_and_body() {
+    let cluster = TestCluster::start(1);
+    let (status, error) = cluster.fetch_json(&format!("/v1/records/0/transactions/{:064}", 0));
+    assert_eq!((status, error["message"].as_str()), (404, Some("round 0 has no record")));
+    let page = include_str!("../../../../docs/api.md");
+    let unparsable = cluster.send_raw(b"POST /v1/direct HTTP/1.0\r\ncontent-length: -1\r\n\r\n");
+    assert_eq!(read_response(unparsable), (400, String::new()));
+    assert!(page.contains("not valid HTTP gets 400 with no body"));
+    let digest = zkpot_ledger::BenchmarkDigest(cluster.benchmark.get_digest());
+    let request = format!("GET /v1/benchmarks/{digest} HTTP/1.0\r\nrange: bytes=999999-\r\n\r\n");
+    assert_eq!(
+        read_error_code(cluster.send_raw(request.as_bytes())),
+        (416, "malformed_request".into())
+    );
+    assert!(page.contains("| 416 | `malformed_request`"));
+}

@@ -11,6 +11,7 @@ use tokio::time::sleep;
 use zkpot_api::{ClientFrame, ErrorCode, NOTICE_HEADER};
 use zkpot_client::{Client, RoundSelector, SubmitOptions, SubmitOutcome, get_time_ms};
 use zkpot_ledger::{DirectRequest, FinalRecord, Notice, Transaction};
+use zkpot_tls::rustls;
 
 use super::TIMEOUT;
 use super::cluster::{TestCluster, assert_recorded};
@@ -244,4 +245,53 @@ fn a_long_poll_with_a_body_does_not_delay_the_record() {
     cluster.fetch_first_record();
     let delay_ms = cluster.get_deadline_offset_ms();
     assert!(delay_ms < 2_000, "final after {delay_ms} ms");
+}
+
+#[test]
+fn a_notice_lapses_if_its_client_pauses_or_trickles_the_request() {
+    let cluster = TestCluster::start_in_real_time(ApiAccess::Members);
+    let requests =
+        [0, 1, 2].map(|bank| cluster.sign_vote_request(0, &cluster.prove_score(bank, 1)));
+    let send_notice = |bank: usize, offset_ms| {
+        cluster.runtime.block_on(cluster.sleep_until_offset(offset_ms));
+        let mut stream = cluster.open_stream(0, Some(&cluster.consortium.bank_keys[bank]));
+        let notice = compute_notice(&requests[bank]);
+        write!(stream, "GET /health HTTP/1.1\r\n{NOTICE_HEADER}: {notice}\r\n\r\n").unwrap();
+        stream.read_exact(&mut [0]).unwrap();
+        stream
+    };
+    let (mut pausing, mut trickling) = (send_notice(0, -3_000), send_notice(1, -700));
+    // This vote keeps the round open for 5 s.
+    cluster.send_direct(0, &requests[2]).unwrap();
+    let post = encode_post(&requests[1]);
+    for (index, offset_ms) in [100, 1_000, 2_000, 3_000].into_iter().enumerate() {
+        cluster.runtime.block_on(cluster.sleep_until_offset(offset_ms));
+        trickling.write_all(&post[index..=index]).unwrap();
+        if index == 0 {
+            assert!(exchange_post(&mut pausing, &requests[0]).contains("\"late\""));
+        }
+    }
+    trickling.write_all(&post[4..]).unwrap();
+    assert!(std::io::read_to_string(trickling).unwrap().contains("\"late\""));
+}
+
+#[test]
+fn a_handshake_does_not_time_out_while_the_api_threads_are_blocked() {
+    let mut cluster = TestCluster::new(1, ApiAccess::Members);
+    cluster.configs[0].api_threads = Some(NonZeroUsize::MIN);
+    cluster.start_nodes([0]);
+    let mut socket = cluster.send_raw(&[]);
+    // Handshakes start in order, so that of `socket` now awaits its ClientHello.
+    cluster.connect_bank(0);
+    let senders = cluster.block_api_threads();
+    let config = zkpot_tls::create_client_config(None, cluster.validators[0].public_key.0);
+    let name = zkpot_tls::derive_server_name("127.0.0.1");
+    let mut session = rustls::ClientConnection::new(config.into(), name).unwrap();
+    std::thread::sleep(Duration::from_secs(1));
+    session.write_tls(&mut socket).unwrap();
+    std::thread::sleep(Duration::from_millis(9_500));
+    drop(senders);
+    let mut stream = rustls::StreamOwned::new(session, socket);
+    stream.write_all(b"GET /health HTTP/1.0\r\n\r\n").unwrap();
+    assert!(std::io::read_to_string(stream).unwrap().contains("HTTP/1.0 200"));
 }

@@ -1,0 +1,14 @@
+# A benchmark never arrived over a slow link
+
+**Found by** an independent, model-run test of faults of the platform.
+
+**Symptom.** At 1.5 Mbit/s a validator still lacked a file of 1.5 MB after 75 s, and logged nothing. A faulty peer could also trickle a file for many minutes.
+
+**Cause.** A chunk of 1 MiB had a fixed timeout of 5 s, after which all chunks were discarded. Within that timeout, a source could be as slow as it liked.
+
+**Fix.** A late chunk still counts, and the timeout doubles, with a warning. A source is abandoned after 155 s without a chunk. Every 5 s another peer is tried beside it, into a file of its own,
+and stays only if it is over twice as fast.
+
+**Tests.** `fetches_a_file_whose_chunks_take_longer_than_their_first_timeout`, and the simulated downloads in `benchmarks/download.rs`.
+
+**Cost.** A download that takes over 5 s uses up to about three times the traffic. Each source has a temporary file, so faulty peers can each occupy the disk space of one benchmark until it ends.
