@@ -8,7 +8,10 @@ use std::time::Duration;
 
 use zkpot_bank::{Agent, Bank, Event, OutcomeName};
 use zkpot_files::{FileFormat, IfExists};
-use zkpot_ledger::{Edit, ModelLimit, Round};
+use zkpot_ledger::testing::derive_key;
+use zkpot_ledger::{
+    Body, Edit, Evaluation, ModelLimit, Round, ScheduledBenchmark, ScheduledSchema, Signer,
+};
 use zkpot_model::Benchmark;
 use zkpot_train::SyntheticPopulation;
 
@@ -48,4 +51,42 @@ async fn learns_a_change_that_becomes_final_during_its_first_round() {
     });
     let result = tokio::time::timeout(Duration::from_secs(60), run).await;
     assert_eq!(result, Ok(Err(OutcomeName::Saved)));
+}
+
+#[tokio::test]
+async fn registers_a_stored_model_of_the_current_schema_beside_one_of_the_next() {
+    let [current, next] = [4, 5].map(|feature_count| {
+        SyntheticPopulation::new(1, feature_count).unwrap().train_bank_model(0, &[], 0).unwrap()
+    });
+    let cluster = MockCluster::start_with(1, |consortium| {
+        let (settings, curator) =
+            (&mut consortium.settings, derive_key(1, "curator", 0).get_public_key());
+        settings.schema_digest = current.get_private_model().schema_digest.into();
+        let schema_digest = next.get_private_model().schema_digest.into();
+        settings.schema_changes.push(ScheduledSchema { first_round: 100, schema_digest });
+        let evaluation = Evaluation::Holdout { cutoff_round: 3, curator };
+        settings.schedule.push(ScheduledBenchmark {
+            first_round: 5,
+            digest: [7; 32].into(),
+            evaluation,
+        });
+    })
+    .await;
+    let directory = tempfile::tempdir().unwrap();
+    // A restored chain has none of its predecessor's registrations, but the same copies.
+    let session = cluster.open_session(&directory);
+    session.store_file(&session.get_state_path("models/commitment.zkm"), &current).unwrap();
+    let model_path = directory.path().join("model");
+    next.write_file(&model_path, IfExists::Fail).unwrap();
+
+    let agent = Agent::new(Bank::open(&directory.path().join("bank.toml")).unwrap(), &model_path);
+    let mut bodies = Vec::new();
+    let run = agent.unwrap().run_rounds(Round::MAX, |event| {
+        if let Event::Registration(report) = event {
+            bodies.push(report.header.body);
+        }
+        if matches!(bodies.last(), Some(Body::AdvanceRegistration(_))) { Err(()) } else { Ok(()) }
+    });
+    tokio::time::timeout(Duration::from_secs(60), run).await.unwrap().unwrap_err();
+    assert!(matches!(bodies[..], [Body::Registration(_), _]), "{bodies:?}");
 }

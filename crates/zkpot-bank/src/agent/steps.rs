@@ -9,15 +9,17 @@ use tokio::sync::Mutex;
 use tokio::time::timeout;
 use zkpot_api::ErrorCode;
 use zkpot_client::{ReadError, SessionError, TransactionKind};
+use zkpot_files::list_directory;
 use zkpot_ledger::{ACTIVATION_DELAY, Digest, Round, RoundBenchmark, Signer, TransactionId};
 use zkpot_model::{ModelShape, PrivateModel};
 use zkpot_train::ModelFile;
 
 use super::{Event, Step};
+use crate::bank::MODEL_DIRECTORY;
 use crate::explanation::explain_result;
 use crate::next_step::{AdmittedModel, Goal, NextStep};
 use crate::participation::Plan;
-use crate::registration::format_schema_model_name;
+use crate::registration::{format_model_name, format_schema_model_name};
 use crate::{Bank, BankError, SendOptions, SendReport, Status};
 
 /// While the ledger is stalled, the agent synchronizes at this interval.
@@ -97,7 +99,32 @@ impl StepContext {
         Ok(StepReport { is_complete: is_complete && was_final, ..StepReport::complete(notice) })
     }
 
+    /// Registers the model. If it is for the next schema and none is registered for the current one, as
+    /// on a restored chain, the last model for the current one is registered first.
     pub async fn register_model(self, round: Round) -> Result<StepReport, BankError> {
+        let schema_digest =
+            self.bank.get_client().get_configuration(round).get_schema_digest(round);
+        let mut report = StepReport::complete([]);
+        if self.model_file.get_private_model().schema_digest != schema_digest.0
+            && self.bank.find_registration(round).await?.is_none()
+            && let Some(model_file) = self.find_schema_model(schema_digest)
+        {
+            report = Self { model_file, ..self.clone() }.keep_registered(round).await?;
+        }
+        match self.keep_registered(round).await {
+            Ok(StepReport { is_complete, events, .. }) => {
+                report.is_complete &= is_complete;
+                report.events.extend(events);
+            }
+            Err(error) => {
+                report.is_complete = false;
+                report.events.push(Event::from_error(round, Step::Register, &error));
+            }
+        }
+        Ok(report)
+    }
+
+    async fn keep_registered(&self, round: Round) -> Result<StepReport, BankError> {
         let Plan { step, situation, .. } = self.plan_round(Goal::KeepRegistered, round).await?;
         if step != NextStep::Register {
             return Ok(StepReport::complete([]));
@@ -291,24 +318,34 @@ impl StepContext {
         if model.schema_digest == schema_digest.0 {
             return Ok(model.clone());
         }
-        let mut models = self.schema_models.lock().expect("the lock is never held across a panic");
-        let load_model = || self.load_schema_model(schema_digest).map(Arc::new);
-        let stored = models.get(&schema_digest).cloned().or_else(load_model).ok_or(
-            BankError::WrongSchema { expected: schema_digest, actual: model.schema_digest.into() },
-        )?;
-        Ok(models.entry(schema_digest).or_insert(stored).get_private_model().clone())
+        let stored = self.find_schema_model(schema_digest).ok_or(BankError::WrongSchema {
+            expected: schema_digest,
+            actual: model.schema_digest.into(),
+        })?;
+        Ok(stored.get_private_model().clone())
     }
 
-    /// Reads the agent's last model for `schema_digest`, or else the last one that was registered.
+    fn find_schema_model(&self, schema_digest: Digest) -> Option<Arc<ModelFile>> {
+        let mut models = self.schema_models.lock().expect("the lock is never held across a panic");
+        let load_model = || self.load_schema_model(schema_digest).map(Arc::new);
+        let stored = models.get(&schema_digest).cloned().or_else(load_model)?;
+        Some(Arc::clone(models.entry(schema_digest).or_insert(stored)))
+    }
+
+    /// Reads the agent's last model for `schema_digest`, or else the last one that was registered, or
+    /// else the newest copy, which a previous chain may have registered.
     fn load_schema_model(&self, schema_digest: Digest) -> Option<ModelFile> {
         let (bank, kind) = (&self.bank, TransactionKind::Registration);
-        bank.models.read_file(&format_schema_model_name(schema_digest)).ok().or_else(|| {
-            let rounds = bank.session.get_send_log().list_rounds(kind).ok()?;
-            (rounds.into_iter().rev())
-                .flat_map(|round| bank.list_commitments(kind, round).unwrap_or_default())
-                .filter_map(|commitment| bank.load_model(commitment).ok())
-                .find(|file| file.get_private_model().schema_digest == schema_digest.0)
-        })
+        let registered = (bank.session.get_send_log().list_rounds(kind).ok()?.into_iter().rev())
+            .flat_map(|round| bank.list_commitments(kind, round).unwrap_or_default())
+            .map(format_model_name);
+        let mut paths = list_directory(&bank.session.get_state_path(MODEL_DIRECTORY)).ok()?;
+        paths.sort_by_cached_key(|path| path.metadata().and_then(|file| file.modified()).ok());
+        let others =
+            paths.iter().rev().filter_map(|path| Some(path.file_name()?.to_str()?.to_owned()));
+        ([format_schema_model_name(schema_digest)].into_iter().chain(registered).chain(others))
+            .filter_map(|name| bank.models.read_file::<ModelFile>(&name).ok())
+            .find(|file| file.get_private_model().schema_digest == schema_digest.0)
     }
 
     /// Stores the model as the last one for its schema.
