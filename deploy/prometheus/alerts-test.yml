@@ -202,6 +202,19 @@ tests:
             exp_annotations:
               summary: The data directory was damaged. The validator repairs it; check the disk.
 
+  # The start after an outage has repaired the damage before the first scrape.
+  - interval: 1m
+    input_series:
+      - {series: 'zkpot_storage_read_errors_total{job="zkpot-validator", instance="a"}', values: 0 _x70 3x9}
+      - {series: 'zkpot_repairs_total{job="zkpot-validator", instance="a"}', values: 0 _x70 2x9}
+    alert_rule_test:
+      - alertname: ZkpotDamageFound
+        eval_time: 75m
+        exp_alerts:
+          - exp_labels: {severity: warning, job: zkpot-validator, instance: a}
+            exp_annotations:
+              summary: The data directory was damaged. The validator repairs it; check the disk.
+
   - interval: 1m
     input_series:
       - {series: 'zkpot_damaged_rounds{job="zkpot-validator", instance="a"}', values: 0x4 2x40}

@@ -106,7 +106,9 @@ groups:
           summary: The rolling holdout expires soon, and no curator has announced the next one.
 
       - alert: ZkpotDamageFound
-        expr: increase(zkpot_storage_read_errors_total[1h]) > 0 or increase(zkpot_repairs_total[1h]) > 0
+        expr: >-
+          increase(zkpot_storage_read_errors_total[1h]) > 0 or increase(zkpot_repairs_total[1h]) > 0
+          or (zkpot_storage_read_errors_total + zkpot_repairs_total > 0 unless zkpot_repairs_total offset 1h)
         labels: {severity: warning}
         annotations:
           summary: The data directory was damaged. The validator repairs it; check the disk.

@@ -104,7 +104,7 @@ pub struct Status {
     pub history: Option<HistoryStatus>,
 }
 
-/// What a validator has last learned about the shards of old proofs and holdouts.
+/// What a validator has last learned about its history and the shards of old proofs and holdouts.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct HistoryStatus {
     /// The last round whose proofs it keeps only as shards, or 0.
@@ -115,8 +115,11 @@ pub struct HistoryStatus {
     pub overdue_period_count: u64,
     /// The lowest margin of the periods that validators have pruned, if there are any.
     pub margin: Option<HistoryMargin>,
-    /// The former validators that must keep running, because the current ones lack shards.
+    /// The former validators that must keep running, because the current ones lack history or shards.
     pub needed_retired_validators: Vec<String>,
+    /// The reported rounds that are damaged, or that its backfill has not reached, without the last two.
+    #[serde(default)]
+    pub missing_round_count: u64,
 }
 
 /// How many faults the pruned history would survive.

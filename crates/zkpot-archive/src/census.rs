@@ -108,9 +108,10 @@ impl Census {
         self.configuration.find_validator_index(&self.own_key)
     }
 
-    /// Returns whether the validator `key` has answered.
-    pub fn has_inventory(&self, key: &PublicKey) -> bool {
-        self.inventories.contains_key(key)
+    /// Returns the validators that claim any shard of `period`.
+    pub fn list_holders(&self, period: Period) -> Vec<PublicKey> {
+        let keys = self.inventories.keys().copied();
+        keys.filter(|key| !self.get_holdings(key, period).is_empty()).collect()
     }
 
     /// Returns the code of the members.

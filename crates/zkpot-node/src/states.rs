@@ -55,11 +55,18 @@ pub(crate) struct PeriodStates {
     has_removed_file: AtomicBool,
     /// The round up to which the thread has written or found every file.
     derived_round: AtomicU64,
+    damage_count: AtomicU64,
 }
 
 impl PeriodStates {
     pub fn new(directory: PathBuf, store: Arc<Store>) -> Self {
-        Self { directory, store, has_removed_file: false.into(), derived_round: 0.into() }
+        Self {
+            directory,
+            store,
+            has_removed_file: false.into(),
+            derived_round: 0.into(),
+            damage_count: 0.into(),
+        }
     }
 
     /// Returns the state after `round`, if it is stored. A damaged or deleted file is derived again.
@@ -68,11 +75,13 @@ impl PeriodStates {
         self.store.get_genesis().get_periods().is_last_round(round).then_some(())?;
         let is_derived = (1..=self.derived_round.load(Ordering::SeqCst)).contains(&round);
         if !path.exists() {
+            self.damage_count.fetch_add(is_derived.into(), Ordering::Relaxed);
             self.has_removed_file.fetch_or(is_derived, Ordering::SeqCst);
             return None;
         }
         let discard_file = |error: &FileError| {
             tracing::error!(%error, "a stored state is damaged; deriving it again");
+            self.damage_count.fetch_add(1, Ordering::Relaxed);
             self.remove_file(round);
         };
         let file = StateFile::read_file(&path).inspect_err(discard_file).ok()?;
@@ -83,6 +92,11 @@ impl PeriodStates {
             return None;
         }
         Some(file)
+    }
+
+    /// Returns how many reads have found a damaged or deleted file since the last call.
+    pub fn take_damage_count(&self) -> u64 {
+        self.damage_count.swap(0, Ordering::Relaxed)
     }
 
     /// Starts the thread, which runs until [`RepairMailbox::request_stop`].

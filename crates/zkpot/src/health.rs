@@ -15,7 +15,7 @@ use zkpot_ledger::{
 };
 
 use crate::format::format_table;
-use crate::history_health::HistoryHealth;
+use crate::history_health::{HistoryHealth, are_rounds_missing};
 
 /// It includes the name look-up, which takes 5 s if the first name server is down.
 const STATUS_TIMEOUT: Duration = Duration::from_secs(8);
@@ -60,6 +60,10 @@ pub async fn collect_report(client: &Client) -> Report {
     let conflicting_round = find_conflicting_round(&client.get_chain(), &validators);
     let statuses = validators.iter().filter_map(|row| row.history.as_ref());
     let history = HistoryHealth::from_statuses(statuses, validators.len());
+    let recovered_rows = (validators.iter())
+        .filter(|row| row.availability.is_some_and(|state| state != Availability::Recovering));
+    let lacks_rounds =
+        are_rounds_missing(recovered_rows.map(|row| row.history.as_ref()), validators.len());
     Report {
         is_healthy: ready_count >= quorum_size
             && final_round.is_some()
@@ -67,6 +71,7 @@ pub async fn collect_report(client: &Client) -> Report {
             && !is_benchmark_expired
             && !has_duplicate
             && conflicting_round.is_none()
+            && !lacks_rounds
             && history.as_ref().is_none_or(HistoryHealth::is_readable),
         open_round,
         open_round_terms,
@@ -80,6 +85,7 @@ pub async fn collect_report(client: &Client) -> Report {
         ready_count,
         quorum_size,
         history,
+        lacks_rounds,
         validators,
     }
 }
@@ -138,6 +144,8 @@ pub struct Report {
     ready_count: usize,
     quorum_size: usize,
     history: Option<HistoryHealth>,
+    /// Whether at most f validators hold every final round.
+    lacks_rounds: bool,
     validators: Vec<ValidatorRow>,
 }
 
@@ -261,7 +269,7 @@ impl fmt::Display for Report {
         self.write_statements(formatter, |row| {
             let names = Some(&row.history.as_ref()?.needed_retired_validators)
                 .filter(|names| !names.is_empty())?;
-            Some(format!("Keep running, for their shards: {}", names.join(", ")))
+            Some(format!("Keep running, for their history: {}", names.join(", ")))
         })?;
         self.write_statements(formatter, |row| {
             let peers = Some(&row.unreachable_peers).filter(|peers| !peers.is_empty())?;
@@ -296,6 +304,10 @@ impl fmt::Display for Report {
                     "Unhealthy: pruned proofs cannot be read; start every validator that has shards"
                 )
             }
+            None if self.lacks_rounds => writeln!(
+                formatter,
+                "Unhealthy: the validators lack final rounds; run every former validator until they have fetched them"
+            ),
             None if self.ready_count >= self.quorum_size => {
                 writeln!(formatter, "Unhealthy: a validator runs twice; stop one of its processes")
             }

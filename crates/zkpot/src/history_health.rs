@@ -1,4 +1,4 @@
-//! The margin of the pruned history, from the status of every validator.
+//! The completeness of the history and the margin of its pruned part, from the status of every validator.
 
 use std::fmt;
 
@@ -37,6 +37,17 @@ impl HistoryHealth {
     }
 }
 
+/// Returns whether a validator lacks rounds, and at most f report that they hold all of them.
+/// `statuses` has an item for each validator that has answered and is not recovering.
+pub fn are_rounds_missing<'a>(
+    statuses: impl Iterator<Item = Option<&'a HistoryStatus>>,
+    validator_count: usize,
+) -> bool {
+    let (complete, incomplete): (Vec<_>, Vec<_>) =
+        statuses.partition(|status| status.is_none_or(|status| status.missing_round_count == 0));
+    !incomplete.is_empty() && complete.len() <= zkpot_ledger::get_fault_limit(validator_count)
+}
+
 impl fmt::Display for HistoryHealth {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         let Self { spare_count, required_spare_count, incomplete_count } = self;
@@ -58,6 +69,17 @@ mod tests {
     use zkpot_api::HistoryMargin;
 
     use super::*;
+
+    #[test]
+    fn one_of_four_validators_can_neither_report_nor_hide_missing_rounds() {
+        for (counts, expected) in [([0, 0, 9], false), ([0, 9, 9], true)] {
+            let statuses = counts.map(|missing_round_count| HistoryStatus {
+                missing_round_count,
+                ..HistoryStatus::default()
+            });
+            assert_eq!(are_rounds_missing(statuses.iter().map(Some), 4), expected);
+        }
+    }
 
     #[test]
     fn one_of_four_validators_can_neither_lower_nor_raise_the_margin() {

@@ -1,51 +1,160 @@
-//! Refuses a change that would remove more holders of old proofs than the history can spare.
+//! Refuses a change that would remove more holders of the history than it can spare.
 
 use futures::future::join_all;
-use zkpot_api::HistoryMargin;
-use zkpot_ledger::{Configuration, get_fault_limit, get_required_spare_count};
+use zkpot_api::{Availability, HistoryMargin, HistoryStatus, Status};
+use zkpot_ledger::{Configuration, Validator, get_fault_limit, get_required_spare_count};
 
 use super::GovernanceError;
 use crate::Client;
 
 /// Checks that the validators which `child` keeps would have the margin without the others.
-///
-/// A status is not signed, so a refusal needs more than f validators' reports.
 pub(super) async fn check_history_margin(
     client: &Client,
     parent: &Configuration,
     child: &Configuration,
 ) -> Result<(), GovernanceError> {
-    if parent.validators.iter().all(|old| child.find_validator_index(&old.public_key).is_some()) {
+    let is_kept = |old: &Validator| child.find_validator_index(&old.public_key).is_some();
+    if parent.validators.iter().all(is_kept) {
         return Ok(());
     }
-    let queries = parent.validators.iter().map(|validator| async {
-        let status = client.get_endpoint(validator).fetch_status().await.ok()?;
-        find_lowered_margin(&status.history?.margin?, parent, child)
+    let queries = (parent.validators.iter())
+        .map(|validator| async { client.get_endpoint(validator).fetch_status().await.ok() });
+    let (statuses, fault_limit) =
+        (join_all(queries).await, get_fault_limit(parent.validators.len()));
+    let members = parent.validators.iter().zip(&statuses).filter_map(|(validator, status)| {
+        let is_witness = |other: &&Status| {
+            other.peers.iter().any(|peer| peer.name == validator.name && peer.is_reachable)
+        };
+        let is_running = match status {
+            Some(status) => status.gateway.availability != Availability::Recovering,
+            None => statuses.iter().flatten().filter(is_witness).count() > fault_limit,
+        };
+        let history = status.as_ref().and_then(|status| status.history.as_ref());
+        is_running.then(|| Member { validator, history, is_kept: is_kept(validator) })
     });
-    let mut lowered_margins: Vec<_> = join_all(queries).await.into_iter().flatten().collect();
-    lowered_margins.sort();
-    match lowered_margins.get(get_fault_limit(parent.validators.len())) {
-        Some(&actual) => {
-            let expected = get_required_spare_count(child.validators.len());
-            Err(GovernanceError::LoweredHistoryMargin { actual, expected })
-        }
-        None => Ok(()),
+    let comparison = HolderComparison {
+        members: members.collect(),
+        fault_limit,
+        child_validator_count: child.validators.len(),
+    };
+    comparison.check_shards().and_then(|()| comparison.check_whole_copies())
+}
+
+/// A validator of the parent configuration that is running now.
+struct Member<'a> {
+    validator: &'a Validator,
+    history: Option<&'a HistoryStatus>,
+    is_kept: bool,
+}
+
+impl Member<'_> {
+    fn get_margin(&self) -> Option<&HistoryMargin> {
+        self.history?.margin.as_ref()
+    }
+
+    /// Returns whether it holds the shard with its own index of every period.
+    fn has_assigned_shards(&self) -> bool {
+        self.history.is_some_and(|history| history.incomplete_period_count == 0)
+    }
+
+    /// Returns whether `margin` lists it. That census may be a minute old, so its own status overrules it.
+    fn is_holder(&self, margin: &HistoryMargin) -> bool {
+        let is_listed =
+            |margin: &HistoryMargin| margin.holders.contains(&self.validator.public_key);
+        is_listed(margin)
+            && (self.history.is_none()
+                || self.has_assigned_shards()
+                || self.get_margin().is_some_and(is_listed))
     }
 }
 
-/// Returns the spare shards under `child`, if they are fewer than it needs and fewer than now.
-fn find_lowered_margin(
-    margin: &HistoryMargin,
-    parent: &Configuration,
-    child: &Configuration,
-) -> Option<i64> {
-    let count_spare_shards = |configuration: &Configuration| {
-        let members = configuration.validators.iter();
-        let holder_count =
-            members.filter(|member| margin.holders.contains(&member.public_key)).count();
-        (holder_count as i64).saturating_sub(margin.data_count)
-    };
-    let required_count = get_required_spare_count(child.validators.len()) as i64;
-    Some(count_spare_shards(child))
-        .filter(|count| *count < required_count.min(count_spare_shards(parent)))
+/// The holders before and after a change.
+struct HolderComparison<'a> {
+    members: Vec<Member<'a>>,
+    /// That of the parent configuration.
+    fault_limit: usize,
+    child_validator_count: usize,
+}
+
+impl HolderComparison<'_> {
+    /// A status is not signed, so a refusal needs more than f validators' margins.
+    fn check_shards(&self) -> Result<(), GovernanceError> {
+        let expected = get_required_spare_count(self.child_validator_count);
+        let assigned_counts = self.count_members(|member| member.has_assigned_shards());
+        let find_lowered_margin = |margin: &HistoryMargin| {
+            let listed_counts = self.count_members(|member| member.is_holder(margin));
+            // The margin may be that of an earlier committee's code.
+            let [old_count, new_count] = [0, 1].map(|index| {
+                let listed = (listed_counts[index] as i64).saturating_sub(margin.data_count);
+                listed.max(assigned_counts[index] as i64 - (self.fault_limit as i64 + 1))
+            });
+            (new_count < old_count.min(expected as i64)).then_some(new_count)
+        };
+        let margins = self.members.iter().filter_map(Member::get_margin);
+        let mut lowered_margins: Vec<_> = margins.filter_map(find_lowered_margin).collect();
+        lowered_margins.sort();
+        match lowered_margins.get(self.fault_limit) {
+            Some(&actual) => Err(GovernanceError::LoweredHistoryMargin { actual, expected }),
+            None => Ok(()),
+        }
+    }
+
+    /// Checks that a correct member would hold all records, public benchmarks and unpruned proofs.
+    fn check_whole_copies(&self) -> Result<(), GovernanceError> {
+        let expected = self.fault_limit.min(get_fault_limit(self.child_validator_count)) + 1;
+        let is_complete =
+            |member: &Member| member.history.is_none_or(|history| history.missing_round_count == 0);
+        let [old_count, actual] = self.count_members(is_complete);
+        // Without any holder, only the present members are known to the former ones that have the rounds.
+        let [running_count, kept_count] = self.count_members(|_| true);
+        if actual < old_count.min(expected) || kept_count < running_count.min(expected) {
+            return Err(GovernanceError::TooFewHistoryHolders { actual, expected });
+        }
+        Ok(())
+    }
+
+    /// Returns how many members satisfy `is_counted` before and after the change.
+    fn count_members(&self, is_counted: impl Fn(&Member) -> bool) -> [usize; 2] {
+        let counted = || self.members.iter().filter(|member| is_counted(member));
+        [counted().count(), counted().filter(|member| member.is_kept).count()]
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use zkpot_ledger::testing::TestConsortium;
+
+    use super::*;
+
+    /// Checks the removal of the first of five validators. The censuses of the first four list
+    /// `listed_count` holders, and the last one reports `incomplete_period_count`.
+    fn check_removal(
+        listed_count: usize,
+        incomplete_period_count: u64,
+    ) -> Result<(), GovernanceError> {
+        let validators = TestConsortium::new(1, 5, 1).settings.validators;
+        let holders = validators[..listed_count].iter().map(|entry| entry.public_key).collect();
+        let margin = Some(HistoryMargin { data_count: 2, holders, ..HistoryMargin::default() });
+        let stale = HistoryStatus { margin, ..HistoryStatus::default() };
+        let last = HistoryStatus { incomplete_period_count, ..HistoryStatus::default() };
+        let members = validators.iter().enumerate().map(|(index, validator)| Member {
+            validator,
+            history: Some(if index < 4 { &stale } else { &last }),
+            is_kept: index > 0,
+        });
+        HolderComparison { members: members.collect(), fault_limit: 1, child_validator_count: 4 }
+            .check_shards()
+    }
+
+    #[test]
+    fn a_holders_own_status_overrules_the_censuses_of_its_peers() {
+        for listed_count in [4, 5] {
+            check_removal(listed_count, 0).unwrap();
+            let result = check_removal(listed_count, 1);
+            assert!(matches!(
+                result,
+                Err(GovernanceError::LoweredHistoryMargin { actual: 1, expected: 2 })
+            ));
+        }
+    }
 }

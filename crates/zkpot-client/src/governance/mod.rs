@@ -109,6 +109,12 @@ pub enum GovernanceError {
          change until `zkpot status` shows that every shard is written"
     )]
     LoweredHistoryMargin { actual: i64, expected: usize },
+    #[error(
+        "after the change, {actual} running validators would hold the unpruned rounds, expected a \
+         margin of at least {expected}; add the new validators first, remove fewer at a time, and \
+         wait after each change until their backfill is complete"
+    )]
+    TooFewHistoryHolders { actual: usize, expected: usize },
     #[error(transparent)]
     File(#[from] FileError),
     #[error(transparent)]

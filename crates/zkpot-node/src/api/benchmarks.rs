@@ -294,6 +294,7 @@ pub(super) async fn put_benchmark(
         api.run_read(&client, move |api| api.check_read(api.benchmarks.index_by_schema(digest)))
             .await?;
     }
+    api.benchmarks.notify_replica(digest).await;
     Ok(StatusCode::NO_CONTENT)
 }
 

@@ -28,7 +28,7 @@ impl Api {
         let open_round = newest.timing.get_round_at(now.wall_ms);
         let round_status = status.open_rounds.iter().find(|round| round.round == open_round.max(1));
         let lacks_benchmark = (view.find_benchmark(open_round.max(1)))
-            .is_some_and(|digest| !self.benchmarks.contains_benchmark(digest));
+            .is_some_and(|digest| !self.benchmarks.is_usable(digest, open_round.max(1)));
         let availability = match round_status {
             _ if status.is_recovering || !self.view.is_warmed_up() => Availability::Recovering,
             _ if status.has_quorum && lacks_benchmark => Availability::NoBenchmark,
@@ -202,7 +202,7 @@ pub(super) async fn get_metrics(State(api): ApiState) -> Response {
     let benchmark = api.view.get_ledger_view().find_benchmark(gateway.open_round.max(1));
     set_gauge(
         &metrics.has_benchmark,
-        benchmark.is_some_and(|digest| api.benchmarks.contains_benchmark(digest)),
+        benchmark.is_some_and(|digest| api.benchmarks.is_usable(digest, gateway.open_round.max(1))),
     );
     set_gauge(&metrics.open_round, gateway.open_round);
     set_gauge(&metrics.final_round, status.final_round);

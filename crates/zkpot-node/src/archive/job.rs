@@ -10,7 +10,7 @@ use zkpot_api::HistoryStatus;
 use zkpot_archive::{Census, ShardId};
 use zkpot_consensus::Event;
 use zkpot_ledger::{
-    BenchmarkDigest, Configuration, MAX_PERIOD_ROUND_COUNT, Period, Round, Validator,
+    BenchmarkDigest, Configuration, MAX_PERIOD_ROUND_COUNT, Period, PublicKey, Round,
     get_required_spare_count,
 };
 
@@ -76,6 +76,8 @@ struct Progress {
     backfilled_count: u64,
     /// Those that are older than the retention time.
     expired_count: u64,
+    connected_peers: Vec<PublicKey>,
+    shard_file_count: usize,
 }
 
 pub(super) fn start_job(
@@ -157,6 +159,8 @@ impl Job {
             complete_count: count_complete(round),
             backfilled_count: count_complete(round.min(self.store.get_backfilled_round())),
             expired_count: count_complete(round.saturating_sub(self.retention_round_count)),
+            connected_peers: self.transport.list_connected_peers(),
+            shard_file_count: self.shards.list_all().len(),
         })
     }
 
@@ -171,10 +175,9 @@ impl Job {
         if self.get_last_round(pruned_count) > self.view.get_status().backfilled_round {
             self.inbox.send_event(Event::HistoryPruned(self.get_last_round(pruned_count)));
         }
-        let retired =
-            self.link_retired_validators(&census, pruned_count.max(progress.expired_count));
+        self.link_retired_validators(&census, pruned_count.max(progress.expired_count));
         let packs = self.list_intact_packs();
-        self.publish_status(&census, progress, pruned_count, &packs, retired);
+        self.publish_status(&census, progress, pruned_count, &packs);
         if census.find_own_index().is_none() {
             return Ok(false);
         }
@@ -204,14 +207,13 @@ impl Job {
 
     /// Keeps links to the retired validators that may hold shards of one of the first
     /// `period_count` periods, until the members have secured it.
-    fn link_retired_validators(&mut self, census: &Census, period_count: u64) -> Vec<Validator> {
+    fn link_retired_validators(&mut self, census: &Census, period_count: u64) {
         let unsecured_period = (0..period_count).find(|period| !census.is_secured(*period));
         let retired = unsecured_period.map_or_else(Vec::new, |period| {
             let (round, store) = (self.get_last_round(period + 1), &self.archive.settings.store);
             self.validator_history.list_retired(store, census.get_configuration(), round)
         });
         self.transport.set_retired_peers(&retired);
-        retired
     }
 
     fn list_intact_packs(&self) -> BTreeSet<Period> {
@@ -226,15 +228,13 @@ impl Job {
         progress: &Progress,
         pruned_count: u64,
         packs: &BTreeSet<Period>,
-        retired: Vec<Validator>,
     ) {
         let is_incomplete = |period: &Period| {
             !packs.contains(period)
                 || !census.list_missing_shards(*period, self.keeps_everything).is_empty()
         };
         let margin = census.compute_margin(pruned_count);
-        let answering = retired.into_iter().filter(|entry| census.has_inventory(&entry.public_key));
-        *self.status.lock() = Some(HistoryStatus {
+        let status = HistoryStatus {
             pruned_round: self.store.get_pruned_round(),
             incomplete_period_count: (0..progress.complete_count).filter(is_incomplete).count()
                 as u64,
@@ -249,8 +249,9 @@ impl Job {
                 data_count: margin.data_count as i64,
                 holders: margin.holders.into_iter().collect(),
             }),
-            needed_retired_validators: answering.map(|validator| validator.name).collect(),
-        });
+            ..HistoryStatus::default()
+        };
+        *self.status.lock() = Some((status, Arc::clone(&progress.configuration)));
     }
 
     fn remove_obsolete_shards(&self, census: &Census) -> Result<bool, StepError> {

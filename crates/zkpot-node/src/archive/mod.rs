@@ -13,6 +13,7 @@ mod requests;
 mod retired;
 mod server;
 mod shard_files;
+mod status;
 
 use std::num::NonZeroU32;
 use std::sync::Arc;
@@ -21,7 +22,7 @@ use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 use zkpot_api::HistoryStatus;
-use zkpot_ledger::{ConfigurationHash, Periods, Round, Signer};
+use zkpot_ledger::{Configuration, ConfigurationHash, Periods, Round, Signer};
 
 pub use self::mailbox::ArchiveRequest;
 use self::mailbox::Lane;
@@ -71,7 +72,8 @@ struct Archive {
     /// Held while a reader has a holdout in memory, which can take over a gigabyte.
     holdout_lock: Mutex<()>,
     is_scrub_requested: AtomicBool,
-    status: Mutex<Option<HistoryStatus>>,
+    /// The result of the last census, and its configuration.
+    status: Mutex<Option<(HistoryStatus, Arc<Configuration>)>>,
 }
 
 /// Starts the threads, which run until [`ArchiveMailbox::request_stop`] and the drop of the result.

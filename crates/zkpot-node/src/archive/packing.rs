@@ -85,7 +85,7 @@ impl Job {
 
 impl Archive {
     fn check_free_space(&self) -> Result<(), StorageError> {
-        let disk = rustix::fs::statvfs(self.benchmarks.get_staging_directory());
+        let disk = rustix::fs::statvfs(self.benchmarks.create_staging_directory()?);
         if disk.is_ok_and(|disk| disk.f_bavail.saturating_mul(disk.f_frsize) < MIN_FREE_LENGTH) {
             return Err(io::Error::from(io::ErrorKind::StorageFull).into());
         }
@@ -109,7 +109,7 @@ impl Archive {
         let Some(entry) = public.filter(|_| has_proof) else { return Some(()) };
         let deadline = Instant::now() + BENCHMARK_TIMEOUT;
         while !self.benchmarks.contains_benchmark(entry.digest) {
-            self.benchmarks.require_benchmark(entry.digest);
+            self.benchmarks.require_benchmark(entry.digest, record.header.round);
             self.mailbox.sleep_for(POLL_INTERVAL)?;
             if Instant::now() >= deadline {
                 return self.repair_holdout(entry.digest);

@@ -78,9 +78,9 @@ impl ArchiveReader {
         Ok(Self { archive, tasks, cache: Mutex::default() })
     }
 
-    /// Returns the result of the last census, if there has been one.
+    /// Returns what this validator knows about the completeness of the history.
     pub fn get_status(&self) -> Option<HistoryStatus> {
-        self.archive.status.lock().clone()
+        self.archive.build_status()
     }
 
     /// Returns whether the period of `round` has a pack, so that shards may restore it.
@@ -231,7 +231,10 @@ impl Archive {
     fn restore_holdout(&self, round: Round, digest: BenchmarkDigest) -> Option<(Value, usize)> {
         let (_guard, period) = (self.holdout_lock.lock(), self.periods.find_period(round));
         let bytes = self.reconstruct_blob(period, &Blob::describe_holdout(digest))?;
-        let path = NamedTempFile::new_in(self.benchmarks.get_staging_directory())
+        let path = self
+            .benchmarks
+            .create_staging_directory()
+            .and_then(NamedTempFile::new_in)
             .and_then(|mut file| file.write_all(&bytes).map(|()| file.into_temp_path()))
             .inspect_err(|error| tracing::error!(%error, "cannot write a restored holdout"));
         Some((Value::Holdout(Arc::new(path.ok()?)), bytes.len()))

@@ -20,6 +20,8 @@ const CACHED_MANIFEST_COUNT: usize = 4;
 /// slow holder succeeds eventually.
 const UNCONFIRMED_GRACE_SECONDS: f64 = 5.0;
 const UNCONFIRMED_RATE_SHARE: f64 = 0.25;
+/// How often the decoding of an unconfirmed encoding looks for new holders.
+const HOLDER_CHECK_INTERVAL: Duration = Duration::from_secs(5);
 /// A failed reconstruction takes a new census, unless the last one is this recent.
 const MIN_CENSUS_INTERVAL: Duration = Duration::from_millis(500);
 
@@ -28,15 +30,36 @@ pub(super) struct ReconstructionCache {
     /// The last census, and when it ended.
     census: Mutex<Option<(Arc<Census>, Instant)>>,
     manifests: Mutex<VecDeque<(Digest, Arc<Manifest>)>>,
-    /// How often no encoding of each period was decoded, and one was abandoned.
-    timeout_counts: Mutex<BTreeMap<Period, i32>>,
+    timeouts: Mutex<BTreeMap<Period, DecodingTimeouts>>,
     /// The configuration of the last round that was fetched.
     pub configuration: Mutex<Option<Arc<Configuration>>>,
     /// The hash of the last record of each period that the repair of a pack has passed.
     pub record_hashes: Mutex<BTreeMap<Round, RecordHash>>,
 }
 
+/// The failed attempts to decode one period.
+#[derive(Default)]
+struct DecodingTimeouts {
+    /// How often no encoding was decoded, and one was abandoned, since the last new holder appeared.
+    count: i32,
+    /// The validators that have claimed a shard. A liar can thus reset `count` only once.
+    holders: BTreeSet<PublicKey>,
+}
+
 impl ReconstructionCache {
+    /// Returns the count of the timeouts of `period`, after resetting it if `census` has a new holder.
+    /// An allowance that a liar has doubled must not delay the use of that holder.
+    fn update_timeout_count(&self, period: Period, census: &Census) -> i32 {
+        let mut timeouts = self.timeouts.lock();
+        let Some(DecodingTimeouts { count, holders }) = timeouts.get_mut(&period) else { return 0 };
+        for key in census.list_holders(period) {
+            if holders.insert(key) {
+                *count = 0;
+            }
+        }
+        *count
+    }
+
     pub fn set_census(&self, census: Arc<Census>) {
         *self.census.lock() = Some((census, Instant::now()));
     }
@@ -65,8 +88,8 @@ impl Archive {
     }
 
     fn decode_blob(&self, census: &Census, period: Period, blob: &Blob) -> Option<Bytes> {
-        let timeout_count = self.cache.timeout_counts.lock().get(&period).copied().unwrap_or(0);
-        let mut has_timed_out = false;
+        let mut timeout_count = self.cache.update_timeout_count(period, census);
+        let (mut has_timed_out, mut check_time) = (false, Instant::now());
         let bytes = census.list_encodings(period).into_iter().find_map(|encoding| {
             let start_time = Instant::now();
             let sources = self.list_sources(census, period, &encoding);
@@ -77,6 +100,14 @@ impl Archive {
             let mut bytes = (length as u64 <= blob.get_max_length()).then(Vec::new)?;
             let min_rate = self.download_pacer.bytes_per_second * UNCONFIRMED_RATE_SHARE;
             for (stripe, offset, length) in stripes {
+                if !encoding.is_confirmed
+                    && timeout_count > 0
+                    && check_time.elapsed() >= HOLDER_CHECK_INTERVAL
+                {
+                    let census = self.take_census(Arc::clone(census.get_configuration()));
+                    (timeout_count, check_time) =
+                        (self.cache.update_timeout_count(period, &census), Instant::now());
+                }
                 let allowed_seconds = (UNCONFIRMED_GRACE_SECONDS + bytes.len() as f64 / min_rate)
                     * 2_f64.powi(timeout_count);
                 if !encoding.is_confirmed && start_time.elapsed().as_secs_f64() > allowed_seconds {
@@ -88,7 +119,10 @@ impl Archive {
             Some(Bytes::from(bytes)).filter(|bytes| blob.is_authentic(bytes))
         });
         if bytes.is_none() && has_timed_out {
-            self.cache.timeout_counts.lock().insert(period, timeout_count + 1);
+            let mut timeouts = self.cache.timeouts.lock();
+            let DecodingTimeouts { count, holders } = timeouts.entry(period).or_default();
+            *count = timeout_count + 1;
+            holders.extend(census.list_holders(period));
         }
         bytes
     }

@@ -39,6 +39,13 @@ pub(crate) enum BenchmarkMessage {
     Chunk(BenchmarkDigest, u32, Bytes),
 }
 
+impl BenchmarkMessage {
+    /// Returns whether it asks for data. A retired peer supplies benchmarks, but gets none.
+    pub fn is_request(&self) -> bool {
+        matches!(self, Self::Query(_) | Self::ChunkRequest(..))
+    }
+}
+
 struct Exchange {
     store: Arc<BenchmarkStore>,
     transport: Transport,

@@ -9,15 +9,16 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::io::{Seek, Write};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::{fs, io};
 
 use parking_lot::Mutex;
-use tokio::sync::watch;
+use tokio::sync::{Semaphore, watch};
 use zkpot_consensus::{Event, Verdict};
 use zkpot_files::{
     Access, FileErrorKind, FileFormat, IfExists, create_directory, write_atomically_with,
 };
-use zkpot_ledger::{ACTIVATION_DELAY, BenchmarkDigest, Digest, LedgerState, TransactionId};
+use zkpot_ledger::{ACTIVATION_DELAY, BenchmarkDigest, Digest, LedgerState, Round, TransactionId};
 use zkpot_model::Benchmark;
 use zkpot_proof::Verifier;
 
@@ -25,7 +26,7 @@ use self::cache::VerifierCache;
 pub(crate) use self::exchange::{BenchmarkMessage, exchange_benchmarks};
 use self::reading::{compute_file_digest, decode_benchmark, verify_checksum};
 pub(crate) use self::schemas::check_schema_benchmark;
-use crate::inbox::Inbox;
+use crate::inbox::{Inbox, Input};
 use crate::supervisor::Supervisor;
 use crate::{NodeError, StorageError};
 
@@ -54,10 +55,13 @@ struct Inventory {
     directory: PathBuf,
     /// Those that count as missing until this process has stored them, even if their file exists.
     unavailable: BTreeSet<BenchmarkDigest>,
-    /// Those of the next rounds whose rows may have been released, each with its round's schema.
-    scheduled: BTreeMap<BenchmarkDigest, Digest>,
-    /// The scheduled ones that have another schema. They count as missing, and are not fetched.
+    /// Those of all later rounds whose rows may have been released, each with the schema that it must
+    /// have from a round on.
+    scheduled: BTreeMap<BenchmarkDigest, BTreeMap<Round, Digest>>,
+    /// The scheduled ones that have turned out to have another schema, and so are not fetched.
     refused: BTreeSet<BenchmarkDigest>,
+    /// The missing ones that earlier rounds need, whichever schema the next rounds have.
+    historical: BTreeSet<BenchmarkDigest>,
     /// Those that a proof waits for.
     required: BTreeSet<BenchmarkDigest>,
 }
@@ -65,6 +69,16 @@ struct Inventory {
 impl Inventory {
     fn contains_benchmark(&self, digest: BenchmarkDigest) -> bool {
         !self.unavailable.contains(&digest) && self.get_path(digest).exists()
+    }
+
+    /// Returns the schema that `digest` must have in `round`, unless its entry has left the schedule.
+    fn find_expected_schema(&self, digest: BenchmarkDigest, round: Round) -> Option<Digest> {
+        self.scheduled.get(&digest)?.range(..=round).next_back().map(|(_, schema)| *schema)
+    }
+
+    fn mark_historical(&mut self, digest: BenchmarkDigest) {
+        self.historical.insert(digest);
+        self.refused.remove(&digest);
     }
 
     fn get_path(&self, digest: BenchmarkDigest) -> PathBuf {
@@ -76,12 +90,15 @@ pub(crate) struct BenchmarkStore {
     staging_directory: PathBuf,
     inventory: watch::Sender<Inventory>,
     cache: Mutex<VerifierCache<Verifier>>,
+    /// The actual schemas of the scheduled benchmarks, as far as their files have been read.
+    stored_schemas: Mutex<BTreeMap<BenchmarkDigest, Digest>>,
     /// Keeps concurrent jobs from loading one file several times.
     load_lock: Mutex<()>,
     /// Keeps an upload and a download from both storing one benchmark.
     import_lock: Mutex<()>,
     /// Held while an upload or a download is in memory.
     upload_lock: Arc<tokio::sync::Mutex<()>>,
+    damage_count: AtomicU64,
     inbox: Inbox,
     supervisor: Supervisor,
 }
@@ -97,9 +114,11 @@ impl BenchmarkStore {
             staging_directory,
             inventory: watch::Sender::new(inventory),
             cache: Mutex::new(VerifierCache::new()),
+            stored_schemas: Mutex::default(),
             load_lock: Mutex::default(),
             import_lock: Mutex::default(),
             upload_lock: Arc::default(),
+            damage_count: 0.into(),
             inbox,
             supervisor: supervisor.clone(),
         })
@@ -127,19 +146,38 @@ impl BenchmarkStore {
         Ok(self.index_by_schema(digest)?)
     }
 
+    /// Never ends for a benchmark that has another schema than it is scheduled with.
     pub async fn wait_until_stored(&self, digest: BenchmarkDigest) {
         let mut inventory = self.inventory.subscribe();
         let stored = inventory.wait_for(|inventory| inventory.contains_benchmark(digest)).await;
         drop(stored.expect("the store owns the sender"));
+        if !self.is_usable(digest, Round::MAX) {
+            std::future::pending().await
+        }
     }
 
     pub fn get_staging_directory(&self) -> &Path {
         &self.staging_directory
     }
 
+    /// Returns that directory after creating it, because it may have been deleted.
+    pub fn create_staging_directory(&self) -> io::Result<&Path> {
+        create_directory(&self.staging_directory, Access::OwnerOnly)?;
+        Ok(&self.staging_directory)
+    }
+
+    /// Waits until the replica knows that `digest` is stored. Requests and events have separate
+    /// queues, so a later request could otherwise overtake that event.
+    pub async fn notify_replica(&self, digest: BenchmarkDigest) {
+        let semaphore = Arc::new(Semaphore::new(1));
+        let permit = Arc::clone(&semaphore).try_acquire_owned().ok();
+        self.inbox.send_input(Input::Event(Event::BenchmarkAvailable(digest)), permit);
+        drop(semaphore.acquire().await);
+    }
+
     /// Returns a file without a name, on the file system of the data directory.
     pub fn create_upload_file(&self) -> io::Result<fs::File> {
-        tempfile::tempfile_in(&self.staging_directory)
+        tempfile::tempfile_in(self.create_staging_directory()?)
     }
 
     /// Stores the benchmark in `file` if it has the `expected` digest, and the schema that
@@ -194,7 +232,7 @@ impl BenchmarkStore {
         benchmark: &Benchmark,
         write_file: impl Fn(&fs::File) -> io::Result<()>,
     ) -> Result<(), ImportError> {
-        let _guard = self.import_lock.lock();
+        let guard = self.import_lock.lock();
         let actual = BenchmarkDigest(benchmark.get_digest());
         if actual != expected {
             return Err(ImportError::WrongDigest { expected, actual });
@@ -207,37 +245,66 @@ impl BenchmarkStore {
         self.write_benchmark(benchmark, create_content).map_err(|error| {
             self.supervisor.report_failure(error);
             ImportError::WriteFailed
+        })?;
+        drop(guard);
+        self.repair_schema_index(expected);
+        Ok(())
+    }
+
+    /// Returns whether `round` may use the benchmark `digest`, which has the schema `actual`. Only a
+    /// bank that knew another schema in advance could prove a score on it.
+    pub fn is_schema_permitted(
+        &self,
+        digest: BenchmarkDigest,
+        round: Round,
+        actual: Digest,
+    ) -> bool {
+        let expected = self.inventory.borrow().find_expected_schema(digest, round);
+        expected.is_none_or(|expected| expected == actual)
+    }
+
+    /// Returns whether `digest` is stored, and `round` may use it.
+    pub fn is_usable(&self, digest: BenchmarkDigest, round: Round) -> bool {
+        // The next load finds an unreadable file, and fetches it again.
+        self.contains_benchmark(digest)
+            && self
+                .read_schema_digest(digest)
+                .is_none_or(|actual| self.is_schema_permitted(digest, round, actual))
+    }
+
+    fn read_schema_digest(&self, digest: BenchmarkDigest) -> Option<Digest> {
+        let cached = self.stored_schemas.lock().get(&digest).copied();
+        cached.or_else(|| {
+            let (schema, _) = schemas::read_preamble(&self.get_path(digest)).ok()?;
+            Some(*self.stored_schemas.lock().entry(digest).or_insert(Digest(schema.get_digest())))
         })
     }
 
-    /// Returns the verifier of a stored benchmark. It blocks if the file is not in memory. A damaged
-    /// file counts as missing, so it is fetched again.
-    pub fn load_verifier(&self, digest: BenchmarkDigest) -> Option<Verifier> {
-        let verifier = self.read_verifier(digest)?;
-        self.check_schema(verifier.get_benchmark(), None).is_ok().then_some(verifier)
-    }
-
-    /// Checks that `benchmark` has the schema `expected`, by default that of the round which it is
-    /// scheduled for. Only a bank that knew another schema in advance could prove a score on it.
+    /// Checks that an earlier round needs `benchmark`, or that it has the schema `expected`, by
+    /// default that of a round which it is scheduled for.
     fn check_schema(
         &self,
         benchmark: &Benchmark,
         expected: Option<Digest>,
     ) -> Result<(), ImportError> {
         let digest = BenchmarkDigest(benchmark.get_digest());
-        let expected = expected.or_else(|| self.inventory.borrow().scheduled.get(&digest).copied());
-        let actual = Digest(benchmark.get_schema().get_digest());
+        let (actual, inventory) =
+            (Digest(benchmark.get_schema().get_digest()), self.inventory.borrow());
+        let schemas = inventory.scheduled.get(&digest).into_iter().flat_map(BTreeMap::values);
+        let expected = expected.or_else(|| schemas.copied().max_by_key(|schema| *schema == actual));
+        let expected = expected.filter(|_| !inventory.historical.contains(&digest));
+        drop(inventory);
         let Some(expected) = expected.filter(|expected| *expected != actual) else { return Ok(()) };
         tracing::error!(%digest, %expected, %actual, "refused a benchmark with another schema");
-        self.cache.lock().remove_entry(digest);
-        self.inventory.send_modify(|inventory| {
-            inventory.unavailable.insert(digest);
-            inventory.refused.insert(digest);
+        self.inventory.send_if_modified(|inventory| {
+            !inventory.historical.contains(&digest) && inventory.refused.insert(digest)
         });
         Err(ImportError::WrongSchema { expected, actual })
     }
 
-    fn read_verifier(&self, digest: BenchmarkDigest) -> Option<Verifier> {
+    /// Returns the verifier of a stored benchmark. It blocks if the file is not in memory. A damaged
+    /// file counts as missing, so it is fetched again.
+    pub fn load_verifier(&self, digest: BenchmarkDigest) -> Option<Verifier> {
         if let Some(verifier) = self.cache.lock().use_entry(digest) {
             return Some(verifier);
         }
@@ -264,14 +331,29 @@ impl BenchmarkStore {
             .and_then(|file| verify_checksum(&file))
             .inspect_err(|error| {
                 tracing::error!(%digest, %error, "cannot read a stored benchmark");
+                self.damage_count.fetch_add(1, Ordering::Relaxed);
                 self.refetch_benchmark(digest);
             });
-        result.ok()
+        result.ok().inspect(|_| self.repair_schema_index(digest))
     }
 
-    /// Returns the benchmarks of the next rounds whose file exists or is in use.
+    /// Returns how many damaged files this store has found since the last call.
+    pub fn take_damage_count(&self) -> u64 {
+        self.damage_count.swap(0, Ordering::Relaxed)
+    }
+
+    /// Fetches the scheduled benchmarks whose files have been deleted.
+    pub fn fetch_deleted_files(&self) -> io::Result<()> {
+        self.create_staging_directory()?;
+        self.inventory.send_modify(|_| {});
+        Ok(())
+    }
+
+    /// Returns the scheduled benchmarks whose file exists or is in use, in the order of their rounds.
     pub fn list_scheduled(&self) -> Vec<BenchmarkDigest> {
-        let scheduled: Vec<_> = self.inventory.borrow().scheduled.keys().copied().collect();
+        let schemas = self.inventory.borrow().scheduled.clone();
+        let mut scheduled: Vec<_> = schemas.keys().copied().collect();
+        scheduled.sort_by_key(|digest| schemas[digest].keys().next());
         let is_cached = |digest| self.cache.lock().contains_entry(digest);
         scheduled.into_iter().filter(|d| self.contains_benchmark(*d) || is_cached(*d)).collect()
     }
@@ -282,6 +364,7 @@ impl BenchmarkStore {
             Ok(_) => tracing::error!(%digest, "a stored benchmark has another digest"),
             Err(error) => tracing::error!(%error, "cannot read a stored benchmark"),
         }
+        self.damage_count.fetch_add(1, Ordering::Relaxed);
         self.refetch_benchmark(digest);
         None
     }
@@ -291,14 +374,18 @@ impl BenchmarkStore {
         self.inventory.send_modify(|inventory| {
             inventory.unavailable.insert(digest);
             inventory.required.insert(digest);
+            inventory.mark_historical(digest);
         });
     }
 
     /// Deletes a holdout that shards have replaced, and returns the length of its file. It keeps a
-    /// public benchmark, which [`Self::find_schema_benchmark`] may name, whatever its rounds called it.
+    /// public benchmark, which [`Self::find_schema_benchmark`] may name, whatever its rounds called it,
+    /// and one that has been scheduled again.
     pub fn remove_holdout(&self, digest: BenchmarkDigest) -> io::Result<u64> {
         let (_guard, path) = (self.import_lock.lock(), self.get_path(digest));
-        if schemas::read_preamble(&path).is_ok_and(|(_, salt)| salt == Benchmark::PUBLIC_SALT) {
+        if schemas::read_preamble(&path).is_ok_and(|(_, salt)| salt == Benchmark::PUBLIC_SALT)
+            || self.inventory.borrow().scheduled.contains_key(&digest)
+        {
             return Ok(0);
         }
         self.cache.lock().remove_entry(digest);
@@ -323,14 +410,22 @@ impl BenchmarkStore {
         let (round, newest) = (ledger.get_round(), ledger.get_newest_configuration());
         let open = (round + 1..=round + ACTIVATION_DELAY)
             .filter_map(|round| Some(ledger.get_benchmark(round)?.scheduled));
-        let later = newest.get_benchmarks_from(round + ACTIVATION_DELAY).iter().take(2).copied();
+        let later = newest.get_benchmarks_from(round + ACTIVATION_DELAY).iter().copied();
         let rolling = ledger.get_holdout_queue().0.iter().map(|holdout| holdout.to_scheduled());
-        let scheduled: BTreeMap<_, _> = (rolling.chain(later).chain(open.clone()))
-            .filter(|entry| entry.get_cutoff_round().is_none_or(|cutoff| cutoff <= round))
-            .map(|entry| (entry.digest, newest.get_benchmark_schema(&entry)))
-            .collect();
+        let mut scheduled = BTreeMap::<_, BTreeMap<_, _>>::new();
+        for entry in rolling.chain(later).chain(open.clone()) {
+            if entry.get_cutoff_round().is_none_or(|cutoff| cutoff <= round) {
+                let schemas = scheduled.entry(entry.digest).or_default();
+                schemas.insert(entry.first_round, newest.get_benchmark_schema(&entry));
+            }
+        }
+        self.stored_schemas.lock().retain(|digest, _| scheduled.contains_key(digest));
         self.inventory.send_if_modified(|inventory| {
-            inventory.refused.retain(|digest| scheduled.contains_key(digest));
+            inventory.refused.retain(|digest| {
+                scheduled
+                    .get(digest)
+                    .is_some_and(|new| inventory.scheduled.get(digest) == Some(new))
+            });
             std::mem::replace(&mut inventory.scheduled, scheduled.clone()) != scheduled
         });
         self.cache.lock().open_digests = open.map(|entry| entry.digest).collect();
@@ -338,16 +433,17 @@ impl BenchmarkStore {
 
     /// Tells the replica whether it may vote for the release `id` of the benchmark `digest`.
     pub fn send_verdict(&self, id: TransactionId, digest: BenchmarkDigest) {
-        if self.contains_benchmark(digest) {
-            self.inbox.send_event(Event::ProofVerified(id, Verdict::Valid));
-        } else {
-            self.inbox.send_event(Event::ProofVerified(id, Verdict::BenchmarkUnavailable));
-            self.require_benchmark(digest);
+        let is_stored = self.contains_benchmark(digest);
+        let is_valid = is_stored && self.is_usable(digest, Round::MAX);
+        let verdict = if is_valid { Verdict::Valid } else { Verdict::BenchmarkUnavailable };
+        self.inbox.send_event(Event::ProofVerified(id, verdict));
+        if !is_stored {
+            self.require_benchmark(digest, Round::MAX);
         }
     }
 
-    /// Fetches the benchmark of a waiting proof, and tells the replica once it is stored.
-    pub fn require_benchmark(&self, digest: BenchmarkDigest) {
+    /// Fetches the benchmark of a waiting proof of `round`, and tells the replica once it is stored.
+    pub fn require_benchmark(&self, digest: BenchmarkDigest, round: Round) {
         let mut is_stored = false;
         self.inventory.send_if_modified(|inventory| {
             is_stored = inventory.contains_benchmark(digest);
@@ -356,7 +452,13 @@ impl BenchmarkStore {
             }
             // A file that the operator copies in meanwhile would wake no waiting proof.
             inventory.unavailable.insert(digest);
-            inventory.required.insert(digest)
+            let is_historical =
+                inventory.find_expected_schema(digest, round).is_none() && round < Round::MAX;
+            let is_refusal_lifted = is_historical && inventory.refused.contains(&digest);
+            if is_historical {
+                inventory.mark_historical(digest);
+            }
+            inventory.required.insert(digest) || is_refusal_lifted
         });
         if is_stored {
             // It was stored meanwhile, and that event may have overtaken the proof's verdict.
@@ -382,14 +484,17 @@ impl BenchmarkStore {
         let digest = BenchmarkDigest(benchmark.get_digest());
         // The file's name is visible before it is durable.
         self.inventory.send_if_modified(|inventory| inventory.unavailable.insert(digest));
-        let staged_path = self.staging_directory.join(digest.to_string());
+        let staged_path =
+            self.create_staging_directory().map_err(StorageError::Io)?.join(digest.to_string());
         write_atomically_with(&staged_path, create_content, Benchmark::ACCESS, IfExists::Replace)
             .map_err(StorageError::File)?;
         fs::rename(staged_path, self.get_path(digest))
             .and_then(|()| self.sync_directory())
             .map_err(StorageError::Io)?;
         tracing::info!(%digest, row_count = benchmark.get_row_count(), "stored a benchmark");
+        self.stored_schemas.lock().remove(&digest);
         self.inventory.send_modify(|inventory| {
+            inventory.historical.remove(&digest);
             inventory.unavailable.remove(&digest);
             inventory.required.remove(&digest);
         });
@@ -425,8 +530,8 @@ mod tests {
         let store =
             BenchmarkStore::open(directory.path().into(), inbox, &Supervisor::default()).unwrap();
         assert!(store.contains_benchmark(first) && !store.contains_benchmark(second));
-        store.require_benchmark(first);
-        store.require_benchmark(required);
+        store.require_benchmark(first, 1);
+        store.require_benchmark(required, 1);
         [second, required].into_iter().for_each(create_file);
         let results = [first, second, required].map(|digest| store.contains_benchmark(digest));
         assert_eq!(results, [true, true, false]);

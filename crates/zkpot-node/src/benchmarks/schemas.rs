@@ -40,6 +40,17 @@ impl BenchmarkStore {
             .map_err(StorageError::File)
     }
 
+    /// Likewise indexes `digest`, unless its schema has a benchmark already.
+    pub(super) fn repair_schema_index(&self, digest: BenchmarkDigest) {
+        let Ok((schema, _)) = read_preamble(&self.get_path(digest)) else { return };
+        if self.find_schema_benchmark(Digest(schema.get_digest())).is_none()
+            && let Err(error) = self.index_by_schema(digest)
+        {
+            // The next check of the file repeats it.
+            tracing::error!(%digest, %error, "cannot index a benchmark by its schema");
+        }
+    }
+
     fn get_schema_directory(&self) -> PathBuf {
         self.inventory.borrow().directory.join(SCHEMA_DIRECTORY)
     }

@@ -29,6 +29,8 @@ use crate::{NodeError, StorageError};
 
 /// How often the open rounds' data is checked, unless the scrub interval is shorter.
 const HEAD_INTERVAL: Duration = Duration::from_secs(60);
+/// That check reads this many scheduled benchmarks, and one of the later ones in turn.
+const HEAD_BENCHMARK_COUNT: usize = 4;
 /// How often failed reads are collected, and failed repairs are repeated at first.
 const POLL_INTERVAL: Duration = Duration::from_secs(1);
 const MAX_RETRY_INTERVAL: Duration = Duration::from_secs(30);
@@ -74,6 +76,7 @@ struct Repairer {
     /// The hashes of damaged records.
     record_hashes: BTreeMap<Round, RecordHash>,
     request_count: usize,
+    later_benchmark_index: usize,
     /// The last result of [`ArchiveReader::get_damage_count`].
     shard_damage_count: u64,
 }
@@ -96,6 +99,7 @@ pub(crate) fn start_repairer(
         has_checkpoint: false,
         record_hashes: BTreeMap::new(),
         request_count: 0,
+        later_benchmark_index: 0,
         shard_damage_count: 0,
         settings,
     };
@@ -125,6 +129,9 @@ impl Repairer {
             self.archive.request_scrub();
             self.start_scrub();
         }
+        let file_damage_count =
+            self.benchmarks.take_damage_count() + self.states.take_damage_count();
+        self.metrics.storage_read_errors.inc_by(file_damage_count);
         let damaged_rounds = self.store.take_damaged_rounds();
         if !damaged_rounds.is_subset(&self.suspected_rounds) {
             self.suspected_rounds.extend(damaged_rounds);
@@ -225,6 +232,10 @@ impl Repairer {
         else {
             return Some(length);
         };
+        if round <= self.store.get_skipped_round() && !self.benchmarks.contains_benchmark(digest) {
+            // No backfill has fetched it, so its absence is no failed read.
+            self.benchmarks.require_benchmark(digest, round);
+        }
         let benchmark_length = self.benchmarks.verify_file(digest).or_else(|| {
             // Peers with a shorter retention time have only shards. A public benchmark has them too
             // if it was a holdout in another round.
@@ -245,8 +256,12 @@ impl Repairer {
             tracing::warn!("repaired the identity file");
             self.metrics.repairs.inc();
         }
-        for digest in self.benchmarks.list_scheduled() {
-            self.benchmarks.verify_file(digest);
+        self.benchmarks.fetch_deleted_files()?;
+        let digests = self.benchmarks.list_scheduled();
+        let (next, later) = digests.split_at(digests.len().min(HEAD_BENCHMARK_COUNT));
+        self.later_benchmark_index = (self.later_benchmark_index + 1) % later.len().max(1);
+        for digest in next.iter().chain(later.get(self.later_benchmark_index)) {
+            self.benchmarks.verify_file(*digest);
         }
         match self.store.is_head_intact() {
             Ok(true) => {}

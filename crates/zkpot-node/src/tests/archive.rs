@@ -1,6 +1,8 @@
 //! Old proofs and holdouts as shards: pruning, reads, repair and changes of the committee.
 
+mod benchmarks;
 mod damage;
+mod forks;
 mod liars;
 mod operations;
 mod retention;

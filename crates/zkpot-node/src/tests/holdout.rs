@@ -176,11 +176,7 @@ fn votes_for_the_release_of_a_rolling_holdout_only_once_it_holds_the_rows() {
     let code = cluster.submit_to(0, &release).unwrap_err().get_code();
     assert_eq!(code, Some(ErrorCode::BenchmarkUnavailable));
     cluster.runtime.block_on(fixture.release_file(curator, holdout)).unwrap();
-    // Requests and events have separate queues, so a request can overtake the event of the upload.
-    wait_until(|| match cluster.submit_to(0, &release) {
-        Err(error) if error.get_code() == Some(ErrorCode::BenchmarkUnavailable) => false,
-        result => result.map(|_| true).unwrap(),
-    });
+    cluster.submit_to(0, &release).unwrap();
     let benchmark = cluster.finalize_round(3).record.header.find_benchmark(5).flatten();
     assert_eq!(benchmark.unwrap().scheduled.digest, digest);
 }

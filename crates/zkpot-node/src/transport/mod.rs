@@ -131,6 +131,7 @@ impl Roles {
                 | Message::StateQuery(_)
                 | Message::SnapshotRequest(_),
             ) => self.is_replica_peer(),
+            PeerMessage::Benchmark(message) if message.is_request() => self.has_archive_access(),
             _ => self.is_active,
         }
     }
@@ -144,6 +145,7 @@ impl Roles {
                 | Message::StateSummary(..)
                 | Message::Snapshot(_),
             ) => self.is_replica_peer(),
+            PeerMessage::Benchmark(message) if !message.is_request() => self.has_archive_access(),
             _ => self.is_active,
         }
     }
@@ -199,7 +201,7 @@ impl Transport {
         self.update_links(&endpoints);
     }
 
-    /// Keeps links for the archive's messages to the former members `validators`.
+    /// Keeps links to the former members `validators`, for the archive and to download benchmarks.
     pub fn set_retired_peers(&self, validators: &[Validator]) {
         let describe = |Validator { public_key, name, peer_address, .. }: &Validator| {
             (*public_key, PeerEndpoint { name: name.clone(), address: peer_address.clone() })

@@ -21,13 +21,19 @@ impl WorkerContext {
         let Some(verifier) = self.benchmarks.load_verifier(digest) else {
             self.send_verdicts(proofs, std::iter::repeat(Verdict::BenchmarkUnavailable));
             // A job may outlast its round, and so the benchmark's entry in the schedule.
-            self.benchmarks.require_benchmark(digest);
+            let rounds = proofs.iter().map(|proof| proof.job.statement.context.round);
+            self.benchmarks.require_benchmark(digest, rounds.min().unwrap_or_default());
             return;
         };
         let claims: Vec<_> = proofs.iter().map(|p| (&p.job.statement, &p.job.proof[..])).collect();
         let mut verdicts = compute_verdicts(&claims, &|claims| verifier.verify_batch(claims));
+        let schema_digest = verifier.get_benchmark().get_schema().get_digest().into();
         for (claim, verdict) in claims.chunks(1).zip(&mut verdicts) {
-            if *verdict == Verdict::Failed {
+            let round = claim[0].0.context.round;
+            if !self.benchmarks.is_schema_permitted(digest, round, schema_digest) {
+                tracing::error!(%digest, round, "the round's benchmark has another schema");
+                *verdict = Verdict::BenchmarkUnavailable;
+            } else if *verdict == Verdict::Failed {
                 *verdict =
                     compute_verdicts(claim, &|claim| verifier.verify_batch_with_dalek(claim))[0];
             }

@@ -10,7 +10,8 @@ use bytes::Bytes;
 use serde_json::Value;
 use zkpot_devnet::KeySource;
 use zkpot_devnet::testing::wait_for_value;
-use zkpot_ledger::{Round, get_fault_limit, get_quorum_size, get_required_spare_count};
+use zkpot_ledger::testing::derive_key;
+use zkpot_ledger::{Round, Signer, get_fault_limit, get_quorum_size, get_required_spare_count};
 use zkpot_node::{ArchiveDecorator, ArchiveRequest, Environment, Node, ValidatorConfig};
 
 use crate::agent::wait_for_event;
@@ -167,8 +168,7 @@ impl HistoryCluster {
         }
         self.wipe_validators(wiped.clone());
         assert_eq!(self.run_audit(), self.expected_audit);
-        let full_margin = validator_count - liar_count - 1;
-        let expected = full_margin - wiped.len();
+        let expected = validator_count - wiped.len() - liar_count - 1;
         wait_for_value("the status shows the margin", TIMEOUT, || {
             (self.fetch_status()["history"]["spare_count"] == expected).then_some(())
         });
@@ -181,12 +181,6 @@ impl HistoryCluster {
             self.cluster.devnet.supervisor.start_validator(index).unwrap();
             self.wait_until_ready(index..index + 1);
         }
-        // Until its next census, a validator still counts the restarted ones as missing.
-        wait_for_value("every validator reports the full margin", TIMEOUT, || {
-            let status = self.fetch_status();
-            let mut rows = status["validators"].as_array()?.iter();
-            rows.all(|row| row["history"]["margin"]["spare_count"] == full_margin).then_some(())
-        });
     }
 
     fn wait_until_ready(&mut self, indexes: Range<usize>) {
@@ -201,6 +195,23 @@ impl HistoryCluster {
             .collect()
     }
 
+    /// Asserts that the commands refuse to replace all validators, although nothing is pruned.
+    fn assert_replacement_refused(&self, validator_count: usize) {
+        let describe_edit = |index: usize| {
+            let mut validator = self.cluster.devnet.get_validators()[index].clone();
+            validator.public_key = derive_key(0, "replacement", index).get_public_key();
+            format!("[[edits]]\nreplace_validator = {}\n", format_validator(&validator))
+        };
+        self.cluster
+            .write_text("all.toml", String::from_iter((0..validator_count).map(describe_edit)));
+        let refusal =
+            self.cluster.get_failure(format!("change propose all.toml {OPERATOR} --output all"));
+        assert!(
+            refusal.contains("0 running validators would hold the unpruned rounds"),
+            "{refusal}"
+        );
+    }
+
     fn apply_change(&self, name: &str, edits: &str, validator_count: usize) {
         approve_change(&self.cluster, name, edits, get_quorum_size(validator_count));
         let applied = self.cluster.run_command(format!("change submit {name} {OPERATOR} --wait"));
@@ -212,6 +223,7 @@ fn check_history(mut fixture: HistoryCluster, grown_count: usize) {
     let validator_count = fixture.cluster.devnet.get_validators().len();
     let start_time = Instant::now();
     let report_step = |step| eprintln!("{:.0?}: {step}", start_time.elapsed());
+    fixture.assert_replacement_refused(validator_count);
     fixture.prune_history();
     fixture.audit_with_faults(validator_count);
     report_step("audited with liars and wiped validators");

@@ -127,6 +127,7 @@ fn deleted_states_and_directories_are_restored_while_the_validator_runs() {
     wait_until(|| get_path("states/6").exists());
     fs::remove_file(get_path("states/4")).unwrap();
     wait_until(|| get_path("states/4").exists());
+    wait_until(|| fixture.nodes[0].as_ref().unwrap().metrics.storage_read_errors.get() > 0);
     fs::rename(get_path("states"), fixture.get_path("states")).unwrap();
     wait_until(|| get_path("states/2").exists() && get_path("states/6").exists());
 }

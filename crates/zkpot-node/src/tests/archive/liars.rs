@@ -1,5 +1,6 @@
 //! One of four validators signs false inventories.
 
+use std::io::Read;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 use std::thread;
@@ -8,7 +9,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use zkpot_archive::{BlobId, Code, Inventory, Manifest, ShardId};
 use zkpot_consensus::Message;
-use zkpot_ledger::{ConfigurationHash, Digest, PublicKey, SecretKey};
+use zkpot_ledger::{ConfigurationHash, Digest, Edit, PublicKey, SecretKey};
 
 use super::{ArchiveCluster, EXPIRY_ROUND, Lie};
 use crate::tests::wait_until;
@@ -24,6 +25,7 @@ struct FalseInventory {
     shards: Vec<(ShardId, Digest)>,
     manifest: Option<Bytes>,
     inventory_count: AtomicUsize,
+    piece_count: AtomicUsize,
 }
 
 impl ArchiveDecorator for FalseInventory {
@@ -36,6 +38,7 @@ impl ArchiveDecorator for FalseInventory {
             }
             ArchiveRequest::Manifest(_) => self.manifest.clone(),
             ArchiveRequest::Piece(_, _, length) => {
+                self.piece_count.fetch_add(1, Ordering::SeqCst);
                 thread::sleep(PIECE_DELAY);
                 Some(vec![0; length as usize].into())
             }
@@ -59,7 +62,13 @@ impl MessageDecorator for BackfillFilter {
 impl ArchiveCluster {
     fn create_liar(&self, shards: Vec<(ShardId, Digest)>) -> FalseInventory {
         let key = SecretKey::from_seed(*self.consortium.validator_keys[LIAR_INDEX].expose_seed());
-        FalseInventory { key, shards, manifest: None, inventory_count: 0.into() }
+        FalseInventory {
+            key,
+            shards,
+            manifest: None,
+            inventory_count: 0.into(),
+            piece_count: 0.into(),
+        }
     }
 
     fn restart_with(&mut self, index: usize, edit: impl FnOnce(&mut Environment)) {
@@ -75,23 +84,48 @@ fn describe_invented_shard(period: u64) -> ShardId {
     ShardId { period, code: Code::new(1).unwrap(), index: 0 }
 }
 
-#[test]
-fn an_invented_encoding_with_slow_pieces_does_not_occupy_a_reader() {
+/// Returns validators among which validator 0 finds only its own shard, and a slow invented encoding.
+fn start_with_slow_liar() -> (ArchiveCluster, Arc<FalseInventory>) {
     let mut fixture = ArchiveCluster::start_pruned(4);
     let (id, blob_id) = (describe_invented_shard(1), BlobId::Holdout(fixture.get_holdout_digest()));
     // Its 1,000 full stripes would take 200 s.
     let mut manifest = Manifest::new(id.period, id.code);
     let blob = vec![0; 1_000 * id.code.get_max_stripe_length()];
     manifest.encode_blob(blob_id, &blob).for_each(drop);
-    let liar = FalseInventory {
+    let liar = Arc::new(FalseInventory {
         manifest: Some(borsh::to_vec(&manifest).unwrap().into()),
         ..fixture.create_liar(vec![(id, manifest.compute_hash())])
-    };
-    fixture.restart_with(LIAR_INDEX, |environment| {
-        environment.archive_decorator = Some(Arc::new(liar))
     });
+    fixture
+        .restart_with(LIAR_INDEX, |environment| environment.archive_decorator = Some(liar.clone()));
     [1, 2].into_iter().for_each(|index| fixture.restart_as_liar(index, Lie::NoInventory));
     fixture.wait_for_spare_count(0, -1);
+    (fixture, liar)
+}
+
+#[test]
+fn an_allowance_that_a_liar_has_doubled_ends_when_a_holder_returns() {
+    let (mut fixture, liar) = start_with_slow_liar();
+    let target = format!("/v1/benchmarks/{}", fixture.get_holdout_digest());
+    // The two timeouts of this read raise the allowance to the time of over 100 pieces.
+    assert_eq!(fixture.fetch_text(&target).0, 500);
+    fixture.stop_node(1);
+    let count_pieces = || liar.piece_count.load(Ordering::SeqCst);
+    let initial_count = count_pieces();
+    let stream = fixture.send_raw(format!("GET {target} HTTP/1.0\r\n\r\n").as_bytes());
+    wait_until(|| count_pieces() > initial_count);
+    fixture.start_node(1);
+    fixture.wait_for_spare_count(0, 0);
+    let return_count = count_pieces();
+    let mut status_line = [0; 12];
+    (&stream).read_exact(&mut status_line).unwrap();
+    assert!(status_line.ends_with(b"200"));
+    assert!(count_pieces() - return_count < 50, "{}", count_pieces() - return_count);
+}
+
+#[test]
+fn an_invented_encoding_with_slow_pieces_does_not_occupy_a_reader() {
+    let (mut fixture, _) = start_with_slow_liar();
     let target = format!("/v1/benchmarks/{}", fixture.get_holdout_digest());
     assert_eq!(fixture.fetch_text(&target).0, 500);
 
@@ -149,4 +183,34 @@ fn a_false_claim_of_pruning_does_not_leave_a_single_copy() {
     }
     fixture.wipe_node(0);
     fixture.assert_reads_unchanged(1);
+}
+
+/// The commands refuse such a change, but the ledger's rules admit it.
+#[test]
+fn the_status_names_the_retired_validators_until_their_successor_has_the_unpruned_rounds() {
+    let mut fixture = ArchiveCluster::new(1);
+    fixture.consortium.settings.period_round_count = Some(100);
+    fixture.start_nodes([0]);
+    fixture.submit_to(0, &fixture.prove_score(0, 1)).unwrap();
+    fixture.finalize_round(EXPIRY_ROUND);
+    let filter = Arc::new(BackfillFilter(true.into()));
+    fixture.restart_with(0, |environment| environment.message_decorator = Some(filter.clone()));
+    fixture.start_nodes([0]);
+    fixture.start_node(1);
+    let edits = vec![
+        Edit::AddValidator(fixture.validators[1].clone()),
+        Edit::RemoveValidator { name: "validator-0".into() },
+    ];
+    fixture.submit_to(0, &fixture.sign_change(EXPIRY_ROUND + 1, edits)).unwrap();
+    (1..=2).for_each(|count| drop(fixture.finalize_round(EXPIRY_ROUND + count)));
+    fixture.pass_deadline(EXPIRY_ROUND + 6);
+    let endpoint = fixture.connect_to(1);
+    let fetch_status = || fixture.runtime.block_on(endpoint.fetch_status()).unwrap();
+    wait_until(|| fetch_status().gateway.reported_round == EXPIRY_ROUND + 6);
+    let history = fetch_status().history.unwrap();
+    assert_eq!(history.needed_retired_validators, ["validator-0"]);
+    assert!(history.missing_round_count > EXPIRY_ROUND, "{history:?}");
+    filter.0.store(false, Ordering::SeqCst);
+    wait_until(|| fetch_status().history.is_none());
+    assert!(fixture.fetch_body(1, "/v1/records/1/transactions").is_some());
 }

@@ -22,7 +22,7 @@ use crate::{ApiAccess, Node, Retention};
 
 impl ArchiveCluster {
     /// Records a change of `parent` in the open `round`, and returns the resulting configuration.
-    fn record_change(
+    pub(super) fn record_change(
         &self,
         parent: &Configuration,
         round: Round,
@@ -56,7 +56,7 @@ impl ArchiveCluster {
     }
 }
 
-fn copy_directory(source: &Path, destination: &Path) {
+pub(super) fn copy_directory(source: &Path, destination: &Path) {
     assert!(Command::new("cp").arg("-a").args([source, destination]).status().unwrap().success());
 }
 

@@ -1,0 +1,14 @@
+# A rolling rebuild lost released benchmarks, and their index by schema
+
+**Found by** independent, model-run tests of disk faults and of the operator's tools.
+
+**Symptom.** All validators were emptied one at a time. The second of two future public benchmarks was then gone, so its rounds admitted nothing. The first was still
+stored, but `benchmark fetch --next-schema` did not find it.
+
+**Cause.** A validator fetched only the current and the next entry of the schedule. Only uploads and configured files were indexed by schema.
+
+**Fix.** It fetches every scheduled public benchmark, and checks one of the later files each minute. A download or a check indexes a file whose schema has no benchmark.
+
+**Tests.** `every_scheduled_public_benchmark_is_fetched_and_repaired_and_its_damage_is_counted` and `a_benchmark_from_a_peer_is_found_by_its_schema`.
+
+**Cost.** One query to each peer every 5 s for each scheduled public benchmark that has not been released.

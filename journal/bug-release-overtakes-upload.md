@@ -1,0 +1,11 @@
+# A release was refused right after its upload
+
+**Found by** an intermittent failure of its test, which then got a retry.
+
+**Symptom.** A validator answered `benchmark_unavailable` to a release after it had confirmed the upload of the rows.
+
+**Cause.** Requests and events reach the consensus thread in separate queues, so the release overtook the event of the upload.
+
+**Fix.** The response to an upload waits until the consensus thread has handled that event, which is its only cost.
+
+**Test.** `votes_for_the_release_of_a_rolling_holdout_only_once_it_holds_the_rows`, without its retry. The race is rare, so that test seldom fails without the fix.

@@ -1,0 +1,21 @@
+# Replacing all validators lost the unpruned history
+
+**Found by** two independent, model-run tests of release 0.3, of storage and of the operator's tools.
+
+**Symptom.** One change replaced all validators before anything was pruned. The old ones were stopped when the manual allowed it, with backfill at round 8 of 50.
+The other proofs were gone, and `status` was healthy.
+
+**Cause.** The `change` commands, `Keep running` and `status` looked only at pruned periods. Since a new validator adopts a state, a final round no longer shows that it has the earlier ones.
+
+**Fix.** The commands require that f + 1 running validators with a complete backfill remain, so that a correct member has everything. If such a change is recorded anyway,
+`Keep running` names every former validator that rule V3 or H9 keeps as a peer. Each validator reports its missing and damaged rounds, and `status` fails unless more than f have none.
+
+The full margin of f + ⌈f/2⌉ spare copies was not required, because it would forbid replacing two of four validators. The removed ones are the spare copies until a quorum has the history.
+
+**Tests.** `the_status_names_the_retired_validators_until_their_successor_has_the_unpruned_rounds`, `one_of_four_validators_can_neither_report_nor_hide_missing_rounds`, and the first
+step of `pruned_rounds_pass_an_audit_after_lies_lost_disks_and_changes_of_the_committee`.
+
+**Cost.** Rotating all validators' keys takes at least two changes.
+
+**Not fixed.** A retired validator serves only the members that it knows. If operators bypass the commands twice, and replace every member again before the history is handed over, the shards stay
+on the retired validators' disks, but the new members cannot fetch them. This follows from reading the code.
