@@ -12,10 +12,10 @@ from sklearn.base import clone
 from sklearn.calibration import CalibratedClassifierCV
 from sklearn.compose import make_column_transformer
 from sklearn.ensemble import HistGradientBoostingClassifier
-from sklearn.linear_model import LogisticRegression
+from sklearn.linear_model import LogisticRegression, SGDClassifier
 from sklearn.model_selection import GridSearchCV, TunedThresholdClassifierCV
 from sklearn.pipeline import make_pipeline
-from sklearn.preprocessing import StandardScaler
+from sklearn.preprocessing import OneHotEncoder, StandardScaler
 from sklearn.svm import LinearSVC
 from test_estimators import (
     BOOSTERS,
@@ -31,6 +31,12 @@ from zkpot import Benchmark, FidelityError, InputError, Model
 XGBOOST = xgboost.XGBClassifier(n_estimators=40, n_jobs=1)
 SCALED_XGBOOST = make_pipeline(StandardScaler(), XGBOOST)
 HISTOGRAM_BOOSTING = HistGradientBoostingClassifier(max_iter=30, learning_rate=0.5)
+
+
+def create_fetched_benchmark(rows, directory):
+    Benchmark.from_rows(rows, "fraud").save(directory / "rows.zkb")
+    (directory / "rows.zkb.values").unlink()
+    return Benchmark.load(directory / "rows.zkb")
 
 
 def generate_prices(price_count):
@@ -56,9 +62,7 @@ def test_columns_are_neither_guessed_nor_rebound(name, benchmark):
 @pytest.mark.parametrize("classifier", [XGBOOST, SCALED_XGBOOST, HISTOGRAM_BOOSTING])
 def test_thresholds_at_repeated_values_hold_on_a_fetched_benchmark(classifier, tmp_path):
     rows = generate_prices(400)
-    Benchmark.from_rows(rows, "fraud").save(tmp_path / "rows.zkb")
-    (tmp_path / "rows.zkb.values").unlink()
-    fetched = Benchmark.load(tmp_path / "rows.zkb")
+    fetched = create_fetched_benchmark(rows, tmp_path)
     classifier = clone(classifier).fit(*split_labels(rows))
     model = Model.from_estimator(classifier, fetched)
     assert (model.predict(fetched) != classifier.predict(split_labels(rows)[0])).sum() <= 15
@@ -173,3 +177,32 @@ def test_pipeline_of_documented_steps_is_exported(case, benchmark_rows):
     pipeline = make_pipeline(*steps).fit(features, labels)
     model = Model.from_estimator(pipeline, benchmark)
     check_predictions(model, benchmark, pipeline.predict(features) == 1)
+
+
+@pytest.mark.parametrize("is_catboost", [False, True])
+def test_integer_categories_without_exact_codes_keep_their_leaves(is_catboost, tmp_path):
+    rng = np.random.default_rng(0)
+    codes, indexes = rng.choice(90_000, 400, replace=False), np.arange(12_000) % 400
+    rows = pd.DataFrame({"code": codes[indexes], "fraud": (indexes < 12).astype(int)})
+    if is_catboost:
+        options = {"cat_features": ["code"], "one_hot_max_size": 255, "learning_rate": 1}
+        classifier = clone(BOOSTERS["catboost"]).set_params(**options)
+    else:
+        encoder = OneHotEncoder(handle_unknown="ignore", sparse_output=False)
+        classifier = make_pipeline(encoder, clone(BOOSTERS["lightgbm"]).set_params(num_leaves=16))
+    fetched = create_fetched_benchmark(rows, tmp_path)
+    model = Model.from_estimator(classifier.fit(*split_labels(rows[indexes < 50])), fetched)
+    assert (model.predict(fetched) == rows["fraud"]).all()
+    assert model.report["estimator"]["benchmark"]["row_count"] == len(rows)
+
+
+@pytest.mark.parametrize(
+    "classifier",
+    [
+        SGDClassifier(alpha=0.1, random_state=0),
+        CalibratedClassifierCV(make_pipeline(StandardScaler(), LinearSVC()), ensemble=False),
+    ],
+)
+def test_threshold_applies_to_a_hinge_loss(classifier, benchmark):
+    model = Model.from_estimator(clone(classifier).fit(FEATURES, LABELS), benchmark, threshold=0.2)
+    assert model.report["estimator"]["benchmark"]["changed_row_count"] <= 10

@@ -85,7 +85,13 @@ class EstimatorRows:
             column: Any = np.zeros(len(values)) if index is None else values[:, index]
             texts = None if index is None else categories[index]
             if texts is None and position in self.category_indexes:
-                codes, numbers = pd.factorize(column)
+                # CatBoost refuses floats, and the estimate of an integer may have a fraction.
+                is_rounded = (
+                    rows.is_estimated
+                    and not self.has_category_type
+                    and not any("." in text for text in exported_lists[position])
+                )
+                codes, numbers = pd.factorize(column.round() if is_rounded else column)
                 column = np.where(codes < 0, np.nan, codes)
                 texts = [str(number).removesuffix(".0") for number in numbers]
             if texts is not None and index is not None:

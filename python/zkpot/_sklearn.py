@@ -8,6 +8,7 @@ from typing import Any
 
 from onnx.helper import get_attribute_value, make_node
 from skl2onnx import convert_sklearn, update_registered_converter
+from skl2onnx.common._registration import get_converter
 from skl2onnx.common.data_types import FloatTensorType, Int64TensorType, StringTensorType
 from skl2onnx.common.shape_calculator import calculate_linear_classifier_output_shapes
 from skl2onnx.operator_converters.imputer_op import convert_sklearn_imputer
@@ -15,7 +16,6 @@ from sklearn.compose import ColumnTransformer
 from sklearn.impute import SimpleImputer
 from sklearn.pipeline import FeatureUnion, Pipeline
 from sklearn.preprocessing import FunctionTransformer, KBinsDiscretizer, OneHotEncoder
-from sklearn.svm import LinearSVC
 from sklearn.utils.validation import check_is_fitted
 
 from zkpot import _precision
@@ -31,6 +31,9 @@ BOOSTER_NAMES = [
     "XGBClassifier",
 ]
 OPSETS = {"": 18, "ai.onnx.ml": 3}
+
+# skl2onnx passes this option to a pipeline's classifier, but LinearSVC does not declare it.
+get_converter("SklearnLinearSVC").get_allowed_options().setdefault("zipmap", [True, False])
 
 
 def export_sklearn(
@@ -94,8 +97,6 @@ def export_sklearn(
         estimator,
         initial_types=inputs,
         target_opset=OPSETS,
-        # Otherwise a pipeline passes the option zipmap, which this converter refuses.
-        options={LinearSVC: {"nocl": False}},
         custom_conversion_functions=converters,
         custom_shape_calculators={
             SimpleImputer: declare_imputer_output,

@@ -5,10 +5,14 @@
 //! for a missing value, then a row with that code most likely has that number.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 
 use rayon::prelude::*;
-use zkpot_model::{ColumnEncoding, FeatureColumn, FeatureSchema, Knots, MISSING_CODE};
+use zkpot_model::{
+    ColumnEncoding, FeatureColumn, FeatureSchema, Knots, MAX_FEATURE_MAGNITUDE, MISSING_CODE,
+};
 
+use super::category_hash::hash_category;
 use super::input::{CategoryIds, Cell, ForestInput, Operation};
 use super::split_quantizer::WorkBudget;
 use super::{SourceForest, SourceForestError, SourceTest};
@@ -20,6 +24,8 @@ const THRESHOLDS_PER_KNOT: usize = 8;
 const BISECTION_STEP_COUNT: usize = 48;
 /// The significant digits that identify a float64.
 const MAX_DIGIT_COUNT: usize = 17;
+/// The integers whose hashes are compared with those of CatBoost's categories.
+const HASHED_INTEGERS: Range<i32> = -9999..1_000_000;
 
 /// The distinct known values of a column, by their code. The last of a code stands for it.
 pub(crate) type KnownValues = BTreeMap<u16, Vec<f64>>;
@@ -195,6 +201,15 @@ impl ValueSearch<'_> {
                     values
                         .extend(texts.values().filter_map(|text| Cell::Category(text).to_number()));
                 }
+                Operation::ReadHash { ref known_hashes, .. } => {
+                    self.budget.spend_work(HASHED_INTEGERS.len())?;
+                    let max = column.centre + column.step * f64::from(MAX_FEATURE_MAGNITUDE);
+                    let integers = HASHED_INTEGERS.take_while(|&integer| f64::from(integer) <= max);
+                    let is_known = |integer: &i32| {
+                        known_hashes.binary_search(&hash_category(&integer.to_string())).is_ok()
+                    };
+                    values.extend(integers.filter(is_known).map(f64::from));
+                }
                 Operation::Lookup { ref entries, .. } => {
                     values.extend(entries.iter().map(|entry| entry.0))
                 }
@@ -214,13 +229,14 @@ impl ValueSearch<'_> {
         sort_distinct(&mut values);
         let default = input.compute_value(Cell::OtherCategory, category_ids, &mut Vec::new());
         let mut compute_input = self.create_function(2 * values.len())?;
-        let mut is_default = |value| {
-            let result = compute_input(value);
-            result == default || result.is_nan() && default.is_nan()
-        };
+        let are_equal =
+            |first: f64, second: f64| first == second || first.is_nan() && second.is_nan();
+        // Any other constant, such as a scaler's, gives its code a result that is neither.
         values.retain(|&value| {
             let decoded_value = decoded_values[usize::from(column.encode_value(value))];
-            !is_default(value) && (decoded_value == value || is_default(decoded_value))
+            let [result, code_result] = [value, decoded_value].map(&mut compute_input);
+            !are_equal(result, default)
+                && (are_equal(code_result, result) || are_equal(code_result, default))
         });
         values.extend(replaced_values);
         Ok(values)
