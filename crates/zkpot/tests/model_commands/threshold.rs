@@ -120,6 +120,8 @@ fn config_selects_the_metric_of_the_open_round() {
         (Layout::new(workspace.0.path()), Launcher::new(env!("CARGO_BIN_EXE_zkpot")));
     let mut devnet = Devnet::create(layout, &consortium, ApiScheme::Https, launcher).unwrap();
     devnet.start_validators().unwrap();
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap();
+    runtime.block_on(devnet.wait_until_ready(0..4, Duration::from_secs(60))).unwrap();
     let report = workspace.run_command(
         "model train rows.csv --benchmark public --validation rows.csv --config bank-0/bank.toml --output cost:1:40",
     );
