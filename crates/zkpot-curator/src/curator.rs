@@ -37,6 +37,8 @@ pub struct Curator {
     scanned_round: Option<Round>,
     /// This curator's holdouts in the record of `final_round`.
     queue: HoldoutQueue,
+    /// Those under other keys, which may have been this curator's.
+    foreign_digests: BTreeSet<BenchmarkDigest>,
     /// Those of all curators that are still expected to begin.
     expected_holdouts: Vec<AnnouncedHoldout>,
     activity: Activity,
@@ -82,6 +84,7 @@ impl Curator {
             first_compared_round,
             scanned_round: None,
             queue: HoldoutQueue::default(),
+            foreign_digests: BTreeSet::new(),
             expected_holdouts: Vec::new(),
             activity: Activity::default(),
             demand: None,
@@ -185,7 +188,8 @@ impl Curator {
                     let release_round = announced.cutoff_round + ACTIVATION_DELAY;
                     announced.first_round.unwrap_or(release_round) > header.round
                 });
-                self.queue.0.retain(|announced| announced.curator == own_key);
+                let foreign = self.queue.0.extract_if(.., |announced| announced.curator != own_key);
+                self.foreign_digests = foreign.map(|announced| announced.digest).collect();
                 self.receipt_rounds.retain(|_, round| *round > header.round);
                 self.uploaded_digests.retain(|digest| self.queue.find_holdout(*digest).is_some());
             }
@@ -345,12 +349,13 @@ impl Curator {
         let schema_digest =
             self.session.get_client().get_configuration(round).get_schema_digest(round);
         let holdouts = self.store.list_holdouts()?;
-        let is_too_early = |holdout: &Holdout| {
+        let is_unusable = |holdout: &Holdout| {
             let announced = self.queue.find_holdout(holdout.digest);
             announced.is_some_and(|announced| announced.cutoff_round < demand.min_cutoff_round)
+                || self.foreign_digests.contains(&holdout.digest)
         };
         if !holdouts.is_empty()
-            && holdouts.iter().all(is_too_early)
+            && holdouts.iter().all(is_unusable)
             && self.expected_holdouts.is_empty()
         {
             return Err(CuratorError::NoHoldoutForActiveBanks);
@@ -392,6 +397,7 @@ impl Curator {
         holdouts.retain(|Holdout { digest, is_exposed, .. }| {
             !is_exposed
                 && self.queue.find_holdout(*digest).is_none()
+                && !self.foreign_digests.contains(digest)
                 && !self.receipt_rounds.contains_key(digest)
         });
         Ok(holdouts)

@@ -1,7 +1,7 @@
 //! Finds out from the final records whether any bank would be scored on a new holdout.
 
 use zkpot_client::{Client, ReadError};
-use zkpot_ledger::{Outcome, RecordHeader, Round};
+use zkpot_ledger::{Outcome, Record, RecordHeader, Round};
 
 /// The most records that a start reads. Banks may have been active before them.
 const MAX_SCANNED_ROUND_COUNT: Round = 256;
@@ -20,6 +20,7 @@ pub(crate) struct Demand {
 pub(crate) struct Activity {
     scanned_round: Round,
     last_submission_round: Option<Round>,
+    last_benchmark_round: Option<Round>,
     /// In ascending order, after the cut-off of the current benchmark.
     registration_rounds: Vec<Round>,
 }
@@ -39,8 +40,8 @@ impl Activity {
         let current =
             latest.benchmark.or(started.next_back().map(|holdout| holdout.to_scheduled()));
         let cutoff_round = current.and_then(|benchmark| benchmark.get_cutoff_round());
-        let latest_outcomes = fetch_outcomes(client, latest.round).await?;
-        if cutoff_round.is_some() && latest_outcomes.iter().any(is_submission) {
+        let latest_record = &client.fetch_record(latest.round).await?.record;
+        if cutoff_round.is_some() && has_submission(latest_record) {
             return Ok(Some(Demand { min_cutoff_round: 0, is_continuous: true }));
         }
 
@@ -51,18 +52,25 @@ impl Activity {
             self.last_submission_round = Some(first_readable_round - 1);
         }
         for round in first_round.max(first_readable_round)..latest.round {
-            self.add_round(round, &fetch_outcomes(client, round).await?);
+            self.add_round(&client.fetch_record(round).await?.record);
         }
-        self.add_round(latest.round, &latest_outcomes);
+        self.add_round(latest_record);
         self.registration_rounds.retain(|round| Some(*round) > cutoff_round);
 
+        // A round without a benchmark does not show that banks have stopped.
+        let has_expired = current.is_some() && latest.benchmark.is_none();
+        if has_expired
+            && self.last_benchmark_round.is_some()
+            && self.last_benchmark_round == self.last_submission_round
+        {
+            return Ok(Some(Demand { min_cutoff_round: 0, is_continuous: true }));
+        }
         if let Some(&min_cutoff_round) = self.registration_rounds.first() {
             let has_stopped = cutoff_round.is_some()
                 && self.last_submission_round.as_ref() >= self.registration_rounds.last();
             return Ok(Some(Demand { min_cutoff_round, is_continuous: !has_stopped }));
         }
         // Banks that return do not register again, so only a holdout in force can reveal them.
-        let has_expired = current.is_some() && latest.benchmark.is_none();
         let is_used =
             self.last_submission_round >= Some(current.map_or(0, |current| current.first_round));
         // Nor can they submit on a benchmark whose rows were never released.
@@ -73,21 +81,21 @@ impl Activity {
         Ok(is_needed.then_some(Demand { min_cutoff_round: 0, is_continuous: false }))
     }
 
-    fn add_round(&mut self, round: Round, outcomes: &[Outcome]) {
+    fn add_round(&mut self, record: &Record) {
+        let round = record.header.round;
         self.scanned_round = round;
-        if outcomes.iter().any(is_submission) {
+        if record.header.benchmark.is_some() {
+            self.last_benchmark_round = Some(round);
+        }
+        if has_submission(record) {
             self.last_submission_round = Some(round);
         }
-        if outcomes.iter().any(|outcome| matches!(outcome, Outcome::Registered { .. })) {
+        if record.entries.iter().any(|entry| matches!(entry.outcome, Outcome::Registered { .. })) {
             self.registration_rounds.push(round);
         }
     }
 }
 
-async fn fetch_outcomes(client: &Client, round: Round) -> Result<Vec<Outcome>, ReadError> {
-    Ok(client.fetch_record(round).await?.record.entries.iter().map(|entry| entry.outcome).collect())
-}
-
-fn is_submission(outcome: &Outcome) -> bool {
-    matches!(outcome, Outcome::Scored { .. })
+fn has_submission(record: &Record) -> bool {
+    record.entries.iter().any(|entry| matches!(entry.outcome, Outcome::Scored { .. }))
 }

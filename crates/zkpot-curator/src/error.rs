@@ -47,8 +47,8 @@ pub enum CuratorError {
     )]
     AnnouncementLimit(String),
     #[error(
-        "every waiting holdout was announced before the active banks registered; add a new file, \
-         after whose release they are announced again"
+        "every waiting holdout was announced before the active banks registered, or under another \
+         key; add a new file, after whose release they are announced again"
     )]
     NoHoldoutForActiveBanks,
     #[error(transparent)]

@@ -1,19 +1,21 @@
 //! Builds the genesis that continues an audited ledger under a new chain id.
 
+use std::collections::BTreeSet;
 use std::path::Path;
 
-use zkpot_ledger::{Configuration, Domain, LedgerState, Settings, compute_hash};
+use zkpot_ledger::{BenchmarkDigest, Configuration, Domain, LedgerState, Settings, compute_hash};
 
 use super::{GovernanceError, create_change};
 
 use crate::format_time;
 
 /// Returns the successor of `state` with the edits of the change file at `change_path`, whose
-/// rounds are those of the new chain.
+/// rounds are those of the new chain. `used_digests` are the benchmarks of the audited rounds.
 ///
 /// The chain id is a hash of all the rest, so members who pass the same inputs get the same genesis.
 pub fn restore_genesis(
     state: &LedgerState,
+    mut used_digests: BTreeSet<BenchmarkDigest>,
     start_time_ms: u64,
     change_path: Option<&Path>,
 ) -> Result<Configuration, GovernanceError> {
@@ -25,6 +27,15 @@ pub fn restore_genesis(
     let mut genesis = Configuration::try_from(state.derive_successor(start_time_ms))?;
     if let Some(path) = change_path {
         genesis = create_change(path, &genesis, 1)?.apply_to(&genesis, 1)?;
+    }
+    // A lost round may have released any holdout that was still pending.
+    let configurations = [state.get_configuration(), state.get_newest_configuration()];
+    let schedules = configurations.into_iter().flat_map(|configuration| &configuration.schedule);
+    used_digests.extend(schedules.map(|entry| entry.digest));
+    used_digests.extend(state.get_holdout_queue().0.iter().map(|holdout| holdout.digest));
+    let mut holdouts = genesis.schedule.iter().filter(|entry| entry.get_cutoff_round().is_some());
+    if let Some(entry) = holdouts.find(|entry| used_digests.contains(&entry.digest)) {
+        return Err(GovernanceError::ReleasedHoldout(entry.digest));
     }
     if genesis.schedule.is_empty() && !genesis.has_curators() {
         return Err(GovernanceError::NoRestoredBenchmark);

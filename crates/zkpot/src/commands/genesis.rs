@@ -1,5 +1,6 @@
 //! `zkpot genesis`: creates, restores and shows a consortium's first configuration.
 
+use std::collections::BTreeSet;
 use std::path::PathBuf;
 use std::process::ExitCode;
 
@@ -57,14 +58,19 @@ impl RestoreArguments {
     fn restore_genesis(self) -> anyhow::Result<Configuration> {
         prepare_output_path(&self.output)?;
         let session = self.config.open_session()?;
+        let mut used_digests = BTreeSet::new();
         let (_, state) = block_on(async {
             let audit = self.audit.prepare_audit(&session).await?;
             let report_progress = track_rounds(&audit.rounds);
-            let replay = audit.replay_ledger(|summary, _, _| report_progress(summary.last_round));
+            let replay = audit.replay_ledger(|summary, configuration, record| {
+                let benchmarks = configuration.schedule.iter().chain(&record.header.benchmark);
+                used_digests.extend(benchmarks.map(|entry| entry.digest));
+                report_progress(summary.last_round);
+            });
             replay.await.context("the audit did not pass, so nothing was written")
         })?;
         let start_time_ms = self.start_time.as_millisecond().try_into().unwrap_or(0);
-        let genesis = restore_genesis(&state, start_time_ms, self.change.as_deref())?;
+        let genesis = restore_genesis(&state, used_digests, start_time_ms, self.change.as_deref())?;
         genesis.write_file(&self.output, IfExists::Fail)?;
         let (round, newest) = (state.get_round(), session.get_client().get_newest_record());
         if let Some(newest) = newest.filter(|newest| newest.round > round) {

@@ -10,7 +10,7 @@ use std::path::Path;
 
 use serde_json::Value;
 use zkpot_devnet::PortLease;
-use zkpot_ledger::Round;
+use zkpot_ledger::{Participant, Round};
 
 use crate::cluster::{Cluster, Process, Workspace, select_bank, wait_until};
 use crate::holdout::CURATOR;
@@ -167,6 +167,45 @@ fn reports_that_every_announced_holdout_precedes_the_active_banks() {
     wait_for_event(&curator, "error", "add a new file");
     write_files(&cluster, "rows", 1..2);
     wait_for_event(&curator, "released", "rows-0001.csv");
+}
+
+#[test]
+fn supplies_every_round_again_after_a_holdout_of_one_round_has_expired() {
+    let workspace = Workspace::with_generated_data();
+    fs::create_dir(workspace.get_path("incoming")).unwrap();
+    write_files(&workspace, "rows", 0..1);
+    let cluster = Cluster::start_with(workspace, 1, |consortium| {
+        consortium.appoint_curator();
+        consortium.settings.max_benchmark_age_seconds = Some(3);
+    });
+    cluster.run_command(format!("model register model-0 {}", select_bank(0))).unwrap();
+    let (_agent, curator) = (spawn_agent(&cluster), spawn_curator(&cluster, ""));
+    let first_round = wait_for_releases(&curator, 1)[0];
+    cluster.read_record(first_round + 1);
+    write_files(&cluster, "rows", 1..20);
+    wait_until("two consecutive rounds have an announcement", || {
+        let events = list_events(&curator, "announced");
+        let rounds = Vec::from_iter(events.iter().filter_map(|event| event["round"].as_u64()));
+        rounds.array_windows().any(|[first, second]| first + 1 == *second)
+    });
+}
+
+#[test]
+fn continues_under_a_new_key_while_the_ledger_lists_an_announcement_of_the_old_one() {
+    let workspace = Workspace::with_generated_data();
+    fs::create_dir(workspace.get_path("incoming")).unwrap();
+    write_files(&workspace, "rows", 0..1);
+    let public_key = workspace.generate_key("new.key").parse().unwrap();
+    let cluster = Cluster::start_with(workspace, 1, |consortium| {
+        consortium.appoint_curator();
+        consortium.settings.curators.push(Participant { name: "new".into(), public_key });
+    });
+    let _agent = spawn_agent(&cluster);
+    let announced = wait_for_event(&spawn_curator(&cluster, ""), "announced", "");
+    cluster.read_record(&announced["round"]);
+    fs::rename(cluster.get_path("new.key"), cluster.get_path("curator/curator.key")).unwrap();
+    write_files(&cluster, "rows", 1..2);
+    wait_for_event(&spawn_curator(&cluster, ""), "released", "rows-0001.csv");
 }
 
 fn format_check_command(path: &Path) -> String {

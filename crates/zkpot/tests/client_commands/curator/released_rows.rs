@@ -6,7 +6,7 @@ use std::process::Command;
 use serde_json::Value;
 
 use super::{spawn_agent, wait_for_event};
-use crate::cluster::{Cluster, Process, Workspace, wait_until};
+use crate::cluster::{AUDITOR, Cluster, Process, Workspace, wait_until};
 use crate::governance::get_schedule_refusal;
 use crate::holdout::CURATOR;
 use crate::rolling::{spawn_curator, start_cluster, write_files};
@@ -98,4 +98,11 @@ fn a_scheduled_holdout_is_not_used_again_under_its_own_digest_or_a_new_one() {
     let failure =
         get_schedule_refusal(&cluster, &released["digest"], &cluster.generate_key("new.key"));
     assert!(failure.contains("was scheduled for round 3"), "{failure}");
+
+    cluster.run_command(format!("ledger export {AUDITOR} --output export")).unwrap();
+    let failure = cluster.get_failure(format!(
+        "genesis restore {AUDITOR} --export export --change schedule.toml --output restored \
+         --start-time 2099-01-01T00:00:00Z"
+    ));
+    assert!(failure.contains("its rows are no holdout"), "{failure}");
 }
