@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use zkpot_api::ErrorCode;
-use zkpot_ledger::{BenchmarkDigest, Digest, Threshold};
+use zkpot_ledger::{BenchmarkDigest, Digest, HoldoutQueue, Threshold};
 
 use crate::download::Resource;
 use crate::query::is_absence;
@@ -13,6 +13,13 @@ use crate::reads::check_answer;
 use crate::{Client, Endpoint, ReadError, RequestError};
 
 impl Client {
+    /// Returns the rolling holdouts after the latest round that a quorum reports.
+    pub async fn fetch_holdout_queue(&self) -> Result<HoldoutQueue, ReadError> {
+        let latest = self.fetch_latest_header().await?.require_quorum()?.value;
+        let upcoming = latest.and_then(|latest| latest.into_inner().header.upcoming);
+        Ok(upcoming.map(|upcoming| upcoming.holdouts).unwrap_or_default())
+    }
+
     /// Returns whether more than f validators of a quorum store the benchmark with `digest`.
     pub async fn is_benchmark_stored(&self, digest: BenchmarkDigest) -> Result<bool, ReadError> {
         let resource = Resource::Benchmark { digest };

@@ -225,11 +225,14 @@ impl Curator {
         let holdouts = self.store.list_holdouts()?;
         let given = self.intake.inspector.benchmarks.iter().map(|rows| rows.get_digest().into());
         let exposed = holdouts.iter().filter(|holdout| holdout.is_exposed);
+        let digests = holdouts.iter().map(|holdout| holdout.digest);
         let scan = LedgerScan {
             session: &self.session,
             first_round: self.first_compared_round,
             known_digests: given.chain(exposed.map(|holdout| holdout.digest)).collect(),
-            own_digests: holdouts.iter().map(|holdout| holdout.digest).collect(),
+            own_digests: digests
+                .filter(|digest| self.queue.find_holdout(*digest).is_some())
+                .collect(),
         };
         scan.update_history(self.final_header.as_ref(), round).await?;
         self.scanned_round = Some(self.final_round);

@@ -35,8 +35,11 @@ pub enum CuratorError {
          pass --compare-from-round with a round after its last use"
     )]
     UnreadableBenchmark(Box<ReadError>),
-    #[error("banks know rows of this holdout, so nothing was sent: {0}")]
-    KnownRows(String),
+    #[error(
+        "banks know this holdout: {known_count} of its {row_count} {label} rows are in {origin}; \
+         nothing was sent"
+    )]
+    KnownRows { known_count: usize, row_count: usize, label: &'static str, origin: String },
     #[error(
         "{0:?} must be read again, but its file has left accepted/; move it back, or withdraw it"
     )]

@@ -97,7 +97,8 @@ impl Inspector {
         if history.find_known_rows(holdout)?.contains(&true) {
             return Ok(true);
         }
-        if history.list_schemas()?.len() == 1 {
+        // Release 0.3 kept no copy of a file.
+        if history.list_schemas()?.len() == 1 || !path.exists() {
             return Ok(false);
         }
         let Ok(rows) = self.read_rows(path, holdout.get_schema()) else { return Ok(true) };

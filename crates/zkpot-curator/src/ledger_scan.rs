@@ -7,7 +7,9 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use zkpot_client::{Client, ReadError, RecordReference, Session};
-use zkpot_ledger::{BenchmarkDigest, ChainId, RecordHash, RecordHeader, Round, ScheduledBenchmark};
+use zkpot_ledger::{
+    BenchmarkDigest, ChainId, Configuration, RecordHash, RecordHeader, Round, ScheduledBenchmark,
+};
 use zkpot_model::{Benchmark, FeatureSchema};
 
 use crate::history::project_schema;
@@ -106,8 +108,7 @@ impl LedgerScan<'_> {
         digest: BenchmarkDigest,
         has_paid: bool,
     ) -> Result<bool, CuratorError> {
-        let benchmark = fetch_stored_benchmark(self.session.get_client(), digest, has_paid).await;
-        match benchmark.map_err(|cause| CuratorError::UnreadableBenchmark(cause.into()))? {
+        match fetch_stored_benchmark(self.session.get_client(), digest, has_paid).await? {
             Some(benchmark) => self.lock_history()?.exclude_benchmarks(&[benchmark])?,
             None => return Ok(false),
         }
@@ -155,6 +156,12 @@ impl ScanProgress {
                 {
                     self.add_digest(entry.digest, false);
                 }
+                if header.configuration_hash != client.get_chain().get_newest().get_hash() {
+                    let configuration = client.get_configuration(header.round);
+                    for digest in fetch_schema_benchmarks(client, &configuration).await? {
+                        self.add_digest(digest, false);
+                    }
+                }
             }
             for entry in iterate_benchmarks(&header) {
                 let has_paid = header.unallocated < header.reward_pool;
@@ -190,21 +197,51 @@ async fn fetch_listed_benchmarks(
     let scheduled = [&current, &newest].map(|settings| settings.get_benchmarks_from(round));
     let entries = latest.into_iter().flat_map(iterate_benchmarks).chain(scheduled.concat());
     let mut listed = BTreeMap::from_iter(entries.map(|e| (e.digest, e.get_cutoff_round())));
-    let later_schemas = newest.schema_changes.iter().map(|change| change.schema_digest);
-    for schema_digest in later_schemas.chain([newest.schema_digest]) {
-        let digests = client.list_schema_benchmarks(schema_digest).await?;
-        listed.extend(digests.into_iter().map(|digest| (digest, None)));
-    }
+    let schema_benchmarks = fetch_schema_benchmarks(client, &newest).await?;
+    listed.extend(schema_benchmarks.into_iter().map(|digest| (digest, None)));
     Ok(listed)
 }
 
-async fn fetch_stored_benchmark(
+/// Returns the public benchmarks of the schemas of `configuration`, which no record need name.
+async fn fetch_schema_benchmarks(
+    client: &Client,
+    configuration: &Configuration,
+) -> Result<Vec<BenchmarkDigest>, ReadError> {
+    let later_schemas = configuration.schema_changes.iter().map(|change| change.schema_digest);
+    let mut digests = Vec::new();
+    for schema_digest in later_schemas.chain([configuration.schema_digest]) {
+        digests.extend(client.list_schema_benchmarks(schema_digest).await?);
+    }
+    Ok(digests)
+}
+
+/// Returns each benchmark that the ledger names from `first_round` on, and whether it has paid a reward.
+pub(crate) async fn list_ledger_benchmarks(
+    client: &Client,
+    first_round: Round,
+) -> Result<BTreeMap<BenchmarkDigest, bool>, ReadError> {
+    let latest = client.fetch_latest_header().await?.require_quorum()?.value;
+    let latest = latest.as_ref().map(|latest| &latest.header);
+    let mut progress = ScanProgress { first_round, ..Default::default() };
+    if let Some(latest) = latest {
+        progress.add_records(client, latest).await?;
+    }
+    let listed = fetch_listed_benchmarks(client, latest).await?;
+    listed.into_keys().for_each(|digest| progress.add_digest(digest, false));
+    Ok(progress.unread_digests)
+}
+
+/// Returns `None` if the validators lack the benchmark, which is an error if it `has_paid` a reward.
+pub(crate) async fn fetch_stored_benchmark(
     client: &Client,
     digest: BenchmarkDigest,
     has_paid: bool,
-) -> Result<Option<Benchmark>, ReadError> {
-    if has_paid || client.is_benchmark_stored(digest).await? {
-        return client.fetch_whole_benchmark(digest).await.map(Some);
-    }
-    Ok(None)
+) -> Result<Option<Benchmark>, CuratorError> {
+    let fetch = async {
+        if has_paid || client.is_benchmark_stored(digest).await? {
+            return client.fetch_whole_benchmark(digest).await.map(Some);
+        }
+        Ok(None)
+    };
+    fetch.await.map_err(|cause| CuratorError::UnreadableBenchmark(cause.into()))
 }

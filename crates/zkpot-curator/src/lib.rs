@@ -14,11 +14,13 @@ mod inspection;
 mod intake;
 mod ledger_scan;
 mod publication;
+mod row_matching;
 mod scheduled;
 mod share;
 mod store;
 #[cfg(test)]
 mod tests;
+mod withdrawal;
 
 pub use comparison::find_departures;
 pub use curator::Curator;
@@ -27,5 +29,6 @@ pub use event::Event;
 pub use history::{History, describe_copied_rows};
 pub use inspection::{Inspector, NewRows};
 pub use intake::{Intake, count_refused_files};
-pub use scheduled::check_scheduled_holdout;
+pub use scheduled::ReleaseCheck;
 pub use store::open_history;
+pub use withdrawal::withdraw_holdout;

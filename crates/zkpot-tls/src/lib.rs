@@ -36,6 +36,9 @@ use crate::verifier::{ClientKeyVerifier, ServerKeyVerifier, parse_public_key};
 /// An encoded Ed25519 public key.
 pub type PublicKeyBytes = [u8; 32];
 
+/// The ALPN entry with which any client lets a validator's peer port prove its key. No data follows.
+pub const KEY_PROBE_PROTOCOL: &[u8] = b"zkpot-key-probe";
+
 /// The subject name of every certificate. It is not checked.
 const SUBJECT_NAME: &str = "zkpot.invalid";
 

@@ -87,9 +87,7 @@ async fn check_secret_holdouts(client: &Client, change: &Change) -> Result<(), G
     if digests.is_empty() {
         return Ok(());
     }
-    let latest = client.fetch_latest_header().await?.require_quorum()?.value;
-    let upcoming = latest.and_then(|latest| latest.into_inner().header.upcoming);
-    let queue = upcoming.map(|upcoming| upcoming.holdouts).unwrap_or_default();
+    let queue = client.fetch_holdout_queue().await?;
     for digest in digests {
         if queue.find_holdout(digest).is_some() || client.is_benchmark_stored(digest).await? {
             return Err(GovernanceError::ReleasedHoldout(digest));

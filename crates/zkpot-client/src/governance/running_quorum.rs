@@ -1,16 +1,19 @@
 //! Checks that the validators after a change can finalize rounds. Otherwise no later change could
 //! undo it.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::select_ok;
 use futures::stream::FuturesUnordered;
 use futures::{StreamExt, TryFutureExt};
 use tokio::time::{Instant, sleep, timeout};
+use tokio_rustls::TlsConnector;
 use zkpot_ledger::{Configuration, Validator, get_quorum_size};
+use zkpot_tls::{KEY_PROBE_PROTOCOL, create_client_config, derive_server_name, rustls};
 
 use super::GovernanceError;
-use crate::{Client, RequestError};
+use crate::{ByteStream, Client, RequestError};
 
 /// How long validators that have just been started get to open their ports.
 const START_TIMEOUT: Duration = Duration::from_secs(5);
@@ -76,9 +79,12 @@ async fn probe_validator(
         return select_ok(entries.map(|entry| Box::pin(probe_api(client, entry)))).await.map(drop);
     }
     probe_api(client, validator).await?;
-    let Err(cause) = probe_peer_port(client, validator).await else { return Ok(()) };
+    let cause = match connect_peer_port(client, validator).await {
+        Ok(stream) => return check_peer_key(stream, validator).await,
+        Err(cause) => cause,
+    };
     // Firewalls may admit only validators to the peer ports. The failure then shows nothing.
-    let current = probe_quorum(parent, |entry| probe_peer_port(client, entry)).await;
+    let current = probe_quorum(parent, |entry| connect_peer_port(client, entry).map_ok(drop)).await;
     if current.is_ok() { Err(cause) } else { Ok(()) }
 }
 
@@ -99,10 +105,28 @@ async fn probe_api(client: &Client, validator: &Validator) -> Result<(), String>
     }
 }
 
-/// The peer port refuses a handshake with any key but a validator's, so this only connects.
-async fn probe_peer_port(client: &Client, validator: &Validator) -> Result<(), String> {
+async fn connect_peer_port(
+    client: &Client,
+    validator: &Validator,
+) -> Result<Box<dyn ByteStream>, String> {
     let connection = client.connector.connect(validator, &validator.peer_address);
     let result =
         timeout(CONNECT_TIMEOUT, connection).await.unwrap_or_else(|error| Err(error.into()));
-    result.map(drop).map_err(|error| format!("is unreachable at its peer_address ({error})"))
+    result.map_err(|error| format!("is unreachable at its peer_address ({error})"))
+}
+
+async fn check_peer_key(stream: Box<dyn ByteStream>, validator: &Validator) -> Result<(), String> {
+    let mut config = create_client_config(None, validator.public_key.0);
+    config.alpn_protocols = vec![KEY_PROBE_PROTOCOL.into()];
+    let (host, _) = validator.peer_address.rsplit_once(':').unwrap_or_default();
+    let handshake = TlsConnector::from(Arc::new(config)).connect(derive_server_name(host), stream);
+    let cause = match timeout(CONNECT_TIMEOUT, handshake).await {
+        Ok(Err(error)) if error.get_ref().is_some_and(|inner| inner.is::<rustls::Error>()) => {
+            error.to_string()
+        }
+        // Release 0.3 closes the connection instead of proving its key.
+        Ok(_) => return Ok(()),
+        Err(error) => error.to_string(),
+    };
+    Err(format!("does not prove its key at its peer_address ({cause})"))
 }

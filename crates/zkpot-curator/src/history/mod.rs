@@ -8,7 +8,6 @@ mod projection;
 mod samples;
 
 use std::collections::BTreeMap;
-use std::fmt::Display;
 use std::fs::{self, File};
 use std::io;
 use std::path::{Path, PathBuf};
@@ -18,7 +17,7 @@ use sha2::{Digest as _, Sha256};
 use zkpot_files::{
     Access, FileError, FileFormat, IfExists, attach_path, create_directory, write_atomically,
 };
-use zkpot_ledger::{BenchmarkDigest, ChainId, ScheduledBenchmark};
+use zkpot_ledger::BenchmarkDigest;
 use zkpot_model::{Benchmark, FeatureSchema};
 
 use self::hash_index::{HashIndex, sort_hashes};
@@ -35,8 +34,6 @@ const PENDING_DIRECTORY: &str = "pending";
 const WITHDRAWN_DIRECTORY: &str = "withdrawn";
 /// Likewise those whose release may have been signed.
 const RELEASING_DIRECTORY: &str = "releasing";
-/// Empty files, by chain, digest and cut-off round: the scheduled holdouts that passed their check.
-const SCHEDULED_DIRECTORY: &str = "scheduled";
 const SCAN_PROGRESS_FILE: &str = "scan-progress";
 const SAMPLES_DIRECTORY: &str = "samples";
 /// It is written last, so a history that has it is complete.
@@ -155,23 +152,6 @@ impl History {
         write_value(&self.directory.join(SCAN_PROGRESS_FILE), progress.clone())
     }
 
-    pub(crate) fn has_scheduled_release(
-        &self,
-        chain_id: ChainId,
-        entry: ScheduledBenchmark,
-    ) -> bool {
-        self.get_path(SCHEDULED_DIRECTORY, format_release_name(chain_id, entry)).exists()
-    }
-
-    pub(crate) fn insert_scheduled_release(
-        &self,
-        chain_id: ChainId,
-        entry: ScheduledBenchmark,
-    ) -> Result<(), FileError> {
-        create_private_directory(&self.directory.join(SCHEDULED_DIRECTORY))?;
-        self.create_marker(SCHEDULED_DIRECTORY, format_release_name(chain_id, entry))
-    }
-
     /// Returns for each row of `benchmark` whether banks may know a row with the same features.
     pub(crate) fn find_known_rows(&self, benchmark: &Benchmark) -> Result<Vec<bool>, FileError> {
         self.find_hashes(&hash_rows(benchmark), Vec::new())
@@ -205,26 +185,7 @@ impl History {
         &self,
         benchmark: &Benchmark,
     ) -> Result<Option<String>, FileError> {
-        self.find_sample(benchmark, &self.list_schemas()?, &self.list_unwithdrawn()?)
-    }
-
-    /// Describes a known benchmark of which `benchmark` has many rows under another schema.
-    pub(crate) fn find_benchmark_of_other_schema(
-        &self,
-        benchmark: &Benchmark,
-    ) -> Result<Option<String>, FileError> {
-        let mut schemas = self.list_schemas()?;
-        schemas.retain(|schema| schema != benchmark.get_schema());
-        self.find_sample(benchmark, &schemas, &[])
-    }
-
-    /// Describes a stored or `pending` sample of one of `schemas` that `benchmark` nearly repeats.
-    fn find_sample(
-        &self,
-        benchmark: &Benchmark,
-        schemas: &[FeatureSchema],
-        pending: &[Fingerprint],
-    ) -> Result<Option<String>, FileError> {
+        let schemas = self.list_schemas()?;
         let matchers = schemas
             .iter()
             .map(|schema| (schema.get_digest(), SampleMatcher::new(schema, benchmark)));
@@ -241,7 +202,7 @@ impl History {
                 return Ok(Some(description));
             }
         }
-        Ok(pending.iter().find_map(|entry| describe_match(&entry.sample)))
+        Ok(self.list_unwithdrawn()?.iter().find_map(|entry| describe_match(&entry.sample)))
     }
 
     pub(crate) fn insert_pending(
@@ -249,7 +210,7 @@ impl History {
         name: &str,
         benchmark: &Benchmark,
     ) -> Result<(), FileError> {
-        let path = self.get_path(PENDING_DIRECTORY, BenchmarkDigest::from(benchmark.get_digest()));
+        let path = self.get_path(PENDING_DIRECTORY, benchmark.get_digest().into());
         write_value(&path, Fingerprint::new(name.to_owned(), benchmark))
     }
 
@@ -282,9 +243,12 @@ impl History {
         Ok(())
     }
 
-    /// Ensures that a holdout is never released. `name` is its digest, or the name of its file
-    /// before or after the intake.
-    pub fn withdraw_holdout(&self, name: &str) -> Result<Event, CuratorError> {
+    /// Returns the digest and the file name of a pending holdout. `name` is its digest, or the name of
+    /// its file before or after the intake.
+    pub(crate) fn find_pending(
+        &self,
+        name: &str,
+    ) -> Result<(BenchmarkDigest, String), CuratorError> {
         let mut matches = self.read_pending()?;
         matches.retain(|digest, Fingerprint { sample, .. }| {
             let original_name = sample.name.split_once('-').unwrap_or_default().1;
@@ -297,10 +261,16 @@ impl History {
         if match_count > 1 {
             return Err(CuratorError::AmbiguousHoldout { name, match_count });
         }
+        Ok((digest, entry.sample.name))
+    }
+
+    /// Ensures that this state directory never releases the pending holdout `name`.
+    pub(crate) fn withdraw_holdout(&self, name: &str) -> Result<Event, CuratorError> {
+        let (digest, file_name) = self.find_pending(name)?;
         if !self.mark_withdrawn(digest)? {
-            return Err(CuratorError::AlreadyReleased(name));
+            return Err(CuratorError::AlreadyReleased(name.to_owned()));
         }
-        Ok(Event::Withdrawn { file_name: entry.sample.name, digest })
+        Ok(Event::Withdrawn { file_name, digest })
     }
 
     /// Returns whether the holdout may be withdrawn. If so, it can no longer be released.
@@ -379,22 +349,18 @@ impl History {
         digests.filter(|digest| is_selected(*digest)).map(read_entry).collect()
     }
 
-    fn create_marker(&self, subdirectory: &str, name: impl Display) -> Result<(), FileError> {
+    fn create_marker(&self, subdirectory: &str, digest: BenchmarkDigest) -> Result<(), FileError> {
         write_atomically(
-            &self.get_path(subdirectory, name),
+            &self.get_path(subdirectory, digest),
             &[],
             Access::OwnerOnly,
             IfExists::Replace,
         )
     }
 
-    fn get_path(&self, subdirectory: &str, name: impl Display) -> PathBuf {
-        self.directory.join(format!("{subdirectory}/{name}"))
+    fn get_path(&self, subdirectory: &str, digest: BenchmarkDigest) -> PathBuf {
+        self.directory.join(format!("{subdirectory}/{digest}"))
     }
-}
-
-fn format_release_name(chain_id: ChainId, entry: ScheduledBenchmark) -> String {
-    format!("{chain_id}-{}-{}", entry.digest, entry.get_cutoff_round().unwrap_or(0))
 }
 
 fn hash_rows(benchmark: &Benchmark) -> Vec<u64> {

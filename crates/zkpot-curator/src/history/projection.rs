@@ -1,8 +1,9 @@
 //! Lets the history recognize a row in a file that lacks some of its columns.
 
-use zkpot_model::{Benchmark, FeatureColumn, FeatureSchema};
+use zkpot_model::{Benchmark, FeatureSchema};
 
 use super::hash_row;
+use crate::row_matching::is_same_column;
 
 /// Distinguishes a projection from the schema of any benchmark.
 const PROJECTION_LABEL_NAME: &str = "\0projection";
@@ -18,10 +19,8 @@ pub(crate) fn project_schema(
     source: &FeatureSchema,
     target: &FeatureSchema,
 ) -> Option<FeatureSchema> {
-    let get_key = |column: &FeatureColumn| (column.name.clone(), column.get_categories().is_some());
-    let target_keys = Vec::from_iter(target.get_columns().iter().map(get_key));
     let mut columns = source.get_columns().to_vec();
-    columns.retain(|column| target_keys.contains(&get_key(column)));
+    columns.retain(|column| target.get_columns().iter().any(|other| is_same_column(column, other)));
     let is_smaller = columns.len() < source.get_feature_count();
     is_smaller.then(|| FeatureSchema::new(columns, PROJECTION_LABEL_NAME.to_owned()).ok())?
 }

@@ -9,11 +9,9 @@ use std::hash::{DefaultHasher, Hasher};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use zkpot_ledger::BenchmarkDigest;
-use zkpot_model::{
-    Benchmark, FEATURE_BITS, FeatureColumn, FeatureSchema, MISSING_CODE, OTHER_CATEGORY_CODE,
-    to_code,
-};
+use zkpot_model::{Benchmark, FEATURE_BITS, FeatureColumn, FeatureSchema, MISSING_CODE, to_code};
 
+use crate::row_matching::{self, is_same_column};
 use crate::share::Share;
 
 const SAMPLE_ROW_COUNT: usize = 64;
@@ -121,9 +119,8 @@ impl SampleMatcher {
         let find_column = |(file_index, column): (usize, &FeatureColumn)| {
             let is_categorical = column.get_categories().is_some();
             let mut sample_columns = sample_schema.get_columns().iter().enumerate();
-            let (sample_index, source) = sample_columns.find(|(_, source)| {
-                source.name == column.name && source.get_categories().is_some() == is_categorical
-            })?;
+            let (sample_index, source) =
+                sample_columns.find(|(_, source)| is_same_column(source, column))?;
             let present_codes =
                 BTreeSet::from_iter(file.iter_rows().map(|row| to_code(row[file_index])));
             let file_codes = (0..=MISSING_CODE)
@@ -192,15 +189,11 @@ fn convert_code(
     present_codes: &BTreeSet<u16>,
     code: u16,
 ) -> u16 {
-    if let Some(categories) = source.get_categories() {
-        let Some(name) = categories.get(usize::from(code)) else { return code };
-        let mut names = destination.get_categories().unwrap_or_default().iter();
-        return names
-            .position(|other| other == name)
-            .map_or(OTHER_CATEGORY_CODE, |index| index as u16);
+    let (value, code) =
+        (source.decode_value(code), row_matching::convert_code(source, destination, code));
+    if source.get_categories().is_some() {
+        return code;
     }
-    let value = source.decode_value(code);
-    let code = destination.encode_value(value);
     let neighbours =
         [present_codes.range(..=code).next_back(), present_codes.range(code..MISSING_CODE).next()];
     let get_distance = |code: &u16| (destination.decode_value(*code) - value).abs();

@@ -250,3 +250,15 @@ fn recognizes_rows_without_a_dropped_column_unless_the_other_columns_identify_no
     let event = process_narrower_file(1, 0);
     assert!(matches!(event, Event::Accepted { .. }), "{event}");
 }
+
+#[test]
+fn a_holdout_without_a_copy_of_its_file_is_compared_under_its_own_schema() {
+    let fixture = Fixture::new();
+    fixture.write_rows("a", 0..100);
+    fixture.process_file(0).unwrap();
+    let rows = fixture.store.load_benchmark(&fixture.store.list_holdouts().unwrap()[0]).unwrap();
+    let (history, path) = (fixture.lock_history(), fixture.store.get_source_path("absent"));
+    assert!(!fixture.intake.inspector.has_known_rows(&history, &path, &rows).unwrap());
+    history.insert_benchmark("known".into(), &rows).unwrap();
+    assert!(fixture.intake.inspector.has_known_rows(&history, &path, &rows).unwrap());
+}

@@ -2,6 +2,7 @@
 
 mod comparison;
 mod intake;
+mod scheduled;
 
 use std::fs;
 use std::ops::Range;

@@ -53,6 +53,7 @@ pub(super) async fn accept_peers(context: Arc<Context>, listener: TcpListener) {
     let policy = ClientPolicy::Required(Arc::new(is_peer));
     let mut tls_config = zkpot_tls::create_server_config(&context.identity, policy);
     tls_config.alpn_protocols = list_alpn_protocols();
+    tls_config.alpn_protocols.push(zkpot_tls::KEY_PROBE_PROTOCOL.into());
     let (tls_config, handshakes) = (Arc::new(tls_config), EvictingBudget::new(MAX_HANDSHAKE_COUNT));
     loop {
         let (stream, address) = accept_connection(&listener).await;
@@ -124,9 +125,15 @@ async fn accept_handshake(
     };
     let StartHandshake { accepted, io, .. } =
         LazyConfigAcceptor::new(Default::default(), stream).await?;
-    let is_introduction = (accepted.client_hello().alpn())
-        .is_some_and(|mut protocols| protocols.any(|name| name == introduction::ALPN_PROTOCOL));
-    if is_introduction {
+    let is_offered = |protocol: &[u8]| {
+        accepted.client_hello().alpn().is_some_and(|mut names| names.any(|name| name == protocol))
+    };
+    if is_offered(zkpot_tls::KEY_PROBE_PROTOCOL) {
+        // The handshake proves this validator's key before it fails for lack of a peer's.
+        let _ = StartHandshake::from_parts(accepted, io).into_stream(tls_config).await;
+        return Ok(None);
+    }
+    if is_offered(introduction::ALPN_PROTOCOL) {
         if let Some(changes) = context.committee_changes.clone().filter(|c| c.is_accepting()) {
             let handshake = StartHandshake::from_parts(accepted, io);
             context.introductions.accept_introduction(changes, holder, handshake).await?;

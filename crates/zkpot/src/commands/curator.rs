@@ -11,7 +11,9 @@ use prometheus_client::metrics::counter::Counter;
 use prometheus_client::metrics::gauge::Gauge;
 use prometheus_client::registry::Registry;
 use serde::Serialize;
-use zkpot_curator::{Curator, Event, Inspector, Intake, count_refused_files, open_history};
+use zkpot_curator::{
+    Curator, Event, Inspector, Intake, count_refused_files, open_history, withdraw_holdout,
+};
 use zkpot_files::FileFormat;
 use zkpot_ledger::Round;
 use zkpot_model::{Benchmark, MAX_ROW_COUNT};
@@ -144,9 +146,17 @@ impl Command {
                 })
             }
             Self::Withdraw { holdout, config } => {
-                let history = open_history(&config.open_session()?.get_state_path(""))?;
                 let name = holdout.file_name().unwrap_or_default().to_string_lossy();
-                output.print_report(&history.withdraw_holdout(&name)?)
+                let (event, is_confirmed) = block_on(async {
+                    Ok(withdraw_holdout(&config.open_session()?, &name).await?)
+                })?;
+                if !is_confirmed {
+                    eprintln!(
+                        "warning: no quorum answered; if the state directory is from a backup, the \
+                         holdout may have been released since"
+                    );
+                }
+                output.print_report(&event)
             }
         }
     }

@@ -338,11 +338,14 @@ fn refuses_a_committee_without_a_running_quorum() {
     let index = cluster.devnet.add_validator(&KeySource::Random.create_validator_keys(1)).unwrap();
     let (added, lease) =
         (cluster.devnet.get_validators()[index].clone(), PortLease::acquire_any().unwrap());
+    let index = cluster.devnet.add_validator(&KeySource::Random.create_validator_keys(2)).unwrap();
+    let other_address = cluster.devnet.get_validators()[index].peer_address.clone();
     let public_key = cluster.generate_key("other.key").parse().unwrap();
     let peer_address = format!("127.0.0.1:{}", lease.get_port());
     for (name, validator) in [
         ("wrong-key", Validator { public_key, ..added.clone() }),
         ("wrong-port", Validator { peer_address, ..added.clone() }),
+        ("other-port", Validator { peer_address: other_address, ..added.clone() }),
         ("right", added),
     ] {
         let edits = format!("[[edits]]\nadd_validator = {}", format_validator(&validator));
@@ -350,13 +353,15 @@ fn refuses_a_committee_without_a_running_quorum() {
         // The first change is proposed before the new validator runs.
         cluster.start_validators();
     }
-    let commands =
-        ["wrong-key", "wrong-port"].map(|name| format!("change submit {name} {OPERATOR}"));
-    for (result, field) in
-        run_concurrently(&cluster, commands).into_iter().zip(["api_url", "peer_address"])
-    {
+    let cases = [
+        ("wrong-key", "is unreachable at its api_url"),
+        ("wrong-port", "is unreachable at its peer_address"),
+        ("other-port", "does not prove its key at its peer_address"),
+    ];
+    let commands = cases.map(|(name, _)| format!("change submit {name} {OPERATOR}"));
+    for (result, (_, expected)) in run_concurrently(&cluster, commands).into_iter().zip(cases) {
         let failure = result.unwrap_err().to_string();
-        assert!(failure.contains(&format!("is unreachable at its {field}")), "{failure}");
+        assert!(failure.contains(expected), "{failure}");
     }
     let applied = cluster.run_command(format!("change submit right {OPERATOR} --wait")).unwrap();
     cluster.read_record(&applied["activation_round"]);

@@ -8,7 +8,7 @@ use clap::{Args, value_parser};
 use serde::Serialize;
 use zkpot_bank::{fetch_benchmark, fetch_current_benchmark, fetch_next_schema_benchmark};
 use zkpot_client::{ReleaseError, ReleaseReport, prepare_output_path};
-use zkpot_curator::{CuratorError, check_scheduled_holdout};
+use zkpot_curator::{CuratorError, ReleaseCheck};
 use zkpot_files::{FileFormat, IfExists};
 use zkpot_ledger::{BenchmarkDigest, Round};
 use zkpot_model::Benchmark;
@@ -37,20 +37,22 @@ impl ReleaseArguments {
         let ReleaseReport { scheduled, stored_count, validator_count } = block_on(async {
             let session = self.config.connect_session().await?;
             let (client, key) = (session.get_client(), session.get_key()?);
-            let first_round = self.comparison.compare_from_round;
-            let check_rows =
-                |entry| check_scheduled_holdout(&session, &benchmark, entry, first_round);
+            let mut check =
+                ReleaseCheck::new(&session, &benchmark, self.comparison.compare_from_round);
             loop {
                 match client.check_release(key, &benchmark).await {
                     Ok(entry) => {
                         if entry.get_cutoff_round().is_some() {
-                            check_rows(Some(entry)).await?;
+                            check.compare_benchmarks().await?;
+                            check.store_holdout()?;
                         }
                         return Ok(client.upload_benchmark(key, &benchmark, entry).await?);
                     }
                     Err(ReleaseError::TooEarly { cutoff_round, .. }) if self.wait => {
                         // This leaves time for another holdout. The release repeats a failed read.
-                        if let Err(error @ CuratorError::KnownRows(_)) = check_rows(None).await {
+                        if let Err(error @ CuratorError::KnownRows { .. }) =
+                            check.compare_benchmarks().await
+                        {
                             return Err(error.into());
                         }
                         eprintln!("Waiting until cut-off round {cutoff_round} is final");

@@ -4,10 +4,11 @@ use std::fs;
 use std::process::Command;
 
 use serde_json::Value;
+use zkpot_ledger::Participant;
 
 use super::{spawn_agent, wait_for_event};
 use crate::cluster::{AUDITOR, Cluster, Process, Workspace, wait_until};
-use crate::governance::get_schedule_refusal;
+use crate::governance::{OPERATOR, approve_change, get_schedule_refusal};
 use crate::holdout::CURATOR;
 use crate::rolling::{spawn_curator, start_cluster, write_files};
 
@@ -17,6 +18,12 @@ fn select_state_directory(cluster: &Cluster, name: &str) -> String {
         format!("genesis = 'genesis.zkc'\nkey = 'curator/curator.key'\nstate_directory = '{name}'");
     cluster.write_text(&format!("{name}.toml"), text);
     format!("--config {name}.toml")
+}
+
+fn create_backup(cluster: &Cluster, state_directory: &str) {
+    let mut copy = Command::new("cp");
+    copy.args(["--archive", state_directory, "backup"]).current_dir(cluster.get_path(""));
+    assert!(copy.status().unwrap().success());
 }
 
 #[track_caller]
@@ -39,9 +46,7 @@ fn a_restored_or_new_curator_and_a_change_refuse_a_rolling_holdout_that_the_ledg
         cluster.spawn_command(format!("curator {config} --directory incoming --schema-from public"))
     };
     wait_for_event(&spawn_with_state("state"), "accepted", "rows-0000.csv");
-    let mut copy = Command::new("cp");
-    copy.args(["--archive", "state", "backup"]).current_dir(cluster.get_path(""));
-    assert!(copy.status().unwrap().success());
+    create_backup(&cluster, "state");
     write_files(&cluster, "rows", 1..2);
     let (_agent, curator) = (spawn_agent(&cluster), spawn_with_state("state"));
     let [first, second] =
@@ -49,6 +54,9 @@ fn a_restored_or_new_curator_and_a_change_refuse_a_rolling_holdout_that_the_ledg
     drop(curator);
     cluster.read_record(&second["first_round"]);
 
+    let config = select_state_directory(&cluster, "backup");
+    let failure = cluster.get_failure(format!("curator withdraw rows-0000.csv {config}"));
+    assert!(failure.contains("cannot be withdrawn"), "{failure}");
     assert_refusal(&spawn_with_state("backup"), "rows-0000.csv");
     write_files(&cluster, "again", 0..1);
     assert_refusal(&spawn_curator(&cluster, ""), "again-0000.csv");
@@ -92,7 +100,7 @@ fn a_scheduled_holdout_is_not_used_again_under_its_own_digest_or_a_new_one() {
     cluster.read_record(6);
     for config in [CURATOR.to_owned(), select_state_directory(&cluster, "other")] {
         let failure = cluster.get_failure(format!("benchmark release copy {config}"));
-        assert!(failure.contains("1000 of its 1000 rows were in earlier"), "{failure}");
+        assert!(failure.contains("950 of its 950 negative rows are in"), "{failure}");
     }
     release().unwrap();
     let failure =
@@ -105,4 +113,49 @@ fn a_scheduled_holdout_is_not_used_again_under_its_own_digest_or_a_new_one() {
          --start-time 2099-01-01T00:00:00Z"
     ));
     assert!(failure.contains("its rows are no holdout"), "{failure}");
+}
+
+#[test]
+fn a_backup_under_another_key_refuses_a_released_holdout_that_the_ledger_still_lists() {
+    let workspace = Workspace::with_generated_data();
+    fs::create_dir(workspace.get_path("incoming")).unwrap();
+    write_files(&workspace, "rows", 0..1);
+    let public_key = workspace.generate_key("new.key").parse().unwrap();
+    let cluster = Cluster::start_with(workspace, 1, |consortium| {
+        consortium.appoint_curator();
+        consortium.settings.curators.push(Participant { name: "new".into(), public_key });
+    });
+    wait_for_event(&spawn_curator(&cluster, ""), "accepted", "");
+    create_backup(&cluster, "curator/state");
+    let _agent = spawn_agent(&cluster);
+    wait_for_event(&spawn_curator(&cluster, ""), "released", "");
+    fs::rename(cluster.get_path("new.key"), cluster.get_path("curator/curator.key")).unwrap();
+    let config = select_state_directory(&cluster, "backup");
+    let command = format!("curator {config} --directory incoming --schema-from public");
+    wait_for_event(&cluster.spawn_command(command), "refused", "1000 of its 1000 rows");
+}
+
+#[test]
+fn a_new_curator_refuses_the_rows_of_a_pending_schema_that_was_replaced() {
+    let cluster = start_cluster(1, 2000, 0);
+    let label = cluster.read_benchmark("public").get_schema().get_label_name().to_owned();
+    let created = cluster
+        .run_command(format!("benchmark create holdout.csv --label-column {label} --output next"));
+    let schedule_schema = |name: &str, digest: &Value| {
+        let edit = format!("schedule_schema = {{ first_round = 1000, schema_digest = {digest} }}");
+        approve_change(&cluster, name, &format!("[[edits]]\n{edit}"), 1);
+        let applied = cluster.run_command(format!("change submit {name} {OPERATOR} --wait"));
+        cluster.read_record(&applied.unwrap()["activation_round"]);
+    };
+    schedule_schema("adoption", &created.unwrap()["schema_digest"]);
+    let curator = spawn_curator(&cluster, "--schema-from next");
+    let fetch = format!("benchmark fetch {AUDITOR} --next-schema --output fetched");
+    wait_until("the next schema is published", || cluster.run_command(&fetch).is_ok());
+    drop(curator);
+    schedule_schema("cancellation", &cluster.devnet.get_genesis().schema_digest.to_string().into());
+
+    fs::remove_dir_all(cluster.get_path("curator/state")).unwrap();
+    fs::rename(cluster.get_path("holdout.csv"), cluster.get_path("incoming/next.csv")).unwrap();
+    let _agent = spawn_agent(&cluster);
+    assert_refusal(&spawn_curator(&cluster, ""), "next.csv");
 }
