@@ -13,19 +13,27 @@ scheduled a used digest.
 - `ledger_scan.rs` follows the headers' hash chain, and adds every benchmark that validators store to the history. That includes holdouts that were uploaded and never released. An absence
   needs a quorum's answers, and a benchmark that paid a reward is never absent.
 - The curator compares each holdout again before its announcement, and before its upload, when the cut-off round is final. It reads the file again if any row is known.
-- `benchmark release` runs the same scan. It cannot leave rows out, so it refuses a holdout with more known rows than a hundredth plus twice the matches by chance. Rows that take each cell from
-  another row measure that chance.
+- `benchmark release` cannot leave rows out. It downloads every benchmark, and matches rows by the intervals that their codes stand for, so the schemas may differ. For each label it refuses significantly more
+  matches than a hundredth plus twice that benchmark's own duplicates.
 - The history also hashes each row by the columns that each other schema has. Those hashes have a prefix, so a projection with few values cannot refuse files under another schema.
-- `change` refuses a digest that any configuration lets anyone release, that the queue lists, or that validators store.
+- `change` refuses a digest that any configuration lets anyone release, that the queue lists, or that validators store. `genesis restore --change` refuses every digest of the old chain.
+
+**The first fix was incomplete.** An independent, model-run test of it found seven faults, and a test of the operator's tools found the restore.
+
+- `benchmark release` used the hash index, and estimated chance from rows that take each cell from another row. That refused 86 chance matches among 2,000 new one-hot rows, and a secret holdout that
+  had been a `--schema-from` file. It accepted a holdout whose 18 frauds were all public, and public rows under another schema.
+- A backup under another key skipped its own digests, and the scan skipped the benchmark of a replaced schema.
+- A holdout of release 0.3 without its file counted as known.
 
 A rule in the validators was rejected: it would put 8 bytes for every row ever used into the replicated state.
 
-**Tests.** The three of `curator::released_rows` in `client_commands` fail against the binary of 642c637.
-`recognizes_rows_without_a_dropped_column_unless_the_other_columns_identify_no_row` fails without the projection.
+**Tests.** Those of `curator::released_rows` in `client_commands` fail against the binary of 642c637.
+`recognizes_rows_without_a_dropped_column_unless_the_other_columns_identify_no_row` fails without the projection. `tests/scheduled.rs` and
+`a_holdout_without_a_copy_of_its_file_is_compared_under_its_own_schema` repeat the cases whose scripts failed on the first fix; they were not run against it.
 
 **Cost.** A new or upgraded state directory downloads every benchmark of the ledger once, and again after a schema drops a column. It announces nothing meanwhile. That time was not measured
-on an old ledger. Each round needs a few more reads of a quorum, and a holdout's hashes are now written before its upload. `benchmark release` of a holdout needs a writable state directory.
-`history/` gains `scan-progress` and `scheduled/`.
+on an old ledger. Each round needs a few more reads of a quorum, and a holdout's hashes are now written before its upload. Each `benchmark release` of a holdout downloads
+every benchmark, and keeps a copy in `released/` of a writable state directory. `history/` gains `scan-progress`.
 
-**What remains.** Rows that were edited are recognized only statistically. So are those of a scheduled holdout under another schema, because its release has only quantized rows.
+**What remains.** Rows that were edited are recognized only statistically. A scheduled holdout can have as many known rows as chance could explain.
 After `genesis restore`, only the state directory knows the old chain's rows.

@@ -38,7 +38,7 @@ pub struct Curator {
     /// This curator's holdouts in the record of `final_round`.
     queue: HoldoutQueue,
     /// Those under other keys, which may have been this curator's.
-    foreign_digests: BTreeSet<BenchmarkDigest>,
+    foreign_queue: HoldoutQueue,
     /// Those of all curators that are still expected to begin.
     expected_holdouts: Vec<AnnouncedHoldout>,
     activity: Activity,
@@ -84,7 +84,7 @@ impl Curator {
             first_compared_round,
             scanned_round: None,
             queue: HoldoutQueue::default(),
-            foreign_digests: BTreeSet::new(),
+            foreign_queue: HoldoutQueue::default(),
             expected_holdouts: Vec::new(),
             activity: Activity::default(),
             demand: None,
@@ -189,14 +189,16 @@ impl Curator {
                     announced.first_round.unwrap_or(release_round) > header.round
                 });
                 let foreign = self.queue.0.extract_if(.., |announced| announced.curator != own_key);
-                self.foreign_digests = foreign.map(|announced| announced.digest).collect();
+                self.foreign_queue = HoldoutQueue(foreign.collect());
                 self.receipt_rounds.retain(|_, round| *round > header.round);
                 self.uploaded_digests.retain(|digest| self.queue.find_holdout(*digest).is_some());
             }
         }
         for holdout in self.store.list_holdouts()? {
             let (file_name, digest) = (holdout.file_name.clone(), holdout.digest);
-            let event = match self.queue.find_holdout(digest) {
+            let announced =
+                self.queue.find_holdout(digest).or(self.foreign_queue.find_holdout(digest));
+            let event = match announced {
                 Some(AnnouncedHoldout { cutoff_round, first_round: Some(first_round), .. }) => {
                     Event::Released { file_name, digest, cutoff_round, first_round }
                 }
@@ -355,7 +357,7 @@ impl Curator {
         let is_unusable = |holdout: &Holdout| {
             let announced = self.queue.find_holdout(holdout.digest);
             announced.is_some_and(|announced| announced.cutoff_round < demand.min_cutoff_round)
-                || self.foreign_digests.contains(&holdout.digest)
+                || self.foreign_queue.find_holdout(holdout.digest).is_some()
         };
         if !holdouts.is_empty()
             && holdouts.iter().all(is_unusable)
@@ -400,7 +402,7 @@ impl Curator {
         holdouts.retain(|Holdout { digest, is_exposed, .. }| {
             !is_exposed
                 && self.queue.find_holdout(*digest).is_none()
-                && !self.foreign_digests.contains(digest)
+                && self.foreign_queue.find_holdout(*digest).is_none()
                 && !self.receipt_rounds.contains_key(digest)
         });
         Ok(holdouts)

@@ -58,8 +58,7 @@ impl Activity {
         self.registration_rounds.retain(|round| Some(*round) > cutoff_round);
 
         // A round without a benchmark does not show that banks have stopped.
-        let has_expired = current.is_some() && latest.benchmark.is_none();
-        if has_expired
+        if latest.benchmark.is_none()
             && self.last_benchmark_round.is_some()
             && self.last_benchmark_round == self.last_submission_round
         {
@@ -71,6 +70,7 @@ impl Activity {
             return Ok(Some(Demand { min_cutoff_round, is_continuous: !has_stopped }));
         }
         // Banks that return do not register again, so only a holdout in force can reveal them.
+        let has_expired = current.is_some() && latest.benchmark.is_none();
         let is_used =
             self.last_submission_round >= Some(current.map_or(0, |current| current.first_round));
         // Nor can they submit on a benchmark whose rows were never released.

@@ -116,7 +116,7 @@ fn a_scheduled_holdout_is_not_used_again_under_its_own_digest_or_a_new_one() {
 }
 
 #[test]
-fn a_backup_under_another_key_refuses_a_released_holdout_that_the_ledger_still_lists() {
+fn a_backup_under_another_key_drops_a_released_holdout_that_the_ledger_still_lists() {
     let workspace = Workspace::with_generated_data();
     fs::create_dir(workspace.get_path("incoming")).unwrap();
     write_files(&workspace, "rows", 0..1);
@@ -128,11 +128,11 @@ fn a_backup_under_another_key_refuses_a_released_holdout_that_the_ledger_still_l
     wait_for_event(&spawn_curator(&cluster, ""), "accepted", "");
     create_backup(&cluster, "curator/state");
     let _agent = spawn_agent(&cluster);
-    wait_for_event(&spawn_curator(&cluster, ""), "released", "");
+    let released = wait_for_event(&spawn_curator(&cluster, ""), "released", "");
     fs::rename(cluster.get_path("new.key"), cluster.get_path("curator/curator.key")).unwrap();
     let config = select_state_directory(&cluster, "backup");
     let command = format!("curator {config} --directory incoming --schema-from public");
-    wait_for_event(&cluster.spawn_command(command), "refused", "1000 of its 1000 rows");
+    assert_eq!(wait_for_event(&cluster.spawn_command(command), "released", ""), released);
 }
 
 #[test]
