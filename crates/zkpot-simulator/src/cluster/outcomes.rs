@@ -159,6 +159,8 @@ impl Cluster {
             |index: usize| self.hosts[index].is_undisturbed_since(bank.started_at_ms);
         // A bank with an outdated committee may know no reachable member.
         let configurations = bank.machine.iter().map(|m| m.get_committee().get_configuration());
+        // The bank can rule that out only by the rules of the configuration that it knows.
+        let knows_version_3 = configurations.clone().all(|each| each.has_version_3_rules());
         let validators = configurations.flat_map(|configuration| &configuration.validators);
         let known = HostSet::of(validators.filter_map(|v| find_validator(&v.public_key)));
         !(log.is_quorum(*side) || (reachable & known & log.members).is_empty())
@@ -166,7 +168,7 @@ impl Cluster {
             && period_ms.contains(&bank.started_at_ms)
             && period_ms.contains(&self.get_time_ms())
             && reachable.iter().all(is_undisturbed)
-            && (self.monitor.has_version_3_rules(round)
+            && (self.monitor.has_version_3_rules(round) && knows_version_3
                 || requests.all(|r| matches!(r.answer, Answer::Refused(_))))
             && self.is_only_sender(bank)
     }
