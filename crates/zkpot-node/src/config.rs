@@ -97,6 +97,13 @@ pub enum ApiAccess {
     Plaintext,
 }
 
+impl ApiAccess {
+    /// Returns the default of a validator with `api_url` that listens on a loopback address.
+    pub(crate) fn from_loopback_url(api_url: &str) -> Self {
+        if is_https_url(api_url) { Self::Members } else { Self::Plaintext }
+    }
+}
+
 /// What a validator keeps of the proofs and holdouts of pruned rounds.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
@@ -202,7 +209,7 @@ impl ValidatorConfig {
 
     /// Returns the protection of the API, given the validator's `api_url` in the configuration.
     pub(crate) fn resolve_api_access(&self, api_url: Option<&str>) -> Result<ApiAccess, NodeError> {
-        let http_url = api_url.filter(|url| !url.to_ascii_lowercase().starts_with("https:"));
+        let http_url = api_url.filter(|url| !is_https_url(url));
         let listen_address = self.api_listen_address;
         match (self.api_access, http_url) {
             (None, None) => Ok(ApiAccess::Members),
@@ -221,6 +228,10 @@ impl ValidatorConfig {
             }
         }
     }
+}
+
+fn is_https_url(url: &str) -> bool {
+    url.to_ascii_lowercase().starts_with("https:")
 }
 
 fn is_default<T: Default + PartialEq>(value: &T) -> bool {

@@ -254,7 +254,9 @@ impl Node {
         let settings = ApiSettings {
             archive: Arc::clone(&archive),
             states: Arc::clone(&states),
-            access,
+            access: access.into(),
+            follows_api_url: config.api_access.is_none()
+                && config.api_listen_address.ip().is_loopback(),
             trusted_proxies: config.trusted_proxies.clone(),
             uplink_mbit_s: config.get_uplink_mbit_s(),
             identity: tls_identity,

@@ -72,7 +72,7 @@ impl TlsConfigs {
 struct Acceptor {
     api: Arc<Api>,
     router: Router,
-    tls_configs: Option<TlsConfigs>,
+    tls_configs: TlsConfigs,
     socket_table: Arc<SocketTable>,
     foreground_runtime: Handle,
     queue: Mutex<HandshakeQueue<Incoming>>,
@@ -113,8 +113,7 @@ pub(super) async fn accept_clients(api: Arc<Api>, router: Router, listener: ApiL
 
 impl Acceptor {
     fn new(api: Arc<Api>, router: Router, socket_table: Arc<SocketTable>) -> Self {
-        let tls_configs =
-            (api.access != ApiAccess::Plaintext).then(|| TlsConfigs::new(&api.identity));
+        let tls_configs = TlsConfigs::new(&api.identity);
         let limit = api.file_descriptor_limit;
         let descriptor_count = limit.saturating_sub(RESERVED_FILE_DESCRIPTOR_COUNT).max(limit / 4);
         api.background_connections.set_capacity(MIN_CONNECTION_LIMIT.min(limit / 4));
@@ -169,13 +168,18 @@ impl Acceptor {
         });
     }
 
+    /// Returns `None` while the API is plaintext.
+    fn get_tls_configs(&self) -> Option<&TlsConfigs> {
+        (self.api.get_access() != ApiAccess::Plaintext).then_some(&self.tls_configs)
+    }
+
     fn place_connection(self: &Arc<Self>, incoming: Incoming) {
         let (open_count, capacity) = self.compute_capacities();
         let max_file_count =
             RESERVED_OPEN_FILE_COUNT.saturating_add(self.descriptor_count - open_count - capacity);
         let file_count = MIN_OPEN_FILE_LIMIT + self.api.view.count_banks() / 2;
         self.api.open_files.set_capacity(file_count.min(max_file_count));
-        let placement = match self.tls_configs {
+        let placement = match self.get_tls_configs() {
             Some(_) => {
                 let mut queue = self.queue.lock();
                 queue.set_capacity(capacity);
@@ -303,7 +307,7 @@ impl Acceptor {
         handshake_reservation: Reservation,
         handshake_priority: Priority,
     ) -> io::Result<()> {
-        let Some(tls_configs) = &self.tls_configs else {
+        let Some(tls_configs) = self.get_tls_configs() else {
             let stream = ClientStream::new(Arc::clone(&client.socket))?;
             self.start_serving(
                 (Box::new(stream), ClientProtocol::Http),

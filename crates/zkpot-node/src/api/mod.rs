@@ -69,7 +69,10 @@ const MAX_BACKGROUND_READ_COUNT: usize = 1;
 
 /// What the API is built from.
 pub(crate) struct ApiSettings {
-    pub access: ApiAccess,
+    /// The access at the start, or as [`Api::get_access`] last resolved it.
+    pub access: parking_lot::Mutex<ApiAccess>,
+    /// Whether the access is the default for the validator's `api_url`, which a change can replace.
+    pub follows_api_url: bool,
     pub trusted_proxies: TrustedProxies,
     pub uplink_mbit_s: NonZeroU32,
     pub identity: Identity,
@@ -238,10 +241,22 @@ impl std::ops::Deref for Api {
 }
 
 impl Api {
+    fn get_access(&self) -> ApiAccess {
+        let entry = self.follows_api_url.then(|| self.view.get_ledger_view()).and_then(|view| {
+            let mut entries =
+                view.get_configurations().into_iter().rev().flat_map(|c| &c.validators);
+            let entry = entries.find(|entry| entry.public_key == self.public_key)?;
+            Some(ApiAccess::from_loopback_url(&entry.api_url))
+        });
+        let mut access = self.access.lock();
+        *access = entry.unwrap_or(*access);
+        *access
+    }
+
     /// Checks the connection's key against the current configuration, on every request, so that a
     /// removed key loses its access even on an open connection.
     fn check_member(&self, client: &Client, unknown_key_code: ErrorCode) -> Result<(), ApiError> {
-        if self.access != ApiAccess::Members {
+        if self.get_access() != ApiAccess::Members {
             return Ok(());
         }
         let Some(key) = client.public_key else {

@@ -193,3 +193,16 @@ fn a_removed_banks_long_polls_return_no_record_after_its_last_round() {
     assert_eq!((last_record, later_record), (Ok(()), Err(Some(ErrorCode::Unauthorized))));
     assert_eq!(later_header.unwrap().header.round, 3);
 }
+
+#[test]
+fn a_validator_that_joins_with_an_http_url_serves_plaintext_without_a_restart() {
+    let mut cluster = TestCluster::start(4);
+    cluster.configs[4].api_access = None;
+    cluster.start_node(4);
+    let change = cluster.sign_change(1, vec![Edit::AddValidator(cluster.validators[4].clone())]);
+    cluster.submit_to(0, &change).unwrap();
+    cluster.pass_deadline(1);
+    super::wait_until(|| {
+        cluster.runtime.block_on(cluster.connect_as(4, None).fetch_status()).is_ok()
+    });
+}
