@@ -116,6 +116,11 @@ fn does_not_report_a_round_whose_rewarded_proof_fails_on_dalek() {
     let fetch_reason = || cluster.fetch_json("/v1/status").1["stall_reason"].to_string();
     wait_until(|| fetch_reason().contains(&id.to_string()));
     assert_eq!(cluster.fetch_json("/v1/records/1").1["code"], "not_final");
+
+    let mut cluster = cluster;
+    cluster.stop_node(0);
+    cluster.start_node(0);
+    wait_until(|| cluster.fetch_text("/ready").1.contains(&id.to_string()));
 }
 
 #[test]
