@@ -83,7 +83,10 @@ impl StepContext {
             let _ = timeout(RECORD_TIMEOUT, client.wait_for_round(record_round)).await;
         }
         let was_final = is_final();
-        self.bank.get_client().open_connections(self.bank.session.get_next_round());
+        // During a later attempt, the round's submission may hold the connections.
+        if !is_repeated {
+            client.open_connections(self.bank.session.get_next_round());
+        }
         let read = self.bank.session.synchronize().await;
         let is_complete = match read {
             Err(SessionError::Read(error @ ReadError::Denied(_))) => {
