@@ -6,6 +6,9 @@ use crate::parameters::Parameters;
 use crate::timer::Timer;
 use crate::timestamp::{Timestamp, convert_to_ms};
 
+/// No input announces that a jump has been undone, so the clock is read at this interval during one.
+const JUMP_POLL_INTERVAL: Duration = Duration::from_millis(50);
+
 /// The current time, and the earliest timer.
 ///
 /// No timer is ever cancelled. Each input clears them all, and each part of the replica then sets those
@@ -76,6 +79,18 @@ impl Clock {
             return reading;
         }
         self.baseline.project_to(reading.monotonic)
+    }
+
+    /// Returns the host's wall clock while that has made a jump that is neither adopted nor undone.
+    pub fn get_jumped_wall_ms(&self) -> Option<u64> {
+        self.jump.map(|_| self.host_wall_ms)
+    }
+
+    /// Requests the next reading during such a jump.
+    pub fn set_jump_timer(&mut self) {
+        if self.jump.is_some() {
+            self.set_timer(Timer::ClockJump, self.now.monotonic + JUMP_POLL_INTERVAL);
+        }
     }
 
     /// Returns from when the process has run for too long to have started during a short jump that

@@ -1,5 +1,6 @@
 //! The state machine of one validator: it routes each input, and then advances every part.
 
+mod deferred_requests;
 mod records;
 mod synchronization;
 
@@ -11,6 +12,7 @@ use zkpot_ledger::{
 };
 use zkpot_model::Statement;
 
+use self::deferred_requests::DeferredRequest;
 use crate::backfill::Backfill;
 use crate::catch_up::CatchUp;
 use crate::checker::Input;
@@ -22,7 +24,7 @@ use crate::reads::{Query, QueryResult};
 use crate::recovery::{self, Recovery};
 use crate::reporting::Reporter;
 use crate::requests::{RequestHeader, RequestRouter};
-use crate::rollback::RollbackGuard;
+use crate::rollback::{RollbackGuard, is_resumption_suspected};
 use crate::round::OpenRounds;
 use crate::sync::{HistoryFetcher, StateFetcher};
 use crate::verification::Job;
@@ -51,6 +53,9 @@ pub struct Replica {
     backfill: Backfill,
     reporter: Reporter,
     requests: RequestRouter,
+    deferred_requests: Vec<DeferredRequest>,
+    /// The arrival time of the oldest client request that the host has yet to pass.
+    host_backlog: Option<Timestamp>,
     conflicting_header: Option<Arc<FinalHeader>>,
 }
 
@@ -79,6 +84,8 @@ impl Replica {
             backfill: Backfill::new(reporting_state.backfilled_round, final_round),
             reporter: Reporter::new(reporting_state, final_round, &journal),
             requests: RequestRouter::default(),
+            deferred_requests: Vec::new(),
+            host_backlog: None,
             conflicting_header: None,
             context,
             ledger,
@@ -109,7 +116,8 @@ impl Replica {
     /// The messages of one connection must stay in order. A host that lets anything overtake a
     /// client's request calls [`set_request_backlog`](Self::set_request_backlog) first.
     pub fn handle_checked_event(&mut self, arrival: Timestamp, CheckedEvent(input): CheckedEvent) {
-        let (arrival, sender) = (self.set_time(arrival), input.get_sender());
+        self.set_time(arrival);
+        let sender = input.get_sender();
         if sender != Some(self.context.own_key) {
             if let Some(peer) = sender {
                 self.context.peers.record_arrival(peer, self.context.clock.get_time());
@@ -121,7 +129,7 @@ impl Replica {
 
     /// Sets a lower bound on the arrival times of the client requests that the host has yet to pass.
     pub fn set_request_backlog(&mut self, oldest_arrival: Option<Timestamp>) {
-        self.context.request_backlog = oldest_arrival;
+        self.host_backlog = oldest_arrival;
     }
 
     /// Notes that the host holds the benchmark `digest` durably. The open rounds that use it can then
@@ -143,7 +151,7 @@ impl Replica {
 
     /// Handles the passing of time. The host first passes the events that arrived before `now`.
     pub fn handle_timeout(&mut self, now: Timestamp) {
-        let now = self.set_time(now);
+        self.set_time(now);
         self.run_enabled_steps(now);
     }
 
@@ -219,8 +227,7 @@ impl Replica {
         }
     }
 
-    /// Returns `now` without any jump of the wall clock that has not been adopted (rule W1).
-    fn set_time(&mut self, now: Timestamp) -> Timestamp {
+    fn set_time(&mut self, now: Timestamp) {
         let (previous, scope) = (self.context.clock.get_timestamp(), &self.rounds.get_next().scope);
         let elapsed = self.context.clock.advance_to(now);
         if self.rollback_guard.handle_time(previous, scope, &mut self.context) {
@@ -230,7 +237,8 @@ impl Replica {
         }
         self.update_signing_limit();
         self.context.peers.discount_own_stall(elapsed);
-        self.context.clock.remove_jump(now)
+        self.context.clock.set_jump_timer();
+        self.route_deferred_requests();
     }
 
     fn handle_input(&mut self, input: Input, arrival: Timestamp) {
@@ -245,8 +253,7 @@ impl Replica {
         match input {
             Input::Request(requester, round, transaction_id, request) => {
                 let header = RequestHeader { requester, round, transaction_id, arrival };
-                let rounds = self.reporter.is_serving().then_some(&mut self.rounds);
-                self.requests.handle_request(header, request, rounds, context);
+                self.handle_request(header, request);
             }
             // Rule S5 [M]: a message for any other round is dropped, and resent when it opens.
             Input::Round(peer, round, input) => {
@@ -445,6 +452,10 @@ impl Replica {
 
     /// Takes every step that has become possible, until none is left.
     fn run_enabled_steps(&mut self, now: Timestamp) {
+        // Rule S2: a round waits for a deferred request as for one that is queued in the host.
+        let arrivals = self.deferred_requests.iter().map(DeferredRequest::get_arrival);
+        self.context.request_backlog =
+            arrivals.chain(self.host_backlog).min_by_key(|arrival| arrival.monotonic);
         loop {
             while let Some(event) = self.context.effects.poll_local_event() {
                 self.handle_local_event(event, now);
@@ -500,7 +511,10 @@ impl Replica {
         if let Some(recovery) = &mut self.recovery {
             recovery.adopt_answers(&mut self.rounds, context);
         }
-        self.rounds.advance_rounds(&self.ledger, &mut self.backfill, context);
+        // Rule W3: a snapshot of the memory must not decide a round again before rule R9 applies.
+        if !is_resumption_suspected(&self.rounds.get_next().scope, context) {
+            self.rounds.advance_rounds(&self.ledger, &mut self.backfill, context);
+        }
 
         let (final_round, stored_round) = (self.ledger.get_round(), self.reporter.stored_round);
         // The next record waits for the last one's write, so a slow disk cannot fill the memory.

@@ -158,8 +158,7 @@ impl RollbackGuard {
         if context.is_recovering {
             return false;
         }
-        let gap_ms = wall_ms.saturating_sub(previous.wall_ms.max(scope.get_deadline_ms()));
-        if Duration::from_millis(gap_ms) > MAX_RESTART_LAG {
+        if is_long_gap(previous.wall_ms, wall_ms, scope) {
             // Rule R9: a process that is resumed from a snapshot of its memory sees no start.
             (self.started_at, self.previous_active_ms) = (now, previous.wall_ms);
             self.peers_settled_at = now + context.parameters.clock_jump_delay;
@@ -277,4 +276,16 @@ impl RollbackGuard {
             && !keys.contains(&context.own_key)
             && keys.iter().filter(has_confirmed).count() >= get_quorum_size(keys.len())
     }
+}
+
+/// Returns whether adopting the current jump of the clock would start a recovery (rules R9 and W3).
+/// `scope` is the next round's.
+pub(crate) fn is_resumption_suspected(scope: &RoundScope, context: &Context) -> bool {
+    let clock = &context.clock;
+    clock.get_jumped_wall_ms().is_some_and(|end_ms| is_long_gap(clock.get_wall_ms(), end_ms, scope))
+}
+
+/// Returns whether over [`MAX_RESTART_LAG`] of a gap in the wall time follows the deadline of `scope`.
+fn is_long_gap(start_ms: u64, end_ms: u64, scope: &RoundScope) -> bool {
+    end_ms.saturating_sub(start_ms.max(scope.get_deadline_ms())) > convert_to_ms(MAX_RESTART_LAG)
 }

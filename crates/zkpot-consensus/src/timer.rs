@@ -28,4 +28,6 @@ pub(crate) enum Timer {
     Fetch,
     /// A recovery stops waiting for absent validators (rule R9).
     Recovery,
+    /// A jump of the wall clock may have been adopted or undone (rule W3).
+    ClockJump,
 }

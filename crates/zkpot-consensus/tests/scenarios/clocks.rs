@@ -1,9 +1,12 @@
 //! Wrong wall clocks (rules S1 and W1).
 
 use std::ops::Range;
+use std::time::Duration;
 
 use zkpot_consensus::{Refusal, Response};
+use zkpot_ledger::{DirectRequest, TransactionId};
 
+use crate::bank::{Bank, count_acks, extract_vote};
 use crate::cluster::{Cluster, INVALID_PROOF, ROUND_DURATION, milliseconds, seconds};
 
 const HOUR_MS: i64 = 3_600_000;
@@ -25,11 +28,96 @@ fn a_short_forward_jump_on_any_number_of_validators_closes_and_refuses_nothing()
     for count in 1..=4 {
         let mut cluster = Cluster::start(4);
         cluster.run_for(seconds(10));
-        set_offsets(&mut cluster, 0..count, HOUR_MS);
-        cluster.run_for(milliseconds(4_900));
-        cluster.save(&cluster.sign_submission(0, 1));
-        set_offsets(&mut cluster, 0..count, 0);
+        save_during_jump(&mut cluster, 0..count, HOUR_MS, milliseconds(4_900));
         assert_final_on_schedule(&mut cluster, 1);
+    }
+}
+
+/// Obtains a receipt for a submission that is sent `delay` into a jump of 4,950 ms.
+#[track_caller]
+fn save_during_jump(
+    cluster: &mut Cluster,
+    indexes: Range<usize>,
+    offset_ms: i64,
+    delay: Duration,
+) -> TransactionId {
+    let bank = Bank::new(cluster.sign_submission(0, 1));
+    set_offsets(cluster, indexes.clone(), offset_ms);
+    cluster.run_for(delay);
+    let request_ids = bank.send_requests(cluster, 0..4);
+    cluster.run_for(milliseconds(4_950) - delay);
+    set_offsets(cluster, indexes, 0);
+    let wait_for_vote = |id| extract_vote(&cluster.wait_for_response(id)).expect("a vote");
+    let votes: Vec<_> = request_ids.into_iter().map(wait_for_vote).collect();
+    let admission = bank.build_admission(&cluster.get_committee(1), votes).unwrap();
+    assert_eq!(count_acks(cluster, &admission, 0..4), 4);
+    bank.id
+}
+
+#[test]
+fn a_round_waits_for_a_request_that_arrived_during_a_short_jump_across_its_deadline() {
+    for (count, offset_ms) in [(2, 30_000), (4, 30_000), (2, HOUR_MS), (4, HOUR_MS)] {
+        let mut cluster = Cluster::start(4);
+        cluster.run_to(ROUND_DURATION - seconds(1));
+        let id = save_during_jump(&mut cluster, 0..count, offset_ms, milliseconds(500));
+        assert_eq!(cluster.wait_for_report(1, seconds(1)), [id]);
+    }
+}
+
+/// The monotonic clock of a suspended machine stands still, so its wall clock seems to jump.
+#[test]
+fn a_suspension_across_the_deadline_admits_nothing_late() {
+    let late = Response::Refused(Refusal::Late { round: 1, deadline_ms: 60_000 });
+    for suspension_ms in [10_000, 11_000, 42_000, 300_000] {
+        let mut cluster = Cluster::start(4);
+        cluster.run_to(ROUND_DURATION - seconds(10));
+        set_offsets(&mut cluster, 0..4, suspension_ms);
+        // The longest jump also dates the start after the deadline (rule R9).
+        let expected =
+            if suspension_ms < 60_000 { &late } else { &Response::Refused(Refusal::Recovering) };
+        for id in Bank::new(cluster.sign_submission(0, 1)).send_requests(&mut cluster, 0..4) {
+            assert_eq!(&cluster.wait_for_response(id), expected, "{suspension_ms}");
+        }
+        assert_eq!(cluster.wait_for_report(1, seconds(1)), []);
+    }
+}
+
+#[test]
+fn a_suspension_that_ends_before_the_deadline_delays_no_receipt() {
+    let mut cluster = Cluster::start(4);
+    cluster.run_to(seconds(10));
+    set_offsets(&mut cluster, 0..4, 30_000);
+    cluster.save(&cluster.sign_submission(0, 1));
+    assert!(cluster.now < seconds(11));
+}
+
+#[test]
+fn one_sender_cannot_fill_the_requests_that_wait_for_a_jump() {
+    let mut cluster = Cluster::start(4);
+    set_offsets(&mut cluster, 0..1, 90_000);
+    let request_ids = Bank::new(cluster.sign_submission(0, 1)).send_requests(&mut cluster, [0; 20]);
+    let overloaded = Response::Refused(Refusal::Overloaded);
+    assert_eq!(cluster.get_response(request_ids[19]), Some(&overloaded));
+    let request_ids = Bank::new(cluster.sign_submission(1, 1)).send_requests(&mut cluster, [0]);
+    set_offsets(&mut cluster, 0..1, 0);
+    assert!(extract_vote(&cluster.wait_for_response(request_ids[0])).is_some());
+}
+
+#[test]
+fn a_quorum_that_resumes_from_memory_snapshots_acks_and_decides_nothing() {
+    for has_open_votes in [false, true] {
+        let mut cluster = Cluster::start(4);
+        cluster.stop(3);
+        cluster.run_to(ROUND_DURATION - seconds(1));
+        let bank = Bank::new(cluster.sign_submission(0, 1));
+        let admission = has_open_votes.then(|| bank.collect_votes(&mut cluster, 0..3));
+        set_offsets(&mut cluster, 0..3, HOUR_MS);
+        if let Some(admission) = admission {
+            let response = cluster.exchange_request(0, DirectRequest::Admission(admission));
+            assert_eq!(response, Response::Refused(Refusal::Recovering));
+        }
+        cluster.run_for(seconds(30));
+        assert!((0..3).all(|index| cluster.get_status(index).final_round == 0));
     }
 }
 
