@@ -55,7 +55,7 @@ pub use environment::{
     MessageDecorator, StreamDecorator, SystemClock, WallClock,
 };
 pub use error::NodeError;
-pub use logging::{LogFormat, initialize_logging};
+pub use logging::{LogFormat, LogQueue, initialize_logging};
 pub use node::{Node, confirm_ledger, raise_file_descriptor_limit, run_validator};
 pub use proxy_protocol::TrustedProxies;
 pub use signal::run_until_signal;

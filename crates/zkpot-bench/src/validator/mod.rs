@@ -75,7 +75,7 @@ pub fn run_validator(
     may_be_byzantine: bool,
     allow_late_start: bool,
 ) -> anyhow::Result<()> {
-    zkpot_node::initialize_logging(LogFormat::Text);
+    let log_queue = zkpot_node::initialize_logging(LogFormat::Text)?;
     let mut config = ValidatorConfig::read_file(config_path)?;
     config.allow_late_start |= allow_late_start;
     let clock = Arc::new(SkewedClock::default());
@@ -112,5 +112,7 @@ pub fn run_validator(
     let config = ValidatorConfig { uplink_mbit_s, log_retention_seconds, parameters, ..config };
     apply_conditions(conditions);
     thread::spawn(move || updates.map_while(Result::ok).for_each(apply_conditions));
-    Ok(zkpot_node::run_validator(&config, environment)?)
+    let result = zkpot_node::run_validator(&config, environment);
+    log_queue.flush_lines();
+    Ok(result?)
 }

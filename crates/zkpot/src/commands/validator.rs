@@ -66,8 +66,14 @@ impl Arguments {
         }
         let mut config = ValidatorConfig::read_file(&self.config.expect("clap requires --config"))?;
         config.allow_late_start |= self.allow_late_start;
-        initialize_logging(if output.is_json() { LogFormat::Json } else { LogFormat::Text });
-        run_validator(&config, environment)?;
+        let log_queue =
+            initialize_logging(if output.is_json() { LogFormat::Json } else { LogFormat::Text })?;
+        let result = run_validator(&config, environment);
+        // Printing the error to a blocked standard error would keep the process from exiting.
+        if !log_queue.flush_lines() && result.is_err() {
+            return Ok(ExitCode::FAILURE);
+        }
+        result?;
         Ok(ExitCode::SUCCESS)
     }
 }

@@ -1,8 +1,10 @@
 //! How the process ends: usage errors, signals and resource limits.
 
 use std::fs;
-use std::io::{BufRead, BufReader};
+use std::io::{BufRead, BufReader, Write};
+use std::os::fd::OwnedFd;
 use std::os::unix::fs::PermissionsExt;
+use std::os::unix::net::UnixStream;
 use std::process::{Child, Command, Stdio};
 
 use rustix::process::{Pid, Signal, kill_process};
@@ -128,4 +130,28 @@ fn a_full_disk_under_standard_error_fails_no_command() {
         let output = build_command(&cluster, "true", &arguments).output().unwrap();
         assert!(output.status.success(), "{command}: {output:?}");
     }
+}
+
+#[test]
+fn a_validator_with_a_blocked_standard_error_reports_rounds_and_stops() {
+    struct KillOnDrop(Child);
+    impl Drop for KillOnDrop {
+        fn drop(&mut self) {
+            let _ = self.0.kill().and_then(|()| self.0.wait());
+        }
+    }
+    let cluster = Cluster::create_with(Workspace::with_generated_data(), 1, |_| {});
+    let (_reader, mut writer) = UnixStream::pair().unwrap();
+    writer.set_nonblocking(true).unwrap();
+    while writer.write(&[b'\n'; 4096]).is_ok() {}
+    writer.set_nonblocking(false).unwrap();
+    let arguments = "validator --config validator-0/validator.toml --allow-late-start";
+    let mut command = build_command(&cluster, "true", arguments);
+    let mut validator = KillOnDrop(command.stderr(OwnedFd::from(writer)).spawn().unwrap());
+    wait_until("round 1 is reported", || {
+        cluster.run_command(format!("ledger show {} --round 1", select_bank(0))).is_ok()
+    });
+    kill_process(Pid::from_child(&validator.0), Signal::TERM).unwrap();
+    wait_until("the validator exits", || validator.0.try_wait().unwrap().is_some());
+    assert!(validator.0.wait().unwrap().success());
 }
