@@ -53,7 +53,7 @@ impl DeferredRequest {
             && arrival.wall_ms > clock.remove_jump(arrival).wall_ms
             && round.scope.is_within_skew(arrival, context);
         match self.request {
-            Request::Vote(Ok(_)) => may_be_late || may_be_resumed,
+            Request::Vote(Ok(_)) => may_be_late,
             Request::Admission(Ok(_)) => may_be_resumed,
             _ => false,
         }

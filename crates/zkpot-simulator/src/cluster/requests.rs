@@ -195,6 +195,15 @@ impl Cluster {
         self.requests.iter().filter(is_duplicate).count() > MAX_WAITING_REQUEST_COUNT
     }
 
+    /// Returns whether the host can have waited for a jump of its clock before it accepted or refused
+    /// the request (rule W3). A request that was on time by the host's clock never counts.
+    fn may_be_deferred(&self, log: &RequestLog) -> bool {
+        let deadline_ms = self.genesis.timing.get_deadline_ms(log.request.get_round());
+        self.hosts[log.host].has_clock_jumped()
+            && log.arrival.stamp.wall_ms >= deadline_ms
+            && log.voted_at_ms.is_none()
+    }
+
     fn check_response(&mut self, index: usize, response: &Response) -> Result<(), Violation> {
         let log = &self.requests[index];
         let host = log.host;
@@ -209,6 +218,7 @@ impl Cluster {
         let header = request.transaction.get_header();
         if matches!(response, Response::Refused(Refusal::Late { .. }))
             && log.passed_at_ms != Some(self.queue.get_time_ms())
+            && !self.may_be_deferred(log)
         {
             return reject("it refused as late a request that it had accepted");
         }

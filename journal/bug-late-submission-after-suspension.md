@@ -1,0 +1,20 @@
+# A late submission was paid after a suspension
+
+**Found by** an independent, model-run check of clients' requests against the promises.
+
+**Symptom.** A quorum was suspended during a round, and resumed after its deadline. A proof made 30 s after the deadline, and sent within 5 s of the resumption, was saved and paid.
+A quorum that resumed from snapshots of its memory could also ack and decide for those 5 s, before rule R9 noticed the gap.
+
+**Cause.** The monotonic clock stands still during a suspension, so the correct wall clock looks like a jump. Rule W1 ignored it for `clock_jump_delay`, and dated arrivals by the monotonic clock.
+
+**Fix.** Rule W3. A request that the jump could make late waits until the jump is adopted or undone, and its round waits for it as for a queued request.
+During a jump that would start a recovery, no round advances, and requests for acks wait too.
+
+Refusing such requests would let a brief wrong reading lose an on-time submission. `CLOCK_BOOTTIME` covers a system suspend, but not every paused virtual machine.
+
+**Tests.** `a_suspension_across_the_deadline_admits_nothing_late` and `a_quorum_that_resumes_from_memory_snapshots_acks_and_decides_nothing`. Two checks assumed the old behaviour:
+
+- `a_short_forward_jump_on_any_number_of_validators_closes_and_refuses_nothing` expected a receipt during the jump, which no validator can tell from a suspension. It now sends at the same time, and expects every vote after the jump.
+- The simulator allowed `late` only as an immediate answer. It now also allows it later, if the host's clock has jumped, stamped the request after the deadline, and gave it no vote.
+
+**Cost.** A forward jump past a deadline delays a validator's votes by up to 5 s, and one of over 10 minutes also its ballots. There is no new format or message.
