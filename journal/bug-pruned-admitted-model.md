@@ -15,3 +15,7 @@ the same without a new route, but costs up to a period of records for each bank.
 
 **Cost.** The new route `/v1/records/{round}/commitments/{bank_id}`, which is read only if there is a candidate. No model is pruned until f
 + 1 validators have it.
+
+**A second way.** An independent, model-run test of this fix found that the agent could overwrite `schema-DIGEST.zkm` while it was the only
+copy of an admitted model. The agent now first stores the previous model under its commitment. The test is
+`keeps_a_copy_of_the_model_that_a_new_one_replaces`. A model that this directory never sent is not pruned.

@@ -365,6 +365,16 @@ impl StepContext {
         if !models.get(&schema_digest).is_some_and(|stored| Arc::ptr_eq(stored, &self.model_file))
             && is_known_schema
         {
+            // A holdout may admit the previous model, so only pruning may delete its last copy.
+            if let Ok(previous) =
+                self.bank.models.read_file::<ModelFile>(&format_schema_model_name(schema_digest))
+                && previous.get_private_model() != model
+            {
+                let round = self.bank.session.get_next_round();
+                let commitment =
+                    self.bank.compute_commitment(round, previous.get_private_model())?;
+                self.bank.store_model(commitment, &previous)?;
+            }
             self.bank
                 .models
                 .write_file(&format_schema_model_name(schema_digest), &*self.model_file)?;
