@@ -5,7 +5,9 @@
 //! handshakes. An attached submission gets a connection at once, and applies its own timeouts.
 
 use std::convert::Infallible;
+use std::pin::pin;
 use std::sync::{Arc, Mutex, MutexGuard};
+use std::task::Poll;
 use std::time::Duration;
 
 use tokio::sync::{mpsc, oneshot};
@@ -80,6 +82,16 @@ struct SharedState {
 
 fn lock_state(state: &Mutex<SharedState>) -> MutexGuard<'_, SharedState> {
     state.lock().expect("the lock is never held across a panic")
+}
+
+/// Runs `operation`, and sets [`Status::Busy`] only once it has to wait. A busy channel is replaced.
+async fn report_if_blocked<T>(state: &Mutex<SharedState>, operation: impl Future<Output = T>) -> T {
+    let mut operation = pin!(operation);
+    if let Poll::Ready(output) = futures::poll!(&mut operation) {
+        return output;
+    }
+    lock_state(state).status = Status::Busy;
+    operation.await
 }
 
 /// Dropping it closes the connection.
@@ -188,18 +200,17 @@ impl Task {
         let mut transport = Box::pin(Transport::connect(&pool, notice)).await?;
         self.report_event(Event::Connected, None);
         let (mut timer, mut is_pinged) = (draw_time(MAX_PING_INTERVAL, 0.5), false);
-        let mut probes = Vec::new();
+        let (mut probes, state) = (Vec::new(), Arc::clone(&self.state));
         loop {
             self.set_status(Status::Idle);
             let response = tokio::select! {
                 biased;
                 result = transport.receive_response() => Some(result?),
                 Some(command) = self.commands.recv() => {
-                    self.set_status(Status::Busy);
-                    self.execute_command(&mut transport, command, &mut probes).await?
+                    let execution = self.execute_command(&mut transport, command, &mut probes);
+                    report_if_blocked(&state, execution).await?
                 }
                 () = sleep_until(timer) => {
-                    self.set_status(Status::Busy);
                     if self.attachment.as_ref().is_some_and(|a| !a.messages.is_closed()) {
                         (timer, is_pinged) = (draw_time(MAX_PING_INTERVAL, 0.5), false);
                         continue;
@@ -211,7 +222,7 @@ impl Task {
                     (timer, is_pinged) = (Instant::now() + REQUEST_TIMEOUT, true);
                     self.expect_response();
                     let ping = timeout(REQUEST_TIMEOUT, transport.send_ping());
-                    ping.await.map_err(|_| describe_silence())??
+                    report_if_blocked(&state, ping).await.map_err(|_| describe_silence())??
                 }
             };
             if let Some(Response { answer, newest_hash, is_announcement }) = response {

@@ -89,7 +89,11 @@ fn reports_an_unchecked_result_after_a_restart_many_submissions_later() {
 
 #[test]
 fn keeps_one_connection_to_each_validator_for_all_rounds() {
-    let cluster = Cluster::start();
+    // A submission replaces a handshake that is still in progress 2 s before the deadline. So the agent
+    // connects before round 1.
+    let cluster = Cluster::start_with(Workspace::with_generated_data(), 4, |consortium| {
+        consortium.settings.timing.start_time_ms += 10_000;
+    });
     let proxy = MeteredProxy::start(&cluster, 1e9);
     let options = format!("--model model-0 --last-round {}", cluster.get_open_round() + 3);
     let mut agent = cluster.spawn_command(format!("agent {} {options}", select_bank(0)));

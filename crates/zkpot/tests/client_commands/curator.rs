@@ -238,14 +238,23 @@ fn a_curator_s_database_of_format_2_keeps_its_rows_and_its_unreleased_holdouts()
     assert_withdrawal(&workspace, "rows-103.csv", "87755814");
 }
 
-/// Release 0.3 has also withdrawn file 104, and recorded that it sent no release of 102.
 #[test]
 fn a_curator_s_database_of_format_3_keeps_its_rows_and_its_unreleased_holdouts() {
-    let workspace = extract_archive("format-3.tar.gz");
+    check_curator_directory("format-3.tar.gz", ["7d90ac30", "956ed21e"]);
+}
+
+#[test]
+fn a_curator_s_database_of_format_4_keeps_its_rows_and_its_unreleased_holdouts() {
+    check_curator_directory("format-4.tar.gz", ["10dc615a", "4e5a47d1"]);
+}
+
+/// These releases have also withdrawn file 104, and recorded that they sent no release of 102.
+fn check_curator_directory(archive_name: &str, digest_prefixes: [&str; 2]) {
+    let workspace = extract_archive(archive_name);
     assert_accepted_rows_are_known(&workspace);
     let mut withdrawn = fs::read_dir(workspace.get_path("incoming/withdrawn")).unwrap();
     let command = format_check_command(&withdrawn.next().unwrap().unwrap().path());
     assert_eq!(workspace.run_command(command).unwrap()["row_count"], 200);
-    assert_withdrawal(&workspace, "rows-102.csv", "7d90ac30");
-    assert_withdrawal(&workspace, "rows-103.csv", "956ed21e");
+    assert_withdrawal(&workspace, "rows-102.csv", digest_prefixes[0]);
+    assert_withdrawal(&workspace, "rows-103.csv", digest_prefixes[1]);
 }

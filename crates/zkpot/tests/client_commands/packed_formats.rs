@@ -15,7 +15,9 @@ use zkpot_ledger::{Body, Change, Edit, SecretKey, SignedChange, Transaction};
 use zkpot_node::ValidatorConfig;
 
 use crate::resumed_ledger::{RESUMED_ROUND, ResumedLedger, TIMEOUT};
-use crate::stored_formats::{FORMAT_1, FORMAT_2, FORMAT_3, Fixture, assert_contains, read_reports};
+use crate::stored_formats::{
+    FORMAT_1, FORMAT_2, FORMAT_3, FORMAT_4, Fixture, assert_contains, read_reports,
+};
 
 async fn activate_rules_3(session: &Session, operator_keys: &[SecretKey]) {
     session.synchronize().await.unwrap();
@@ -133,8 +135,8 @@ fn directories_of_format_2_are_packed_and_pass_an_audit() {
 
 /// The archive's validators have packed rounds 1 to 6, and reported round 7. With the default settings,
 /// they prune no further round and adopt no further state.
-fn resume_format_3() -> ResumedLedger {
-    let ledger = ResumedLedger::new(&FORMAT_3, |text| {
+fn resume_packed_ledger(fixture: &Fixture) -> ResumedLedger {
+    let ledger = ResumedLedger::new(fixture, |text| {
         text.replace("log_retention", "# log_retention").replace("parameters.", "# parameters.")
     });
     // An extracted data directory is a copy (rule R8).
@@ -150,10 +152,19 @@ fn read_modification_times(directory: PathBuf) -> BTreeMap<PathBuf, SystemTime> 
     entries.map(|entry| (entry.path(), entry.metadata().unwrap().modified().unwrap())).collect()
 }
 
-/// A file that a release cannot read would be replaced, and every read would still succeed.
 #[test]
 fn directories_of_format_3_serve_every_round_and_none_of_their_packs_or_states_is_replaced() {
-    let ledger = resume_format_3();
+    check_packed_directories(&FORMAT_3);
+}
+
+#[test]
+fn directories_of_format_4_serve_every_round_and_none_of_their_packs_or_states_is_replaced() {
+    check_packed_directories(&FORMAT_4);
+}
+
+/// A file that a release cannot read would be replaced, and every read would still succeed.
+fn check_packed_directories(fixture: &Fixture) {
+    let ledger = resume_packed_ledger(fixture);
     let ResumedLedger { workspace, runtime, endpoints, configs, .. } = &ledger;
     let directories = configs
         .iter()
@@ -165,7 +176,7 @@ fn directories_of_format_3_serve_every_round_and_none_of_their_packs_or_states_i
 
     let _nodes = ledger.start_nodes();
     ledger.wait_for_round(RESUMED_ROUND - 1);
-    FORMAT_3.check_saved_transactions(workspace, endpoints.iter());
+    fixture.check_saved_transactions(workspace, endpoints.iter());
     for (index, endpoint) in endpoints.iter().enumerate() {
         for round in [2, 4, 6] {
             assert_eq!(runtime.block_on(endpoint.fetch_state(round)).unwrap().get_round(), round);
@@ -195,7 +206,7 @@ fn directories_of_format_3_serve_every_round_and_none_of_their_packs_or_states_i
 /// Validators of different releases must compute the same shards.
 #[test]
 fn the_deleted_packs_shards_and_states_of_format_3_are_written_again_with_the_same_bytes() {
-    let ledger = resume_format_3();
+    let ledger = resume_packed_ledger(&FORMAT_3);
     let directories = ["packs", "states"].map(|name| ledger.configs[3].data_directory.join(name));
     let files = directories.into_iter().flat_map(read_modification_times);
     let expected_files = Vec::from_iter(files.map(|(path, _)| (fs::read(&path).unwrap(), path)));

@@ -48,6 +48,9 @@ pub const FORMAT_2: Fixture = Fixture {
 pub const FORMAT_3: Fixture =
     Fixture { archive_name: "format-3.tar.gz", saved_count: 21, ..FORMAT_2 };
 
+/// The same consortium of release 0.4, whose log frames have tags.
+pub const FORMAT_4: Fixture = Fixture { archive_name: "format-4.tar.gz", ..FORMAT_3 };
+
 pub fn extract_archive(name: &str) -> Workspace {
     let workspace = Workspace::new();
     let status = Command::new("tar")
@@ -211,6 +214,11 @@ fn offline_commands_read_the_files_of_format_3() {
 }
 
 #[test]
+fn offline_commands_read_the_files_of_format_4() {
+    FORMAT_4.check_offline_commands();
+}
+
+#[test]
 fn a_validator_continues_on_a_database_of_format_1() {
     FORMAT_1.check_validators();
 }
@@ -221,8 +229,8 @@ fn validators_continue_on_databases_of_format_2() {
 }
 
 #[test]
-fn encrypted_state_directories_of_formats_2_and_3_have_the_registered_model() {
-    [FORMAT_2, FORMAT_3].iter().for_each(check_encrypted_model);
+fn encrypted_state_directories_of_formats_2_to_4_have_the_registered_model() {
+    [FORMAT_2, FORMAT_3, FORMAT_4].iter().for_each(check_encrypted_model);
 }
 
 fn check_encrypted_model(fixture: &Fixture) {
