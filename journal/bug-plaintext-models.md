@@ -11,6 +11,12 @@ The keyring did not know `identity.age`.
 **Fix.** The identity gets the bank's passphrase, else the passphrase file's, else the model's. Opening a bank or a command's session
 encrypts plain copies once a passphrase was needed. `save` reads the passphrase file, and the keyring tries the identity beside a file.
 
-**Tests.** `a_passphrase_encrypts_an_earlier_copy_and_opens_it`, and the last two tests of `python/tests/test_passphrase.py`.
+**Tests.** `a_passphrase_encrypts_an_earlier_copy_and_opens_it`, `test_a_passphrase_file_encrypts_a_new_model` and
+`test_the_copies_get_the_passphrase_of_the_bank`.
 
 **Cost.** One key derivation in the first command that finds a plain copy.
+
+**A regression.** At first any passphrase file created the identity. An independent, model-run test found that one `model register` with
+another key's passphrase file then locked out an agent whose key and model were plain. Encrypting the copy of a plain file protects little,
+so an unneeded passphrase file now counts only for a Python model that has no file. The test is
+`test_an_unneeded_passphrase_file_locks_no_copy`.

@@ -19,3 +19,7 @@ the same without a new route, but costs up to a period of records for each bank.
 **A second way.** An independent, model-run test of this fix found that the agent could overwrite `schema-DIGEST.zkm` while it was the only
 copy of an admitted model. The agent now first stores the previous model under its commitment. The test is
 `keeps_a_copy_of_the_model_that_a_new_one_replaces`. A model that this directory never sent is not pruned.
+
+**A regression.** The commands first took the final round from the clock, so the same test saw one refused `submit`, an hour ahead, delete
+the open round's submission. They now prune only after a receipt, and from its round. The test is
+`only_a_receipt_shows_that_a_submission_has_expired`.

@@ -11,3 +11,7 @@
 **Tests.** `a_registration_follows_a_stored_one_from_a_clock_that_was_ahead`.
 
 **Cost.** None. Registrations from different state directories are still ordered by their clocks.
+
+**A regression.** The first fix counted every stored registration. An independent, model-run test found that one that was refused, with a
+clock a day ahead, then let this directory's registrations beat later ones from another for a day. Now only those count that may be recorded,
+up to the next round. The test is `a_registration_that_cannot_compete_does_not_raise_the_sequence_number`.

@@ -7,9 +7,15 @@ limit.
 
 **Cause.** The reused seed did not reach the `Model`. Nothing ordered the search for a stored transaction against the storing of a new one.
 
-**Fix.** `submit` and `register` give the `Model` the seed that they use. A `Bank` holds a lock from the search until the transaction is
-stored, and remembers a seed that has no transaction yet.
+**Fix.** `submit` and `register` give the `Model` the seed that they use. A `Bank` holds a lock from the search until a registration is
+sent, and remembers a seed that has no transaction yet. After a proof, it searches again under `submissions.lock`, and stores its submission
+only if no equal one is there.
 
 **Tests.** `test_second_run_saves_the_registered_model` and `test_threads_send_one_transaction_for_one_model`.
 
-**Cost.** The registrations of one `Bank` are sent one at a time. Separate processes can still each make a submission.
+**Cost.** The registrations of one `Bank` are sent one at a time. Overlapping calls each prove, although one proof is sent.
+
+**A failed first fix.** One mutex was held from the search until the submission was stored. An independent, model-run test found that the
+privacy delays of different forests then added up, and that separate processes still used up the limit. A file lock around the proof would
+let a paused process block the others. The tests are `a_delayed_submission_does_not_delay_that_of_another_model` and
+`overlapping_processes_make_one_submission_of_a_model`.

@@ -51,3 +51,15 @@ def test_the_copies_get_the_passphrase_of_the_bank(devnet, benchmark, tmp_path):
     model.save(tmp_path / "model.zkm", passphrase="model")
     expected = Bank(config, passphrase="bank").register(model)
     assert Bank(config, passphrase="bank").register(create_model(benchmark)) == expected
+
+
+def test_an_unneeded_passphrase_file_locks_no_copy(devnet, benchmark, tmp_path, monkeypatch):
+    path, config = tmp_path / "model.zkm", devnet.allocate_config()
+    create_model(benchmark).save(path)
+    (tmp_path / "passphrase").touch(0o600)
+    (tmp_path / "passphrase").write_text("secret")
+    with monkeypatch.context() as patch:
+        patch.setenv("ZKPOT_PASSPHRASE_FILE", str(tmp_path / "passphrase"))
+        run_command("model", "register", path, "--config", config)
+        expected = Bank(config).register(Model.load(path))
+    assert Bank(config).register(Model.load(path)) == expected

@@ -56,8 +56,6 @@ pub struct Bank {
     pub(crate) report_progress: Arc<dyn Fn(ProgressEvent) + Send + Sync>,
     /// Held by the running proof, which stops shortly after its future is dropped.
     pub(crate) prover_lock: Arc<Mutex<()>>,
-    /// Held from the search for a stored submission until a new one is stored.
-    pub(crate) submission_lock: Arc<Mutex<()>>,
     /// Held from the search for a stored registration until a new one is sent.
     pub(crate) registration_lock: Arc<Mutex<()>>,
     /// The last result of [`Bank::reuse_stored_model`], which may have no transaction yet.
@@ -87,7 +85,6 @@ impl Bank {
             models,
             report_progress: Arc::new(drop),
             prover_lock: Arc::default(),
-            submission_lock: Arc::default(),
             registration_lock: Arc::default(),
             last_model: Arc::default(),
             commitments: Arc::default(),

@@ -69,7 +69,7 @@ impl Bank {
                 .register_and_submit(&self.load_model(registration.commitment)?, options)
                 .await;
         }
-        self.try_prune_state().await;
+        self.try_prune_state(&report).await;
         Ok(report)
     }
 
@@ -119,7 +119,7 @@ impl Bank {
                     };
                     let cutoff_round = plan.benchmark.and_then(|b| b.scheduled.get_cutoff_round());
                     if report.get_error_code() != Some(ErrorCode::UnregisteredCommitment) {
-                        self.try_prune_state().await;
+                        self.try_prune_state(&report).await;
                         return Ok(report);
                     } else if report.header.round == round {
                         // A competing process that keeps registering must not prolong this call.
@@ -146,7 +146,7 @@ impl Bank {
     ) -> Result<SendReport, BankError> {
         let model_file = self.reuse_stored_model(model_file)?;
         let report = self.run_synchronized(self.resend_or_register(&model_file, options)).await?;
-        self.try_prune_state().await;
+        self.try_prune_state(&report).await;
         Ok(report)
     }
 

@@ -8,6 +8,7 @@ use tokio::task::spawn_blocking;
 use tokio::time::{Instant, sleep, sleep_until};
 use zkpot_api::ErrorCode;
 use zkpot_client::{ReadError, SessionError, TransactionKind, get_time_ms, prove_submission};
+use zkpot_files::lock_path;
 use zkpot_ledger::{
     BenchmarkDigest, Commitment, Header, PublicKey, RecordHash, Round, RoundBenchmark, Signer,
     Submission, Transaction,
@@ -120,6 +121,23 @@ impl Bank {
             sleep_until(release_time.min(last_time)).await;
         }
         Ok(transaction)
+    }
+
+    /// Stores and returns `transaction`, unless another thread or process has stored a submission of
+    /// the same model during its proof. That one is returned instead, so only one is ever sent.
+    pub(crate) fn deduplicate_submission(
+        &self,
+        transaction: Transaction,
+    ) -> Result<Transaction, BankError> {
+        let (send_log, header) = (self.session.get_send_log(), transaction.get_header());
+        let expected = Binding::from_header(header);
+        let _lock = lock_path(&self.session.get_chain_path("submissions"))?;
+        let selected = (send_log.list_transactions(TransactionKind::Submission, header.round)?)
+            .into_iter()
+            .find(|stored| Binding::from_header(stored.get_header()) == expected)
+            .unwrap_or(transaction);
+        send_log.store_transaction(&selected)?;
+        Ok(selected)
     }
 
     /// Keeps the submission for `round`, which has not opened, in memory for `load_submission`.

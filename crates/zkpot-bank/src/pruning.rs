@@ -14,7 +14,7 @@ use zkpot_ledger::{ACTIVATION_DELAY, RecordHeader, Round};
 
 use crate::bank::MODEL_DIRECTORY;
 use crate::registration::{format_model_name, format_schema_model_name};
-use crate::{Bank, BankError};
+use crate::{Bank, BankError, OutcomeName, SendReport};
 
 /// The rounds for which a submission's file is kept after its round.
 const KEPT_ROUND_COUNT: Round = 16;
@@ -26,10 +26,11 @@ type Copies = BTreeMap<String, SystemTime>;
 
 impl Bank {
     /// Removes what no later round needs from the state directory, in at most two seconds. The next call
-    /// makes up for a failure.
-    pub async fn try_prune_state(&self) {
-        let round = self.get_client().get_open_round().saturating_sub(ACTIVATION_DELAY);
-        if round > 0 {
+    /// makes up for a failure. The clock may be ahead, so only a saved `report` shows that a round opened.
+    pub async fn try_prune_state(&self, report: &SendReport) {
+        let opened_round = report.header.round.min(self.get_client().get_open_round());
+        let round = opened_round.saturating_sub(ACTIVATION_DELAY);
+        if round > 0 && report.outcome == OutcomeName::Saved {
             let _ = tokio::time::timeout(PRUNE_TIMEOUT, self.prune_state(round)).await;
         }
     }

@@ -34,7 +34,7 @@ impl Bank {
     ) -> Result<SendReport, BankError> {
         self.models.unlock::<ModelFile>()?;
         let report = self.run_synchronized(self.send_registration(model_file, options)).await?;
-        self.try_prune_state().await;
+        self.try_prune_state(&report).await;
         Ok(report)
     }
 
@@ -94,20 +94,25 @@ impl Bank {
     }
 
     /// The clock orders registrations even after the state directory is lost, and the stored ones do
-    /// so after the clock is set back.
+    /// so after the clock is set back. A refused one does not count, because its clock may have been wrong.
     fn choose_sequence_number(&self, round: Round) -> Result<u64, BankError> {
         let (send_log, kind) = (self.session.get_send_log(), TransactionKind::Registration);
-        let mut number = get_time_ms();
-        for stored_round in send_log.list_rounds(kind)?.into_iter().rev() {
-            let stored = send_log.list_transactions(kind, stored_round)?;
-            let bodies = stored.iter().filter_map(|sent| sent.get_header().body.get_registration());
-            number =
-                bodies.map(|body| body.sequence_number.saturating_add(1)).fold(number, u64::max);
-            if stored_round < round {
+        let mut number = None;
+        let rounds = send_log.list_rounds(kind)?.into_iter().rev();
+        // A registration that misses `round` is sent in the next one, and competes in no later one.
+        for stored_round in rounds.filter(|stored_round| *stored_round <= round + 1) {
+            for transaction in send_log.list_transactions(kind, stored_round)? {
+                if let Some(body) = transaction.get_header().body.get_registration()
+                    && send_log.may_be_recorded(transaction.get_header())?
+                {
+                    number = number.max(Some(body.sequence_number.saturating_add(1)));
+                }
+            }
+            if stored_round < round && number.is_some() {
                 break;
             }
         }
-        Ok(number)
+        Ok(get_time_ms().max(number.unwrap_or(0)))
     }
 
     /// Returns `round` if it has the feature schema of `model`, or else the first round of the next

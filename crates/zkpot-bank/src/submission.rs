@@ -88,10 +88,7 @@ impl Bank {
             let round = round.max(first_round);
             let benchmark = options.limit_read(round, self.fetch_round_benchmark(round)).await?;
             let deadline_ms = client.get_configuration(round).timing.get_deadline_ms(round);
-            let prove = || async move {
-                let guard = self.submission_lock.lock().await;
-                Ok((self.load_submission(round, benchmark, model).await?, guard))
-            };
+            let prove = || self.load_submission(round, benchmark, model);
             options.retry_download(round, deadline_ms, prove).await
         };
         let prove =
@@ -108,9 +105,8 @@ impl Bank {
         }
         proof.as_mut().await;
         let result = proof.take_output().expect("the future is complete");
-        let (transaction, _guard) =
+        let transaction =
             result.map_err(|error| error.apply_synchronization(round, &synchronization))?;
-        self.session.get_send_log().store_transaction(&transaction)?;
-        Ok(transaction)
+        self.deduplicate_submission(transaction)
     }
 }

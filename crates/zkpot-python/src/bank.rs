@@ -100,20 +100,20 @@ impl Bank {
 
     /// Returns `model` with the seed that `submit` and `register` use for it.
     fn reuse_model(&self, py: Python, model: &Model) -> PyResult<Model> {
-        let (bank, model_file) = (self.bank.clone(), model.share_with(&self.bank));
+        let (bank, model_file) = (self.bank.clone(), model.share_with(&self.bank)?);
         let reused = run_blocking(py, move || Ok(bank.reuse_stored_model(&model_file)?))?;
         Ok(model.with_file(reused))
     }
 
     fn submit(&self, py: Python, model: &Model, timeout: Option<f64>) -> PyResult<String> {
-        let model_file = model.share_with(&self.bank);
+        let model_file = model.share_with(&self.bank)?;
         self.send_transaction(py, timeout, |bank, options| async move {
             bank.register_and_submit(&model_file, &options).await
         })
     }
 
     fn register(&self, py: Python, model: &Model) -> PyResult<String> {
-        let model_file = model.share_with(&self.bank);
+        let model_file = model.share_with(&self.bank)?;
         self.send_transaction(py, None, |bank, options| async move {
             bank.register_once(&model_file, &options).await
         })

@@ -43,21 +43,29 @@ pub struct Model {
     pub file: Arc<ModelFile>,
     /// The passphrase of the model's file, which every copy gets too.
     passphrase: Option<Passphrase>,
+    /// Whether the model has been loaded or saved.
+    has_file: bool,
 }
 
 impl Model {
     /// Returns the model, after making `bank` encrypt its copies if the model's file is encrypted.
-    pub fn share_with(&self, bank: &zkpot_bank::Bank) -> Arc<ModelFile> {
+    /// Without a file, the copy is a new model, which a passphrase file encrypts.
+    pub fn share_with(&self, bank: &zkpot_bank::Bank) -> Result<Arc<ModelFile>, Error> {
         let keyring = bank.get_session().get_keyring();
         if let Some(passphrase) = &self.passphrase {
             keyring.add_passphrase(passphrase.clone());
+        } else if !self.has_file
+            && !keyring.has_passphrase()
+            && let Some(passphrase) = keyring.read_passphrase_file()?
+        {
+            keyring.add_passphrase(passphrase);
         }
-        Arc::clone(&self.file)
+        Ok(Arc::clone(&self.file))
     }
 
     /// Returns `file` as a model with the same passphrase.
     pub fn with_file(&self, file: ModelFile) -> Self {
-        Self { file: file.into(), passphrase: self.passphrase.clone() }
+        Self { file: file.into(), passphrase: self.passphrase.clone(), has_file: self.has_file }
     }
 }
 
@@ -115,7 +123,7 @@ impl Model {
             let texts = model.categories.texts.clone();
             let (model_file, report) = inputs.create_model(NewModel::Imported(model))?;
             Ok((
-                Self { file: model_file.into(), passphrase: None },
+                Self { file: model_file.into(), passphrase: None, has_file: false },
                 to_json(&report),
                 validation_rows,
                 texts,
@@ -128,7 +136,7 @@ impl Model {
         let keyring = create_keyring(passphrase)?;
         run_blocking(py, move || {
             let file = read_model_file_with_keyring(&path, &keyring)?.into();
-            Ok(Self { file, passphrase: keyring.get_last_passphrase() })
+            Ok(Self { file, passphrase: keyring.get_last_passphrase(), has_file: true })
         })
     }
 
@@ -152,7 +160,11 @@ impl Model {
                 && have_equal_parameters(&stored, &file)
                 && (is_seed_replaceable || stored.get_private_model() == file.get_private_model())
             {
-                return Ok(Self { file: stored.into(), passphrase: keyring.get_last_passphrase() });
+                return Ok(Self {
+                    file: stored.into(),
+                    passphrase: keyring.get_last_passphrase(),
+                    has_file: true,
+                });
             }
             prepare_output_path(&path)?;
             let passphrase = match passphrase {
@@ -163,7 +175,7 @@ impl Model {
                 Some(passphrase) => passphrase.write_file(&*file, &path, IfExists::Fail)?,
                 None => file.write_file(&path, IfExists::Fail)?,
             }
-            Ok(Self { file, passphrase })
+            Ok(Self { file, passphrase, has_file: true })
         })
     }
 

@@ -40,7 +40,7 @@ impl SecretDirectory {
         }
     }
 
-    /// Runs any key derivation that later calls need. Once the keyring has a passphrase or its file, it
+    /// Runs any key derivation that later calls need. Once the keyring has a passphrase, it
     /// creates the identity and encrypts the existing files of type `T`.
     pub fn unlock<T: FileFormat>(&self) -> Result<(), FileError> {
         if self.identity.get().is_none()
@@ -96,7 +96,11 @@ impl SecretDirectory {
         let path = self.path.join(Self::IDENTITY_FILE);
         if !attach_path(&path, || Ok(fs::exists(&path)?))? {
             let passphrase = match self.owner_passphrase.clone() {
-                None => self.keyring.read_passphrase_file()?.or(self.keyring.get_last_passphrase()),
+                // A passphrase file that nothing has needed may be another key's, which other
+                // processes that share this directory lack.
+                None if self.keyring.has_passphrase() => {
+                    self.keyring.read_passphrase_file()?.or(self.keyring.get_last_passphrase())
+                }
                 passphrase => passphrase,
             };
             let Some(passphrase) = passphrase else { return Ok(None) };

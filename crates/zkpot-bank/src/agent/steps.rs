@@ -183,6 +183,7 @@ impl StepContext {
         bank.get_client().open_connections(round);
         let transaction = bank.load_submission(round, benchmark, &model).await?;
         drop(preparation);
+        let transaction = bank.deduplicate_submission(transaction)?;
         if reported_ids.contains(&transaction.get_header().compute_id()) {
             return Ok(StepReport::complete([]));
         }

@@ -1,0 +1,122 @@
+//! A bank's submissions and registrations against the client's mock validators.
+
+#[allow(dead_code, reason = "the client's tests use the other behaviours")]
+#[path = "../../zkpot-client/tests/client/mock.rs"]
+mod mock;
+
+use std::pin::pin;
+use std::time::Duration;
+
+use tempfile::TempDir;
+use zkpot_api::ErrorCode;
+use zkpot_bank::{Bank, OutcomeName, SendOptions, SendReport};
+use zkpot_client::get_time_ms;
+use zkpot_ledger::{Body, Registration, Round, Transaction};
+use zkpot_model::Benchmark;
+use zkpot_train::{ModelFile, SyntheticPopulation};
+
+use self::mock::{Behaviour, MockCluster, ROUND_DURATION_MS};
+
+struct Fixture {
+    cluster: MockCluster,
+    directory: TempDir,
+    models: [ModelFile; 2],
+}
+
+impl Fixture {
+    async fn new(open_round: Round) -> Self {
+        let population = SyntheticPopulation::new(1, 4).unwrap();
+        let benchmark = population.generate_benchmark(0, 200, Benchmark::PUBLIC_SALT).unwrap();
+        let cluster = MockCluster::start_with(open_round, |consortium| {
+            consortium.settings.schema_digest = benchmark.get_schema().get_digest().into();
+            consortium.settings.schedule[0].digest = benchmark.get_digest().into();
+        })
+        .await;
+        cluster.lock_ledger().benchmark = Some(benchmark.into());
+        let directory = tempfile::tempdir().unwrap();
+        cluster.open_session(&directory);
+        let models = [0, 1].map(|index| population.train_bank_model(index, &[], 0).unwrap());
+        Self { cluster, directory, models }
+    }
+
+    fn open_bank(&self) -> Bank {
+        Bank::open(&self.directory.path().join("bank.toml")).unwrap()
+    }
+}
+
+/// Suspends the submission of `first` at its proof, until that of `second` is complete.
+async fn overlap_submissions(
+    first: (&Bank, &ModelFile),
+    second: (&Bank, &ModelFile),
+) -> [SendReport; 2] {
+    let (sender, mut events) = tokio::sync::mpsc::unbounded_channel();
+    let (resume_sender, resume_receiver) = std::sync::mpsc::channel::<()>();
+    let resume_receiver = std::sync::Mutex::new(resume_receiver);
+    let bank = first.0.clone().with_progress(move |event| {
+        sender.send(event).unwrap();
+        resume_receiver.lock().unwrap().recv().unwrap_err();
+    });
+    let options = SendOptions::default();
+    let mut suspended = pin!(bank.submit_model(first.1.get_private_model(), &options));
+    tokio::select! {
+        result = &mut suspended => panic!("expected a proof, got {result:?}"),
+        _ = events.recv() => drop(resume_sender),
+    }
+    let submission = second.0.submit_model(second.1.get_private_model(), &options);
+    let report = tokio::time::timeout(Duration::from_secs(30), submission).await.unwrap();
+    let reports = [suspended.await.unwrap(), report.unwrap()];
+    assert!(reports.iter().all(|report| report.outcome == OutcomeName::Saved), "{reports:?}");
+    reports
+}
+
+#[tokio::test]
+async fn a_delayed_submission_does_not_delay_that_of_another_model() {
+    let fixture = Fixture::new(1).await;
+    let (bank, [first, second]) = (fixture.open_bank(), &fixture.models);
+    let [first, second] = overlap_submissions((&bank, first), (&bank, second)).await;
+    assert_ne!(first.header, second.header);
+}
+
+#[tokio::test]
+async fn overlapping_processes_make_one_submission_of_a_model() {
+    let fixture = Fixture::new(1).await;
+    let (banks, model) = ([fixture.open_bank(), fixture.open_bank()], &fixture.models[0]);
+    let [first, second] = overlap_submissions((&banks[0], model), (&banks[1], model)).await;
+    assert_eq!(first.header.compute_id(), second.header.compute_id());
+}
+
+#[tokio::test]
+async fn a_registration_that_cannot_compete_does_not_raise_the_sequence_number() {
+    let fixture = Fixture::new(1).await;
+    let (bank, consortium) = (fixture.open_bank(), fixture.cluster.get_consortium());
+    let (key, chain_id) = (&consortium.bank_keys[0], fixture.cluster.genesis.chain_id);
+    let send_log = bank.get_session().get_send_log();
+    for (round, is_unanswered) in [(2, false), (25, true)] {
+        let sequence_number = get_time_ms() + (round - 1) * ROUND_DURATION_MS;
+        let body = Body::Registration(Registration { sequence_number, commitment: [7; 32].into() });
+        let transaction = Transaction::sign(key, chain_id, round, body, Default::default());
+        send_log.store_transaction(&transaction).unwrap();
+        if is_unanswered {
+            let path = send_log.get_transaction_path(transaction.get_header());
+            std::fs::write(path.with_extension("0.unanswered"), "").unwrap();
+        }
+    }
+    let report = bank.register_model(&fixture.models[0], &SendOptions::default()).await.unwrap();
+    assert!(report.header.body.get_registration().unwrap().sequence_number <= get_time_ms());
+}
+
+#[tokio::test]
+async fn only_a_receipt_shows_that_a_submission_has_expired() {
+    let fixture = Fixture::new(60).await;
+    let (bank, options) = (fixture.open_bank(), SendOptions::default());
+    let transaction =
+        fixture.cluster.get_consortium().sign_submission(0, 1, 90, Default::default());
+    let send_log = bank.get_session().get_send_log();
+    send_log.store_transaction(&transaction).unwrap();
+    let refusing = Behaviour::Refusing(ErrorCode::InvalidSignature);
+    for (behaviour, is_kept) in [(refusing, true), (Behaviour::Honest, false)] {
+        fixture.cluster.set_behaviours(&[behaviour; 7]);
+        bank.register_model(&fixture.models[0], &options).await.unwrap();
+        assert_eq!(send_log.get_transaction_path(transaction.get_header()).exists(), is_kept);
+    }
+}
