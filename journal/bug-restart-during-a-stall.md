@@ -1,14 +1,22 @@
-# A short restart during a long stall counted as a long outage
+# A short restart during a long stall counts as a long outage
 
 **Found by** an independent, model-run test of the core.
 
 **Symptom.** Two of four validators were down for 11 minutes. A third restarted for a second, and one of the two returned. The connected quorum stayed `recovering`.
 
-**Cause.** The lag counted from the stalled round's deadline, also for a validator that had run throughout.
+**Cause.** The lag counts from the stalled round's deadline, also for a validator that had run throughout.
 
-**Fix.** While a round is overdue, a member that suspects no rollback appends the time to that round's journal every 10 s, and the lag counts from the last such time.
-A snapshot has the time at which it was taken, so its lag is still its age. A validator that waits under R8 or R9 stores nothing, so restarts do not shorten the wait. A stored time after the start is ignored.
+**Status.** Open. The quorum continues once all validators answer, or with `zkpot validator confirm`.
 
-**Cost.** One small write every 10 s during a stall. The journal has a new kind of entry, `ActiveTime`, which release 0.3 cannot decode.
+**Failed fix.** A validator stored the time every 10 s of a stall, and counted its lag from the last such time. That [lost reported rounds](bug-snapshots-from-a-stall.md), and was undone.
 
-**Tests.** `a_restart_during_a_long_stall_is_a_short_outage`, and `snapshots_from_a_stall_wait_after_a_long_outage` for the safety.
+**Why no fix keeps rule R9's guarantee.** Take validators A to D, and a stall of over 10 minutes in which A and B run and hear nothing from C and D.
+
+1. C and D are down. B restarts, and C returns.
+2. C and D are only cut off, and C's disk was snapshotted when the stall began. B's disk is snapshotted, and B loses its link to A, reaches C and D, and reports the round with them.
+   Then B and C start on their snapshots, and D is down.
+
+A, B and C have the same disks, clocks and messages in both executions, so a rule that continues in the first decides a reported round again in the second. Rule R9 waits in both.
+This also rules out shortening the lag only if a peer that kept running answers, because A is such a peer.
+
+**Test.** `a_restart_during_a_long_stall_is_a_short_outage` is expected to fail.

@@ -81,6 +81,9 @@ pub enum Message {
     Restored(BootId),
     /// It precedes the sender's own answer to the recipient, on the same connection.
     AnswerContext(AnswerContext),
+    /// The direct answer of a sender that is provisional or knows that its clock is early. It is safe
+    /// only with its [`AnswerContext`], so a link that drops the context drops this answer too.
+    EarlyRecoveryAnswer(Box<RecoveryAnswer>, Signature),
     /// Asks which states the recipient can confirm.
     StateQuery(StateQuery) = 20,
     /// The query's challenge, and the hashes of the sender's last records that meet its conditions.
@@ -108,7 +111,7 @@ impl Message {
             | Self::Snapshot(_)
             | Self::HistoryRequest(..)
             | Self::History(_) => 4,
-            Self::AnswerContext(_) => 5,
+            Self::AnswerContext(_) | Self::EarlyRecoveryAnswer(..) => 5,
             _ => WIRE_VERSION,
         }
     }
@@ -141,6 +144,7 @@ impl Message {
             | Self::History(_)
             | Self::Transactions(..)
             | Self::AnswerContext(_)
+            | Self::EarlyRecoveryAnswer(..)
             | Self::RecoveryAnswer(..) => TrafficClass::CatchUp,
         }
     }

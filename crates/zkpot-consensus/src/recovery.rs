@@ -11,7 +11,7 @@ use zkpot_ledger::{
 
 use crate::clock::Backoff;
 use crate::context::{Context, InvalidMessage};
-use crate::rollback::{AnswerTimes, RollbackGuard};
+use crate::rollback::{AnswerTimes, RollbackGuard, is_clock_early};
 use crate::round::{OpenRound, OpenRounds};
 use crate::{AnswerContext, Message, RecoveryAnswer, RecoveryRequest, RoundSummary, Timestamp};
 
@@ -290,9 +290,13 @@ pub(crate) fn serve_request(
             let message = Message::AnswerContext(AnswerContext { wall_ms, is_provisional });
             context.effects.send_when_durable([peer], message);
         }
-        context
-            .effects
-            .send_when_durable([peer], Message::RecoveryAnswer(answer.into(), signature));
+        let is_early = is_provisional || is_clock_early(&rounds.get_next().scope, context);
+        let message = if is_direct && is_early {
+            Message::EarlyRecoveryAnswer(answer.into(), signature)
+        } else {
+            Message::RecoveryAnswer(answer.into(), signature)
+        };
+        context.effects.send_when_durable([peer], message);
     } else if is_direct
         && context.peers.is_reachable(&request.responder)
         && context.charge_request(peer)

@@ -387,7 +387,8 @@ impl Replica {
                     .iter_mut()
                     .for_each(|state| state.set_answer_context(peer, answer_context));
             }
-            Message::RecoveryAnswer(answer, signature) => {
+            Message::RecoveryAnswer(answer, signature)
+            | Message::EarlyRecoveryAnswer(answer, signature) => {
                 answer.check_length(&self.rounds)?;
                 if answer.request.requester != context.own_key {
                     recovery::relay_answer(peer, (*answer, signature), &mut self.rounds, context)?;
@@ -537,7 +538,6 @@ impl Replica {
         if is_stored {
             let may_finish = !is_seeking_state;
             self.recovery.take_if(|state| state.try_finish(may_finish, guard, rounds, context));
-            guard.store_active_time(&rounds.get_next().scope, context);
         }
         let has_new_limit = self.update_signing_limit();
         let has_recovered = self.context.is_recovering && self.get_recovered_round() > final_round;

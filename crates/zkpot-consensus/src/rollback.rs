@@ -15,13 +15,11 @@ use crate::context::Context;
 use crate::round::RoundScope;
 use crate::timer::Timer;
 use crate::timestamp::convert_to_ms;
-use crate::{DataOrigin, DurableState, JournalEntry, RollbackSuspicion, Timestamp};
+use crate::{DataOrigin, DurableState, RollbackSuspicion, Timestamp};
 
 /// A validator with a longer lag waits for the absent ones without a timeout. It exceeds a reboot,
 /// and is less than a restore of a quorum takes.
 const MAX_RESTART_LAG: Duration = Duration::from_secs(10 * 60);
-/// The interval of [`JournalEntry::ActiveTime`] while a round is overdue.
-const ACTIVE_TIME_INTERVAL_MS: u64 = 10_000;
 
 /// The responders of the complete answers. A direct answer has its monotonic time of arrival, with
 /// the responder's wall clock.
@@ -40,15 +38,14 @@ pub(crate) struct RollbackGuard {
     started_at: Duration,
     /// How long the data directory had been in use at `started_at`.
     directory_age: Duration,
-    /// The last wall time before `started_at` at which this validator suspected no rollback.
-    previous_active_ms: u64,
-    stored_active_ms: u64,
     /// Whether a round has become final after its deadline by the own clock, outside a recovery.
     is_clock_confirmed: bool,
     /// From this time on, a peer of wire version 4 has adopted a jump that it had with this validator.
     peers_settled_at: Duration,
     /// The earliest wall time of an answer that counts for rule R9.
     min_answer_ms: u64,
+    /// Whether only the clock of an answer shows a long outage, and so keeps rule R8 waiting.
+    is_lag_disputed: bool,
     /// A final round and its validators.
     last_validators: Option<(Round, Vec<PublicKey>)>,
     /// The peers that have replied `Restored`.
@@ -63,10 +60,6 @@ impl RollbackGuard {
             DataOrigin::Restored => (true, Duration::ZERO),
             DataOrigin::Empty { age } => (true, age),
         };
-        let active_ms = state.journal.iter().rev().find_map(|(_, entry)| match entry {
-            JournalEntry::ActiveTime(wall_ms) => Some(*wall_ms),
-            _ => None,
-        });
         Self {
             is_restored,
             is_provisional: is_restored
@@ -76,12 +69,10 @@ impl RollbackGuard {
             max_reported_round: state.max_reported_round,
             started_at: now.monotonic,
             directory_age,
-            // After a later time, one of the two readings is wrong.
-            previous_active_ms: active_ms.filter(|wall_ms| *wall_ms <= now.wall_ms).unwrap_or(0),
-            stored_active_ms: active_ms.unwrap_or(0),
             is_clock_confirmed: false,
             peers_settled_at: now.monotonic,
             min_answer_ms: 0,
+            is_lag_disputed: false,
             last_validators: None,
             restored_peers: BTreeSet::new(),
             suspicion: None,
@@ -107,7 +98,8 @@ impl RollbackGuard {
 
     /// Returns whether a later answer of the responder could count where that of `time` does not.
     pub fn needs_later_answer(&self, time: Option<Timestamp>) -> bool {
-        self.suspicion.is_some() && time.is_none_or(|time| time.wall_ms < self.min_answer_ms)
+        self.suspicion.is_some()
+            && time.is_none_or(|time| self.is_lag_disputed || time.wall_ms < self.min_answer_ms)
     }
 
     /// Returns whether rule R8 lacks the validators of the last final round, `final_round`.
@@ -143,6 +135,14 @@ impl RollbackGuard {
         let expected_ms = previous.project_to(now).wall_ms;
         let has_jumped =
             wall_ms.saturating_sub(expected_ms) > convert_to_ms(context.parameters.max_clock_skew);
+        // Rule R9: a process that is resumed from a snapshot of its memory sees no start.
+        let is_resumed = is_long_gap(previous.wall_ms, wall_ms, scope);
+        if is_resumed {
+            self.directory_age += now - self.started_at;
+            self.started_at = now;
+            self.peers_settled_at = now + context.parameters.clock_jump_delay;
+            self.is_confirmed &= context.is_recovering;
+        }
         if self.is_provisional {
             let start_ms = scope.rules.get_configuration().timing.start_time_ms;
             let remaining_time = Duration::from_millis(start_ms.saturating_sub(wall_ms));
@@ -153,37 +153,21 @@ impl RollbackGuard {
             self.is_provisional = !was_early && wall_ms < start_ms;
             self.is_restored = was_early || self.is_provisional;
             self.suspicion = was_early.then_some(RollbackSuspicion::Restored);
-            return was_early;
+            if !is_resumed {
+                return was_early;
+            }
         }
-        if context.is_recovering {
-            return false;
+        let must_recover = is_resumed
+            || has_jumped
+                && !context.is_recovering
+                && !self.is_clock_confirmed
+                && !self.is_confirmed
+                && !self
+                    .has_waited(self.compute_lag(scope, context.clock.get_timestamp()), context);
+        if must_recover {
+            self.suspicion.get_or_insert(RollbackSuspicion::MissedDeadline);
         }
-        if is_long_gap(previous.wall_ms, wall_ms, scope) {
-            // Rule R9: a process that is resumed from a snapshot of its memory sees no start.
-            (self.started_at, self.previous_active_ms) = (now, previous.wall_ms);
-            self.peers_settled_at = now + context.parameters.clock_jump_delay;
-            self.is_confirmed = false;
-        } else if !has_jumped
-            || self.is_clock_confirmed
-            || self.is_confirmed
-            || self.has_waited(self.compute_lag(scope, context), context)
-        {
-            return false;
-        }
-        self.suspicion = Some(RollbackSuspicion::MissedDeadline);
-        true
-    }
-
-    /// Stores the wall time while the round of `scope` is overdue, so that the lag of the next start
-    /// excludes the stall (rule R9).
-    pub fn store_active_time(&mut self, scope: &RoundScope, context: &mut Context) {
-        let (wall_ms, deadline_ms) = (context.clock.get_wall_ms(), scope.get_deadline_ms());
-        let age_ms = wall_ms.max(deadline_ms).abs_diff(self.stored_active_ms.max(deadline_ms));
-        if self.suspicion.is_none() && scope.is_in_committee() && age_ms >= ACTIVE_TIME_INTERVAL_MS
-        {
-            self.stored_active_ms = wall_ms;
-            scope.write_journal(JournalEntry::ActiveTime(wall_ms), context);
-        }
+        must_recover
     }
 
     /// `scope` is the next round's.
@@ -193,7 +177,7 @@ impl RollbackGuard {
         scope: &RoundScope,
         context: &mut Context,
     ) {
-        let lag = self.compute_lag(scope, context);
+        let lag = self.compute_lag(scope, context.clock.get_timestamp());
         context.clock.set_timer(Timer::Recovery, self.peers_settled_at);
         context.clock.set_timer(Timer::Recovery, self.started_at + lag);
         let Context { own_key, clock, peers, .. } = &*context;
@@ -203,7 +187,15 @@ impl RollbackGuard {
 
         // Rule R8 [M]. If exactly a quorum is restored, the f others are all that is left to ask.
         let has_replied = |key: &PublicKey| is_counted(key) || self.restored_peers.contains(key);
-        let accepts_fewer = lag <= MAX_RESTART_LAG && scope.validators.iter().all(has_replied);
+        // The own clock may be early, so the clocks of the direct answers must confirm a short lag.
+        let answer_lag =
+            answers.values().flatten().map(|time| self.compute_lag(scope, *time)).max();
+        let is_lag_confirmed = answer_lag.is_some_and(|lag| lag <= MAX_RESTART_LAG);
+        let may_accept_fewer = lag <= MAX_RESTART_LAG
+            && !is_clock_early(scope, context)
+            && scope.validators.iter().all(has_replied);
+        let accepts_fewer = may_accept_fewer && is_lag_confirmed;
+        self.is_lag_disputed = self.is_restored && may_accept_fewer && !is_lag_confirmed;
         let min_answer_count = if accepts_fewer { fault_limit.max(1) } else { fault_limit + 1 };
         if self.is_restored && !self.is_provisional {
             self.is_restored = scope.count_validators(has_answered) < min_answer_count
@@ -243,10 +235,10 @@ impl RollbackGuard {
         context.clock.get_timestamp().project_to(self.started_at).wall_ms
     }
 
-    /// Returns for how long before its start this validator was absent from the overdue round of `scope`.
-    fn compute_lag(&self, scope: &RoundScope, context: &Context) -> Duration {
-        let gap_start_ms = scope.get_deadline_ms().max(self.previous_active_ms);
-        Duration::from_millis(self.compute_start_ms(context).saturating_sub(gap_start_ms))
+    /// Returns how long the round of `scope` had been closed at the start, by the clock that gave `time`.
+    fn compute_lag(&self, scope: &RoundScope, time: Timestamp) -> Duration {
+        let start_ms = time.project_to(self.started_at).wall_ms;
+        Duration::from_millis(start_ms.saturating_sub(scope.get_deadline_ms()))
     }
 
     /// Returns whether the wait for absent validators after `lag` has timed out (rule R9).
@@ -276,6 +268,15 @@ impl RollbackGuard {
             && !keys.contains(&context.own_key)
             && keys.iter().filter(has_confirmed).count() >= get_quorum_size(keys.len())
     }
+}
+
+/// Returns whether the last final record proves that the own clock is early, by more than
+/// `max_clock_skew`. `scope` is the next round's.
+pub(crate) fn is_clock_early(scope: &RoundScope, context: &Context) -> bool {
+    let final_round = scope.get_round() - 1;
+    let deadline_ms = scope.rules.get_configuration().timing.get_deadline_ms(final_round);
+    let skew_ms = convert_to_ms(context.parameters.max_clock_skew);
+    final_round > 0 && context.clock.get_wall_ms().saturating_add(skew_ms) < deadline_ms
 }
 
 /// Returns whether adopting the current jump of the clock would start a recovery (rules R9 and W3).

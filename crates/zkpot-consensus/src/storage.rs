@@ -74,8 +74,6 @@ pub enum JournalEntry {
     InvalidAdmission(Round, TransactionId),
     /// The host's two verifiers disagree on this transaction of this round (rule P4).
     DisputedProof(Round, TransactionId),
-    /// At this Unix time in milliseconds, the validator was running and suspected no rollback (rule R9).
-    ActiveTime(u64),
 }
 
 /// How far the work that follows finalization has come.

@@ -54,6 +54,7 @@ impl MessageKind {
             Message::TransactionRequest(..) | Message::Transactions(..) => Self::Transactions,
             Message::RecoveryRequest(_)
             | Message::RecoveryAnswer(..)
+            | Message::EarlyRecoveryAnswer(..)
             | Message::AnswerContext(_)
             | Message::Restored(_) => Self::Recovery,
         }

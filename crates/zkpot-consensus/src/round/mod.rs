@@ -279,9 +279,7 @@ impl OpenRound {
             JournalEntry::BallotCertificate(certificate) => {
                 decider.ballots.insert_certificate(certificate)
             }
-            JournalEntry::InvalidAdmission(..)
-            | JournalEntry::DisputedProof(..)
-            | JournalEntry::ActiveTime(_) => {}
+            JournalEntry::InvalidAdmission(..) | JournalEntry::DisputedProof(..) => {}
         }
     }
 

@@ -4,8 +4,8 @@
 use std::sync::Arc;
 
 use zkpot_consensus::{
-    BallotCertificate, Heartbeat, HistoryPage, IdSet, Message, RecoveryAnswer, RecoveryRequest,
-    RoundMessage,
+    AnswerContext, BallotCertificate, Heartbeat, HistoryPage, IdSet, Message, RecoveryAnswer,
+    RecoveryRequest, RoundMessage,
 };
 use zkpot_ledger::claims::Finalize;
 use zkpot_ledger::{
@@ -160,6 +160,12 @@ fn send_forgeries(cluster: &mut Cluster, history: &ForgedHistory, step: u64) {
             requests.iter().filter_map(|(_, _, request)| history.forge_reply(host, request));
         let unrequested = step.is_multiple_of(5).then(|| history.list_unrequested_messages(step));
         for message in unrequested.into_iter().flatten().chain(replies) {
+            if matches!(message, Message::RecoveryAnswer(..)) {
+                // Without a context, the victim discards the answer as provisional.
+                // The latest possible clock makes the answer count for rule R9.
+                let context = AnswerContext { wall_ms: u64::MAX, is_provisional: false };
+                cluster.impersonate_validator(host, VICTIM, Message::AnswerContext(context));
+            }
             cluster.impersonate_validator(host, VICTIM, message);
         }
     }
