@@ -28,7 +28,10 @@ class ProofError(ZkpotError):
 
 
 class RefusedError(ZkpotError):
-    """The transaction is not in the ledger. `code` is an `error_code` of `zkpot submit`."""
+    """No attempt from this state directory has put the transaction in the ledger, or ever will.
+
+    `code` is an `error_code` of `zkpot submit`.
+    """
 
     def __init__(self, message: str, round: int, code: str) -> None:
         super().__init__(message, round, code)

@@ -184,6 +184,11 @@ impl TestCluster {
         self.clock.closed_round.store(round, Ordering::SeqCst);
     }
 
+    /// Returns the round that is open by the clock.
+    pub fn get_open_round(&self) -> Round {
+        self.clock.closed_round.load(Ordering::SeqCst) + 1
+    }
+
     /// Ends `round`, and returns its record once every running validator reports the same one.
     pub fn finalize_round(&self, round: Round) -> FinalRecord {
         self.pass_deadline(round);

@@ -74,7 +74,19 @@ impl TestCluster {
         index: usize,
         build_request: impl Fn(usize) -> DirectRequest,
     ) -> Result<Vec<DirectResponse>, RequestError> {
-        let mut responses = vec![self.send_direct(index, &build_request(index))?];
+        let mut result = None;
+        super::wait_until(|| {
+            let request = build_request(index);
+            let code = result
+                .insert(self.send_direct(index, &request))
+                .as_ref()
+                .err()
+                .and_then(RequestError::get_code);
+            // A validator can report a round before it has adopted the test clock's jump (rule W1).
+            code != Some(ErrorCode::RoundNotOpen)
+                || request.get_round() != self.get_open_round()
+        });
+        let mut responses = vec![result.expect("the request was sent")?];
         let is_included = matches!(responses[0], DirectResponse::Included(_));
         let count =
             if is_included { 1 } else { get_quorum_size(self.consortium.validator_keys.len()) };
