@@ -13,3 +13,6 @@ in the extractor that all such routes share.
 **Tests.** `the_curator_of_a_scheduled_holdout_loses_its_access_once_that_is_replaced` and `a_removed_banks_long_polls_return_no_record_after_its_last_round`.
 
 **Cost.** A curator whose only role was a past scheduled holdout must be added as an auditor to keep reading.
+
+**Regression.** A second model-run test found that the first fix counted the removed curator of a rolling holdout as a member while that holdout was in force. Only entries of the schedule count now.
+The end of `votes_for_the_release_of_a_rolling_holdout_only_once_it_holds_the_rows` shows it.

@@ -13,3 +13,6 @@ its upload began well before the deadline.
 **Tests.** `a_notice_lapses_if_its_client_pauses_or_trickles_the_request` and `a_handshake_does_not_time_out_while_the_api_threads_are_blocked`.
 
 **Cost.** A few readings of the clock for each read of a socket.
+
+**Long polls.** A second model-run test kept a notice alive on a long poll, during which input is not read, so that no pause was charged. A long poll of over 2 s now ends the notice.
+`a_notice_lapses_during_a_long_poll` shows it.

@@ -6,9 +6,13 @@
 
 **Cause.** An unanswered handshake or request counted as a possible vote until T + S, so the bank renewed its other votes until then.
 
-**Fix.** The bank stops renewing while a quorum needs a validator that has been silent for the request timeout, since at least 2.4 s before the deadline. It neither withdraws nor gives up.
+**Fix.** From T + 2 s on, the bank stops renewing while a quorum needs a validator that has been silent for the request timeout, since at least 2.4 s before the deadline. It neither withdraws nor gives up.
 A validator that is only slow has that request on time, so rule S2 keeps the round open without renewals. They resume with its answer.
 
 **Tests.** `votes_are_not_renewed_for_validators_that_have_been_silent_since_before_the_deadline`.
 
-**Cost.** None. A bank that starts within the last 2.4 s still renews until T + S, because a slow validator may then need witnesses.
+**Cost.** Such a bank still delays the record until T + 7 s at most. A validator that first gets the request between T and T + 2 s, after 10 s of silence, may have only 3 s to answer.
+A bank that starts within the last 2.4 s still renews until T + S, because a slow validator may then need witnesses.
+
+**Regression.** The first fix also stopped before the deadline. A second model-run test held a bank's links to two of four validators until T + 0.7 s, and its submission was lost, although rule A2
+accepts it until T + 2 s. The test now requires renewals until then.

@@ -12,3 +12,10 @@ and stays only if it is over twice as fast.
 **Tests.** `fetches_a_file_whose_chunks_take_longer_than_their_first_timeout`, and the simulated downloads in `benchmarks/download.rs`.
 
 **Cost.** A download that takes over 5 s uses up to about three times the traffic. Each source has a temporary file, so faulty peers can each occupy the disk space of one benchmark until it ends.
+
+**Regression.** A second model-run test made all peers share one link of 2.5 Mbit/s. Each trial slowed the others, so chunks were requested again and trials accumulated: 135 s instead of 22 s.
+A timeout is now at least 5 s for each source, and a trial that slows a source down postpones the next one to 20 s after its start. Faulty peers can imitate that, and each delay a download by 20 s.
+`trials_at_most_double_the_time_of_a_download_over_a_shared_link` shows it.
+
+**Open.** Trials still congest a shared link below 1.7 Mbit/s, on which a chunk takes over 5 s and release 0.3 gets no file either. A test that is expected to fail shows it at 1 Mbit/s.
+Timeouts that follow the last chunk's duration did not cure it.

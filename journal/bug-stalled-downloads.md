@@ -14,3 +14,6 @@ Releasing the permit of a silent source was rejected: a faulty source can trickl
 **Tests.** `ten_trickling_validators_hide_neither_a_benchmark_nor_its_absence` and `a_download_that_stalls_before_or_within_its_body_fails_within_half_a_minute`.
 
 **Cost.** An audit's download that takes over 30 s starts again in chunks.
+
+**Regression.** A second model-run test found that an outage of 60 s then failed `audit`: the stall ended the download, and each validator was asked only once. A read that has stalled is now
+repeated for 3 minutes while at most f validators answer, which also covers records and states. `a_whole_download_is_repeated_after_an_outage_of_up_to_three_minutes` shows it.

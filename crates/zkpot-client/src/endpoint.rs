@@ -29,8 +29,9 @@ use zkpot_submission::sanitize_text;
 use zkpot_tls::Identity;
 
 pub(crate) use self::direct::ChannelLease;
-use crate::connection::{Channel, Connection, ConnectionPool, STALL_TIMEOUT};
+use crate::connection::{Channel, Connection, ConnectionPool, STALL_TIMEOUT, describe_stall};
 use crate::download::Resource;
+use crate::query::is_network_error;
 use crate::reads::REPORT_WAIT;
 use crate::{Connector, RequestError, TcpConnector};
 
@@ -460,16 +461,25 @@ impl Endpoint {
             let exchange = self.send_request(connection, request.clone(), limits);
             tokio::time::timeout(timeout, exchange)
         };
+        let mut has_stalled = false;
         if let Some(connection) = self.pool.take_idle_connection() {
             match send_request(connection).await.map_err(report_timeout).flatten() {
                 // The validator may have closed the idle connections, or a firewall may have dropped them.
-                Err(RequestError::Unanswered(_)) if request.method().is_idempotent() => {
+                Err(error @ RequestError::Unanswered(_)) if request.method().is_idempotent() => {
+                    has_stalled = error == describe_stall();
                     self.pool.close_idle_connections();
                 }
                 result => return result,
             }
         }
-        send_request(self.pool.open_connection().await?).await.map_err(report_timeout)?
+        let result = match self.pool.open_connection().await {
+            Ok(connection) => send_request(connection).await.map_err(report_timeout).flatten(),
+            Err(error) => Err(error),
+        };
+        // The caller waits for the end of an outage only after a stall.
+        result.map_err(|error| {
+            if has_stalled && is_network_error(&error) { describe_stall() } else { error }
+        })
     }
 
     async fn send_request(

@@ -6,10 +6,12 @@ use std::time::Duration;
 use futures::stream::FuturesUnordered;
 use futures::{StreamExt, TryFutureExt};
 use rand::seq::SliceRandom;
-use tokio::time::{Instant, sleep_until};
+use tokio::time::{Instant, sleep, sleep_until};
 use zkpot_api::ErrorCode;
 use zkpot_ledger::{ChainError, RecordHash, Round, Threshold, get_quorum_size};
 
+use crate::connection::describe_stall;
+use crate::download::{PROGRESS_TIMEOUT, RETRY_DELAY};
 use crate::reads::HEDGE_DELAY;
 use crate::{Client, Endpoint, RequestError};
 
@@ -223,7 +225,8 @@ impl Client {
         self.query_in_order(&self.order_endpoints(), resource, min_hedge_delay, fetch).await
     }
 
-    /// Like [`Client::query_any`], but asks `endpoints` in their order.
+    /// Like [`Client::query_any`], but asks `endpoints` in their order. After a stalled download, it
+    /// asks again for [`PROGRESS_TIMEOUT`] while at most f validators are reachable.
     pub(crate) async fn query_in_order<T, F: Future<Output = Result<T, RequestError>>>(
         &self,
         endpoints: &[Arc<Endpoint>],
@@ -231,6 +234,31 @@ impl Client {
         min_hedge_delay: Duration,
         fetch: impl Fn(Arc<Endpoint>) -> F,
     ) -> Result<T, ReadError> {
+        let mut end_time = None;
+        loop {
+            let failures = match Self::query_each_once(endpoints, min_hedge_delay, &fetch).await {
+                Ok(answer) => return Ok(answer),
+                Err(failures) => failures,
+            };
+            if failures.iter().any(|(_, cause)| *cause == describe_stall()) {
+                end_time.get_or_insert_with(|| Instant::now() + PROGRESS_TIMEOUT);
+            }
+            let answer_count =
+                failures.iter().filter(|(_, cause)| !is_network_error(cause)).count();
+            if Threshold::OneCorrect.is_reached(answer_count, endpoints.len())
+                || end_time.is_none_or(|time| Instant::now() >= time)
+            {
+                return Err(summarize_failures(resource, failures));
+            }
+            sleep(RETRY_DELAY).await;
+        }
+    }
+
+    async fn query_each_once<T, F: Future<Output = Result<T, RequestError>>>(
+        endpoints: &[Arc<Endpoint>],
+        min_hedge_delay: Duration,
+        fetch: &impl Fn(Arc<Endpoint>) -> F,
+    ) -> Result<T, Vec<Failure>> {
         let response_time = endpoints[0].get_response_time().unwrap_or_default();
         let mut hedge_delay = (min_hedge_delay + 2 * response_time).min(MAX_HEDGE_DELAY);
         let measure = |endpoint: Arc<Endpoint>| {
@@ -270,7 +298,7 @@ impl Client {
             };
             requests.extend(unasked.by_ref().take(additional_count));
         }
-        Err(summarize_failures(resource, failures))
+        Err(failures)
     }
 }
 
@@ -315,6 +343,10 @@ fn summarize_failures(resource: String, failures: Vec<Failure>) -> ReadError {
     } else {
         ReadError::Failed { resource, validator, cause }
     }
+}
+
+pub(crate) fn is_network_error(error: &RequestError) -> bool {
+    matches!(error, RequestError::NotSent(_) | RequestError::Unanswered(_))
 }
 
 pub(crate) fn is_absence(error: &RequestError) -> bool {

@@ -101,9 +101,11 @@ impl LedgerView {
         let (configurations, next_round) = (self.get_configurations(), self.ledger.get_round() + 1);
         let current = self.ledger.get_benchmark(next_round).map(|benchmark| benchmark.scheduled);
         let entries = configurations.iter().flat_map(|configuration| &configuration.schedule);
-        let pending = entries.filter(|entry| entry.first_round > next_round);
+        // `current` can also be a rolling holdout, whose curator counts only while it is named.
+        let mut active =
+            entries.filter(|entry| entry.first_round > next_round || Some(**entry) == current);
         configurations.iter().any(|configuration| configuration.is_named_participant(key))
-            || pending.chain(&current).any(|entry| {
+            || active.any(|entry| {
                 matches!(entry.evaluation, Evaluation::Holdout { curator, .. } if curator == *key)
             })
     }

@@ -180,11 +180,14 @@ impl Recipient {
 
     /// Rule B5: returns whether it has not answered, within the timeout, what was on time by any correct
     /// clock. If it is only slow, it keeps the round open itself (rule S2), so no renewal has to.
+    /// Until `first_contact_end_time`, a delayed request can still arrive and need witnesses (rule A2).
     pub fn is_silent(&self, context: &Context) -> bool {
         let Context { now, schedule, .. } = *context;
-        self.silence_start_time.is_some_and(|time| {
-            schedule.is_on_time_at(time + MAX_CLOCK_SKEW) && now >= time + schedule.request_timeout
-        })
+        now >= schedule.first_contact_end_time
+            && self.silence_start_time.is_some_and(|time| {
+                schedule.is_on_time_at(time + MAX_CLOCK_SKEW)
+                    && now >= time + schedule.request_timeout
+            })
     }
 
     /// Returns when a poll yields a command, unless another input comes first.

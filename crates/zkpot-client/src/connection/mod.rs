@@ -94,8 +94,9 @@ impl Connection {
         let response = sender.send_request(request.map(Full::new));
         let mut exchange = std::pin::pin!(async {
             let response = match header_timeout {
-                Some(duration) => (timeout(duration, response).await)
-                    .map_err(|_| RequestError::Unanswered(format!("timeout of {duration:?}")))?,
+                Some(duration) => {
+                    timeout(duration, response).await.map_err(|_| describe_stall())?
+                }
                 None => response.await,
             };
             let (parts, body) = response.map_err(describe_interruption)?.into_parts();
@@ -133,8 +134,7 @@ async fn read_body(mut body: Incoming, max_length: usize) -> Result<Vec<u8>, Req
     };
     check_length(body.size_hint().lower())?;
     let mut bytes = Vec::new();
-    let report_stall =
-        |_| RequestError::Unanswered(format!("timeout of {STALL_TIMEOUT:?} within the body"));
+    let report_stall = |_| describe_stall();
     while let Some(frame) = timeout(STALL_TIMEOUT, body.frame()).await.map_err(report_stall)? {
         let chunk = frame.map_err(describe_interruption)?.into_data().unwrap_or_default();
         check_length((bytes.len() + chunk.len()) as u64)?;
@@ -146,4 +146,9 @@ async fn read_body(mut body: Incoming, max_length: usize) -> Result<Vec<u8>, Req
 fn describe_root_cause(error: &dyn Error) -> String {
     let causes = std::iter::successors(Some(error), |&cause| cause.source());
     sanitize_text(&causes.last().map(ToString::to_string).unwrap_or_default())
+}
+
+/// Returns the error of a response that has exceeded [`STALL_TIMEOUT`].
+pub(crate) fn describe_stall() -> RequestError {
+    RequestError::Unanswered(format!("timeout of {STALL_TIMEOUT:?} for the response's next byte"))
 }

@@ -22,6 +22,7 @@ use zkpot_ledger::{BenchmarkDigest, FinalHeader, FinalRecord, Round, Verified};
 use zkpot_model::Benchmark;
 
 use self::scheduler::Scheduler;
+pub(crate) use self::scheduler::{PROGRESS_TIMEOUT, RETRY_DELAY};
 use crate::reads::check_answer;
 use crate::{Client, Endpoint, ReadError, RequestError};
 

@@ -23,9 +23,9 @@ const MAX_HEDGE_DELAY: Duration = Duration::from_secs(3);
 const MAX_DUPLICATE_DELAY: Duration = Duration::from_secs(20);
 /// Longer requests save round trips, but waste more bytes on a source that sends wrong ones.
 const MAX_CHUNKS_PER_REQUEST: usize = 4;
-const RETRY_DELAY: Duration = Duration::from_secs(1);
+pub(crate) const RETRY_DELAY: Duration = Duration::from_secs(1);
 /// A download continues after an outage of all sources that is shorter than this.
-const PROGRESS_TIMEOUT: Duration = Duration::from_secs(180);
+pub(crate) const PROGRESS_TIMEOUT: Duration = Duration::from_secs(180);
 
 /// A source without a request.
 struct IdleSource {

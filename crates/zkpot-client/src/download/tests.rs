@@ -254,3 +254,61 @@ async fn ten_trickling_validators_hide_neither_a_benchmark_nor_its_absence() {
         assert!(start_time.elapsed() < Duration::from_secs(90), "{:?}", start_time.elapsed());
     }
 }
+
+/// Stalls the body of each benchmark before the end of `outage`, and opens no connection during it.
+#[derive(Debug)]
+struct InterruptedNetwork {
+    network: TricklingNetwork,
+    outage: Range<Instant>,
+}
+
+impl Connector for InterruptedNetwork {
+    fn connect<'a>(
+        &'a self,
+        validator: &'a Validator,
+        address: &'a str,
+    ) -> BoxFuture<'a, io::Result<Box<dyn ByteStream>>> {
+        Box::pin(async move {
+            if self.outage.contains(&Instant::now()) {
+                return Err(io::ErrorKind::TimedOut.into());
+            }
+            let stream = self.network.connect(validator, address).await?;
+            if Instant::now() >= self.outage.end {
+                return Ok(stream);
+            }
+            let ((reader, writer), (silent_reader, mut silent_writer)) =
+                (tokio::io::split(stream), tokio::io::duplex(1));
+            tokio::spawn(async move { silent_writer.read_u8().await });
+            let reader = reader.take(1_000).chain(silent_reader);
+            Ok(Box::new(tokio::io::join(reader, writer)) as Box<dyn ByteStream>)
+        })
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_whole_download_is_repeated_after_an_outage_of_up_to_three_minutes() {
+    let schema = FeatureSchema::new(vec![FeatureColumn::new_linear("a", 0.0, 1.0)], "b".into());
+    let benchmark =
+        Benchmark::new(schema.unwrap(), [0; 32], vec![0; 999], vec![true; 999]).unwrap();
+    let mut consortium = TestConsortium::new(1, 4, 1);
+    for validator in &mut consortium.settings.validators {
+        validator.api_url = validator.api_url.replace("https:", "http:");
+    }
+    // The download starts after a probe of 3 s.
+    for (outage_seconds, is_success_expected, max_seconds) in
+        [([4, 64], true, 90), ([4, 184], true, 210), ([4, 999], false, 240), ([0, 999], false, 1)]
+    {
+        let start_time = Instant::now();
+        let [start, end] = outage_seconds.map(|seconds| start_time + Duration::from_secs(seconds));
+        let network = TricklingNetwork {
+            faulty_validators: Vec::new(),
+            file: benchmark.encode_file(),
+            release_time: start_time,
+        };
+        let connector = Arc::new(InterruptedNetwork { network, outage: start..end });
+        let client = Client::new(consortium.build_genesis(), None).with_connector(connector);
+        let result = client.fetch_whole_benchmark(BenchmarkDigest(benchmark.get_digest())).await;
+        assert_eq!(result.is_ok(), is_success_expected, "{outage_seconds:?}: {result:?}");
+        assert!(start_time.elapsed().as_secs() < max_seconds, "{:?}", start_time.elapsed());
+    }
+}

@@ -142,6 +142,14 @@ impl ClientSocket {
         input.notice_allowance = NOTICE_TIMEOUT;
     }
 
+    /// Ends the notice if the client's own long poll has taken a `duration` over [`NOTICE_TIMEOUT`]. Input
+    /// is not read meanwhile, so its pauses are not charged.
+    pub fn charge_long_poll(&self, duration: Duration) {
+        if duration > NOTICE_TIMEOUT {
+            self.set_notice(None);
+        }
+    }
+
     pub fn has_notice(&self) -> bool {
         self.input.lock().notice.is_some()
     }

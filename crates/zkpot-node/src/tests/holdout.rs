@@ -7,12 +7,12 @@ use std::time::Duration;
 use futures::TryStreamExt;
 use tokio_util::io::{ReaderStream, StreamReader};
 use zkpot_api::{Availability, BenchmarkRelease, ErrorCode};
-use zkpot_client::RequestError;
+use zkpot_client::{RequestError, RoundSelector};
 use zkpot_files::{FileFormat, IfExists};
 use zkpot_ledger::testing::derive_key;
 use zkpot_ledger::{
-    Announcement, BenchmarkDigest, Body, Evaluation, Participant, PublicKey, Registration, Release,
-    ScheduledBenchmark, SecretKey, Signer, Transaction,
+    Announcement, BenchmarkDigest, Body, Edit, Evaluation, Participant, PublicKey, Registration,
+    Release, ScheduledBenchmark, SecretKey, Signer, Transaction,
 };
 use zkpot_model::Benchmark;
 use zkpot_proof::compute_commitment;
@@ -179,6 +179,25 @@ fn votes_for_the_release_of_a_rolling_holdout_only_once_it_holds_the_rows() {
     cluster.submit_to(0, &release).unwrap();
     let benchmark = cluster.finalize_round(3).record.header.find_benchmark(5).flatten();
     assert_eq!(benchmark.unwrap().scheduled.digest, digest);
+
+    // The curator's access ends with its removal, although its holdout stays in force.
+    let public_key = derive_key(0, "curator", 1).get_public_key();
+    let edits = vec![
+        Edit::RemoveBank { name: "bank-0".into() },
+        Edit::RemoveCurator { name: "curator".into() },
+        Edit::AddCurator(Participant { name: "successor".into(), public_key }),
+    ];
+    cluster.submit_to(0, &cluster.sign_change(4, edits)).unwrap();
+    let member = cluster.connect_as(0, Some(&cluster.consortium.bank_keys[1]));
+    for round in 4..=5 {
+        cluster.pass_deadline(round);
+        let header = member.fetch_header(RoundSelector::Number(round), super::TIMEOUT);
+        let benchmark =
+            cluster.runtime.block_on(header).unwrap().header.find_benchmark(6).flatten();
+        assert_eq!(benchmark.unwrap().scheduled.digest, digest);
+    }
+    let endpoint = cluster.connect_as(0, Some(curator));
+    assert_eq!(cluster.expect_code(endpoint.fetch_status()), ErrorCode::Unauthorized);
 }
 
 #[test]

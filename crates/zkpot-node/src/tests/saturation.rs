@@ -295,3 +295,27 @@ fn a_handshake_does_not_time_out_while_the_api_threads_are_blocked() {
     stream.write_all(b"GET /health HTTP/1.0\r\n\r\n").unwrap();
     assert!(std::io::read_to_string(stream).unwrap().contains("HTTP/1.0 200"));
 }
+
+#[test]
+fn a_notice_lapses_during_a_long_poll() {
+    let cluster = TestCluster::start_in_real_time(ApiAccess::Members);
+    let requests = [0, 1].map(|bank| cluster.sign_vote_request(0, &cluster.prove_score(bank, 1)));
+    let (notice, post) = (compute_notice(&requests[0]), encode_post(&requests[0]));
+    let sleep_until = |offset_ms| cluster.runtime.block_on(cluster.sleep_until_offset(offset_ms));
+    sleep_until(-3_000);
+    let mut stream = cluster.open_stream(0, Some(&cluster.consortium.bank_keys[0]));
+    let path = "/v1/records/2/header?wait_ms=4000";
+    write!(stream, "GET {path} HTTP/1.1\r\n{NOTICE_HEADER}: {notice}\r\n\r\n").unwrap();
+    for (index, offset_ms) in [-2_700, -2_400].into_iter().enumerate() {
+        sleep_until(offset_ms);
+        stream.write_all(&post[index..=index]).unwrap();
+    }
+    sleep_until(-1_500);
+    // This vote keeps the round open for 5 s.
+    cluster.send_direct(0, &requests[1]).unwrap();
+    sleep_until(300);
+    stream.write_all(&post[2..]).unwrap();
+    let mut responses = Vec::new();
+    stream.read_to_end(&mut responses).unwrap();
+    assert!(String::from_utf8_lossy(&responses).contains("\"late\""));
+}

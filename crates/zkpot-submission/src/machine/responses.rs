@@ -21,7 +21,8 @@ impl SubmissionMachine {
         let Some(position) = self.recipients.iter().position(|r| r.key == validator) else {
             return self.handle_retired_event(validator, event, now);
         };
-        if event != Event::Connected {
+        // A new connection does not answer an earlier request.
+        if event != Event::Connected || self.recipients[position].request_index.is_none() {
             self.recipients[position].silence_start_time = None;
         }
         let input = match event {

@@ -184,6 +184,7 @@ fn votes_are_not_renewed_for_validators_that_have_been_silent_since_before_the_d
             matches!(request, DirectRequest::Intent(signed) if signed.intent == Intent::Renew)
         });
         let (last_time, ..) = renewals.next_back().unwrap();
-        assert!(*last_time < Duration::from_secs(11), "{last_time:?}");
+        // The deadline is at 30 s, and rule A2 accepts a first contact for 2 s more.
+        assert!((30..32).contains(&last_time.as_secs()), "{last_time:?}");
     }
 }
