@@ -6,7 +6,7 @@
 
 **Cause.** They counted the holders in the validators' last censuses, which are up to a minute old.
 
-**Fix.** A holder counts only if it is running now, and its own status overrules its peers' censuses in both directions. One that the client cannot reach counts as running if
+**Fix.** A holder counts only if it is running now and [not partitioned](bug-partitioned-holder-in-change.md), and its own status overrules its peers' censuses in both directions. One that the client cannot reach counts as running if
 more than f validators reach it. A validator also takes a census as soon as its connected peers or the number of its shard files change.
 
 **Tests.** `a_holders_own_status_overrules_the_censuses_of_its_peers`, and the history test without its wait.

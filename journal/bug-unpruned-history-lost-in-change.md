@@ -7,7 +7,7 @@ The other proofs were gone, and `status` was healthy.
 
 **Cause.** The `change` commands, `Keep running` and `status` looked only at pruned periods. Since a new validator adopts a state, a final round no longer shows that it has the earlier ones.
 
-**Fix.** The commands require that f + 1 running validators with a complete backfill remain, so that a correct member has everything. If such a change is recorded anyway,
+**Fix.** The commands require that f + 1 running, [connected](bug-partitioned-holder-in-change.md) validators with a complete backfill remain, so that a correct member has everything. If such a change is recorded anyway,
 `Keep running` names every former validator that rule V3 or H9 keeps as a peer. Each validator reports its missing and damaged rounds, and `status` fails unless more than f have none.
 
 The full margin of f + ⌈f/2⌉ spare copies was not required, because it would forbid replacing two of four validators. The removed ones are the spare copies until a quorum has the history.

@@ -2,7 +2,9 @@
 
 use futures::future::join_all;
 use zkpot_api::{Availability, HistoryMargin, HistoryStatus, Status};
-use zkpot_ledger::{Configuration, Validator, get_fault_limit, get_required_spare_count};
+use zkpot_ledger::{
+    ACTIVATION_DELAY, Configuration, Round, Validator, get_fault_limit, get_required_spare_count,
+};
 
 use super::GovernanceError;
 use crate::Client;
@@ -21,12 +23,13 @@ pub(super) async fn check_history_margin(
         .map(|validator| async { client.get_endpoint(validator).fetch_status().await.ok() });
     let (statuses, fault_limit) =
         (join_all(queries).await, get_fault_limit(parent.validators.len()));
+    let progress = Vec::from_iter(statuses.iter().flatten().map(get_progress));
     let members = parent.validators.iter().zip(&statuses).filter_map(|(validator, status)| {
         let is_witness = |other: &&Status| {
             other.peers.iter().any(|peer| peer.name == validator.name && peer.is_reachable)
         };
         let is_running = match status {
-            Some(status) => status.gateway.availability != Availability::Recovering,
+            Some(status) => is_participating(get_progress(status), &progress, fault_limit),
             None => statuses.iter().flatten().filter(is_witness).count() > fault_limit,
         };
         let history = status.as_ref().and_then(|status| status.history.as_ref());
@@ -38,6 +41,30 @@ pub(super) async fn check_history_margin(
         child_validator_count: child.validators.len(),
     };
     comparison.check_shards().and_then(|()| comparison.check_whole_copies())
+}
+
+/// A validator's availability and its reported round.
+type Progress = (Availability, Round);
+
+fn get_progress(status: &Status) -> Progress {
+    (status.gateway.availability, status.gateway.reported_round)
+}
+
+/// Returns whether a validator is neither recovering, nor partitioned from or behind more than
+/// `fault_limit` of `committee`. Its [`HistoryStatus`] covers only the rounds that it has reported.
+fn is_participating(
+    (availability, round): Progress,
+    committee: &[Progress],
+    fault_limit: usize,
+) -> bool {
+    let is_ahead = |(other_availability, other_round): &&Progress| {
+        let has_quorum =
+            matches!(other_availability, Availability::Ready | Availability::NoBenchmark);
+        (has_quorum && availability == Availability::NoQuorum)
+            || other_round.saturating_sub(round) > ACTIVATION_DELAY
+    };
+    availability != Availability::Recovering
+        && committee.iter().filter(is_ahead).count() <= fault_limit
 }
 
 /// A validator of the parent configuration that is running now.
@@ -144,6 +171,22 @@ mod tests {
         });
         HolderComparison { members: members.collect(), fault_limit: 1, child_validator_count: 4 }
             .check_shards()
+    }
+
+    #[test]
+    fn a_partitioned_or_lagging_validator_is_not_counted() {
+        use Availability::{NoQuorum, Ready, Recovering};
+        for (own, peers, expected) in [
+            ((Ready, 6), [(Ready, 8); 3], true),
+            ((Ready, 5), [(Ready, 8); 3], false),
+            ((NoQuorum, 8), [(Ready, 8); 3], false),
+            ((Recovering, 8), [(Ready, 8); 3], false),
+            // One liar excludes nobody, even while the whole ledger lacks a quorum.
+            ((NoQuorum, 8), [(NoQuorum, 8), (NoQuorum, 8), (Ready, Round::MAX)], true),
+        ] {
+            let committee = [&peers[..], &[own]].concat();
+            assert_eq!(is_participating(own, &committee, 1), expected, "{committee:?}");
+        }
     }
 
     #[test]
