@@ -11,3 +11,6 @@
 **Tests.** `deleted_states_and_directories_are_restored_while_the_validator_runs` and `a_deleted_benchmark_directory_is_restored_with_its_index_of_schemas`.
 
 **Cost.** A scrub reads one more file per period.
+
+**The log's directory.** A model-run test of this fix found that deleting `log/` still stopped the validator. Creating a segment now creates that directory too.
+`restores_its_length_after_the_deletion_of_its_directory` shows it.

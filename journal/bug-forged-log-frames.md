@@ -26,5 +26,5 @@ So a wrong skip needs damage to both the length and another part of the frame, a
 **Tests.** `storage::tests::forgery` forges each kind of item in tagged and untagged logs, flips every bit of a frame's first bytes, and counts the bytes that
 a search reads. Without the fix it read 90 MB for a proof of 34 KB.
 
-**Cost.** 29 bytes and one HMAC per commit. After damage to the framing of an untagged frame, or the loss of both the index and `packs/pruning`, a replay skips the
+**Cost.** 29 bytes and one HMAC per commit. If the end of a damaged untagged frame [cannot be determined](bug-untagged-log-skipped.md), a replay skips the
 remaining untagged frames, and the peers supply their values. A log that was copied from another validator is no longer readable.

@@ -11,3 +11,6 @@
 **Test.** `damage_starts_a_scrub_of_all_shards`.
 
 **Cost.** One more read of all shards after damage, at 32 MiB/s.
+
+**States and benchmarks.** A model-run test of this fix found that their damage was only counted. It now starts both scrubs, after any scrub of the rounds that is in progress.
+`a_damaged_state_starts_a_scrub` shows it.

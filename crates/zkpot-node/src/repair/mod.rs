@@ -79,6 +79,8 @@ struct Repairer {
     later_benchmark_index: usize,
     /// The last result of [`ArchiveReader::get_damage_count`].
     shard_damage_count: u64,
+    /// Whether a damaged state or benchmark requires a scrub after the current one.
+    has_file_damage: bool,
 }
 
 /// Starts the thread, which runs until [`RepairMailbox::request_stop`].
@@ -101,6 +103,7 @@ pub(crate) fn start_repairer(
         request_count: 0,
         later_benchmark_index: 0,
         shard_damage_count: 0,
+        has_file_damage: false,
         settings,
     };
     supervisor.spawn_thread("storage-repair", move || {
@@ -131,7 +134,15 @@ impl Repairer {
         }
         let file_damage_count =
             self.benchmarks.take_damage_count() + self.states.take_damage_count();
-        self.metrics.storage_read_errors.inc_by(file_damage_count);
+        self.metrics
+            .storage_read_errors
+            .inc_by(file_damage_count + self.store.take_replay_damage_count());
+        // Each read of a missing file counts, so restarting a scrub could keep it from ending.
+        self.has_file_damage |= file_damage_count > 0;
+        if self.remaining_round_count == 0 && std::mem::take(&mut self.has_file_damage) {
+            self.archive.request_scrub();
+            self.start_scrub();
+        }
         let damaged_rounds = self.store.take_damaged_rounds();
         if !damaged_rounds.is_subset(&self.suspected_rounds) {
             self.suspected_rounds.extend(damaged_rounds);

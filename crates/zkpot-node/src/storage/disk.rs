@@ -4,12 +4,12 @@ use std::fmt::Debug;
 use std::fs::{self, File, OpenOptions};
 use std::io;
 use std::ops::Range;
-use std::os::unix::fs::{FileExt, MetadataExt};
+use std::os::unix::fs::{DirBuilderExt, FileExt, MetadataExt};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use parking_lot::RwLock;
-use rustix::fs::{FallocateFlags, fallocate};
+use rustix::fs::{FallocateFlags, SeekFrom, fallocate, seek};
 use rustix::io::Errno;
 
 /// A byte array on a disk. A change is durable only after [`DiskFile::sync`].
@@ -21,6 +21,11 @@ pub(crate) trait DiskFile: Debug + Send + Sync {
     fn sync(&self) -> io::Result<()>;
     /// Durably frees the space of the first `length` bytes, which are never read again.
     fn discard_prefix(&self, length: u64) -> io::Result<()>;
+    /// Returns the end of the hole that [`Self::discard_prefix`] has left, if the file system reports
+    /// one. That is the discarded length, rounded down to a block.
+    fn find_prefix_hole_end(&self) -> io::Result<Option<u64>> {
+        Ok(None)
+    }
 }
 
 impl DiskFile for File {
@@ -87,8 +92,17 @@ impl SegmentedFile {
         self.last_segment.read().clone()
     }
 
+    /// Creates the segment and `directory` if they do not exist, but not a deleted data directory.
+    fn open_segment(&self, index: u64) -> io::Result<File> {
+        if !self.directory.try_exists()? {
+            fs::DirBuilder::new().mode(0o700).create(&self.directory)?;
+            sync_parent(&self.directory)?;
+        }
+        open_file(&get_segment_path(&self.directory, index))
+    }
+
     fn open_as_last_segment(&self, index: u64) -> io::Result<Arc<File>> {
-        let file = Arc::new(open_file(&get_segment_path(&self.directory, index))?);
+        let file = Arc::new(self.open_segment(index)?);
         *self.last_segment.write() = (index, Arc::clone(&file));
         Ok(file)
     }
@@ -147,7 +161,7 @@ impl DiskFile for SegmentedFile {
         self.split_range(offset, bytes.len()).try_for_each(|(index, offset, range)| {
             let (last_index, last_file) = self.get_last_segment();
             if index < last_index {
-                let file = open_file(&get_segment_path(&self.directory, index))?;
+                let file = self.open_segment(index)?;
                 return file.write_all_at(&bytes[range], offset).and_then(|()| file.sync());
             }
             if index > last_index {
@@ -162,7 +176,10 @@ impl DiskFile for SegmentedFile {
     fn set_length(&self, length: u64) -> io::Result<()> {
         let new_last_index = length / self.segment_length;
         for index in (new_last_index + 1..=self.get_last_segment().0).rev() {
-            fs::remove_file(get_segment_path(&self.directory, index))?;
+            match fs::remove_file(get_segment_path(&self.directory, index)) {
+                Err(error) if error.kind() == io::ErrorKind::NotFound => {}
+                result => result?,
+            }
         }
         self.open_as_last_segment(new_last_index)?.set_len(length % self.segment_length)
     }
@@ -185,6 +202,15 @@ impl DiskFile for SegmentedFile {
             Ok(file) if offset > 0 => file.discard_prefix(offset),
             Err(error) if error.kind() != io::ErrorKind::NotFound => Err(error),
             _ => Ok(()),
+        }
+    }
+
+    /// A missing segment is no such hole, because it may have been lost.
+    fn find_prefix_hole_end(&self) -> io::Result<Option<u64>> {
+        let index = list_segments(&self.directory)?.into_iter().min().unwrap_or(0);
+        match seek(File::open(get_segment_path(&self.directory, index))?, SeekFrom::Data(0)) {
+            Ok(0) | Err(Errno::NXIO | Errno::INVAL | Errno::OPNOTSUPP) => Ok(None),
+            result => Ok(Some(index * self.segment_length + result?)),
         }
     }
 }
@@ -212,6 +238,19 @@ mod tests {
             open().write_at(3, &bytes[3..]).unwrap();
             assert_eq!(read_all(&open()), bytes);
         }
+    }
+
+    #[test]
+    fn restores_its_length_after_the_deletion_of_its_directory() {
+        let parent = tempfile::tempdir().unwrap();
+        let directory = parent.path().join("log");
+        fs::create_dir(&directory).unwrap();
+        let file = SegmentedFile::open(directory.clone(), 8).unwrap();
+        file.write_at(0, &[1; 10]).unwrap();
+        fs::remove_dir_all(&directory).unwrap();
+        file.set_length(2).unwrap();
+        file.write_at(2, &[3]).unwrap();
+        assert_eq!(read_all(&SegmentedFile::open(directory, 8).unwrap()), [0, 0, 3]);
     }
 
     #[test]

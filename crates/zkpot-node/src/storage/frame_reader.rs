@@ -1,7 +1,8 @@
 //! Reads the frames of a log that may be damaged.
 //!
 //! A frame without a [tag](super::frame_tag), as releases up to 0.3 wrote it, is accepted only where
-//! the previous frame is known to end. A search accepts only tagged frames, and takes linear time.
+//! the previous frame or the pruned prefix is known to end. A search accepts only tagged frames, and
+//! takes linear time.
 
 use std::io;
 use std::ops::Range;
@@ -36,7 +37,7 @@ impl<'a> FrameReader<'a> {
     }
 
     /// Passes each valid frame in `range` to `visit_frame` with its offset. Returns whether the
-    /// range has no other bytes.
+    /// range has no other bytes. `end` must be the end of a frame.
     pub fn read_frames(
         &mut self,
         Range { start: mut offset, end }: Range<u64>,
@@ -44,7 +45,7 @@ impl<'a> FrameReader<'a> {
     ) -> Result<bool, StorageError> {
         let mut is_intact = true;
         while offset < end {
-            let next = self.read_next_frame(offset..end)?;
+            let next = self.read_first_frame(offset..end, true)?;
             let next_offset = next.as_ref().map_or(end, |(next_offset, _)| *next_offset);
             if next_offset > offset {
                 report_gap(offset..next_offset);
@@ -58,18 +59,53 @@ impl<'a> FrameReader<'a> {
     }
 
     /// Returns the first valid frame in `range`, with its offset. `start` must not be within a frame.
-    pub fn read_next_frame(
+    pub fn read_next_frame(&mut self, range: Range<u64>) -> io::Result<Option<(u64, Frame)>> {
+        self.read_first_frame(range, false)
+    }
+
+    /// `is_committed` means that the range contains neither the reserve nor an interrupted write.
+    fn read_first_frame(
         &mut self,
         Range { start, end }: Range<u64>,
+        is_committed: bool,
     ) -> io::Result<Option<(u64, Frame)>> {
         let mut next_offset = Some(start);
         while let Some(offset) = next_offset {
-            if let Some(frame) = ignore_damage(Frame::read(self.file, self.key, offset, end))? {
+            if let Some(frame) = self.read_frame(offset..end)? {
                 return Ok(Some((offset, frame)));
             }
-            next_offset = self.skip_untagged_frame(offset..end)?;
+            next_offset = self.skip_untagged_frame(offset..end, is_committed)?;
         }
-        self.find_frame(start + 1..end)
+        match self.read_frame_after_pruned_prefix(start..end)? {
+            None => self.find_frame(start + 1..end),
+            first => Ok(first),
+        }
+    }
+
+    fn read_frame(&self, Range { start, end }: Range<u64>) -> io::Result<Option<Frame>> {
+        ignore_damage(Frame::read(self.file, self.key, start, end))
+    }
+
+    /// Returns the first frame that pruning has kept, if `start` is in the hole before it. Zeros
+    /// without a hole are damage, which can end within a value.
+    fn read_frame_after_pruned_prefix(
+        &mut self,
+        Range { start, end }: Range<u64>,
+    ) -> io::Result<Option<(u64, Frame)>> {
+        let hole_end = ignore_damage(self.file.find_prefix_hole_end())?;
+        let Some(hole_end) = hole_end.filter(|offset| (start + 1..end).contains(offset)) else {
+            return Ok(None);
+        };
+        let chunk = self.read_prefix(hole_end..end, SEARCH_CHUNK_LENGTH)?.unwrap_or_default();
+        let Some(index) = chunk.iter().position(|byte| *byte != 0) else { return Ok(None) };
+        // A length is below 2^32, so at most three zeros precede its first other byte.
+        let last_offset = hole_end + index as u64;
+        for offset in last_offset.saturating_sub(3).max(start)..=last_offset {
+            if let Some(frame) = self.read_frame(offset..end)? {
+                return Ok(Some((offset, frame)));
+            }
+        }
+        Ok(None)
     }
 
     /// Returns whether no sector or segment of `range` is lost.
@@ -93,8 +129,7 @@ impl<'a> FrameReader<'a> {
                 let (offset, length) =
                     (chunk_offset + index as u64, u64::deserialize(&mut &chunk[index..])?);
                 if tags[index..].starts_with(&self.key.compute_tag(offset, length))
-                    && let Some(frame) =
-                        ignore_damage(Frame::read(self.file, self.key, offset, end))?
+                    && let Some(frame) = self.read_frame(offset..end)?
                 {
                     return Ok(Some((offset, frame)));
                 }
@@ -103,20 +138,28 @@ impl<'a> FrameReader<'a> {
         Ok(None)
     }
 
-    /// Returns the end of the damaged frame at `start`, if it has no tag and its length is intact.
+    /// Returns the end of the damaged frame at `start`, if it has no tag and that end is unambiguous.
     ///
     /// A damaged length could point into a value. So an item must end there, and the checksum must
     /// match at the end of no item, as it would if only the length were damaged.
-    fn skip_untagged_frame(&mut self, Range { start, end }: Range<u64>) -> io::Result<Option<u64>> {
+    ///
+    /// A damaged item header could lead to a match within a value. So a match is the end only if it
+    /// is the only one, and the length points to neither a valid frame nor the end of a committed range.
+    fn skip_untagged_frame(
+        &mut self,
+        Range { start, end }: Range<u64>,
+        is_committed: bool,
+    ) -> io::Result<Option<u64>> {
         let header = self.read_prefix(start..end, TAGGED_HEADER_LENGTH)?.unwrap_or_default();
         let (mut remainder, mut offset) = (&header[..], start + FRAME_HEADER_LENGTH as u64);
         let Ok((length, checksum)) = <(u64, u32)>::deserialize(&mut remainder) else {
             return Ok(None);
         };
-        if remainder.starts_with(&TAG_PREFIX) || !(1..=end - offset).contains(&length) {
+        if remainder.starts_with(&TAG_PREFIX) || length == 0 {
             return Ok(None);
         }
-        let (frame_end, mut is_item_end) = (offset + length, false);
+        let (frame_end, mut is_item_end) = (offset.saturating_add(length), false);
+        let mut matching_end = None;
         let mut hasher = crc32fast::Hasher::new_with_initial(compute_checksum(&start, &[]));
         while let Some(item_end) = self.find_item_end(offset..end)? {
             for chunk_offset in (offset..item_end).step_by(SEARCH_CHUNK_LENGTH) {
@@ -125,12 +168,17 @@ impl<'a> FrameReader<'a> {
                     None => return Ok(None),
                 }
             }
-            if hasher.clone().finalize() == checksum {
+            if hasher.clone().finalize() == checksum && matching_end.replace(item_end).is_some() {
                 return Ok(None);
             }
             (offset, is_item_end) = (item_end, is_item_end || item_end == frame_end);
         }
-        Ok(is_item_end.then_some(frame_end))
+        if matching_end.is_none() {
+            return Ok(is_item_end.then_some(frame_end));
+        }
+        let is_length_damaged = is_committed
+            && (frame_end > end || (frame_end < end && self.read_frame(frame_end..end)?.is_none()));
+        Ok(matching_end.filter(|_| is_length_damaged))
     }
 
     /// Returns the end of the item at `start`, if that is the start of one which fits into `range`.

@@ -60,6 +60,8 @@ pub(crate) struct Store {
     head: Mutex<Head>,
     /// The rounds in which damage was found since the last [`Store::take_damaged_rounds`].
     damaged_rounds: Mutex<BTreeSet<Round>>,
+    /// The next result of [`Store::take_replay_damage_count`].
+    replay_damage_count: Mutex<u64>,
 }
 
 /// The result of the whole log, as far as the index does not have it.
@@ -267,6 +269,11 @@ impl Store {
     /// call. Damage to the log's structure counts for the open rounds.
     pub fn take_damaged_rounds(&self) -> BTreeSet<Round> {
         std::mem::take(&mut self.damaged_rounds.lock())
+    }
+
+    /// Returns 1 at the first call if the start has skipped damage in the log, and otherwise 0.
+    pub fn take_replay_damage_count(&self) -> u64 {
+        std::mem::take(&mut self.replay_damage_count.lock())
     }
 
     /// Removes `round` from the next result of [`Store::take_damaged_rounds`].

@@ -84,6 +84,7 @@ impl Store {
             index_lock: Default::default(),
             head: head.into(),
             damaged_rounds: Default::default(),
+            replay_damage_count: Default::default(),
         })
     }
 

@@ -70,6 +70,7 @@ impl StoreWriter {
         if !is_intact {
             log.sync_watermark()?;
             store.record_open_damage();
+            *store.replay_damage_count.lock() += 1;
         }
         Ok(Self { journal: store.read_journal()?, store: Arc::new(store), log })
     }

@@ -1,18 +1,22 @@
 //! Stored proofs whose bytes imitate frames, in damaged logs with and without frame tags.
 
 use zkpot_consensus::Write;
-use zkpot_ledger::TransactionId;
 use zkpot_ledger::testing::TestConsortium;
+use zkpot_ledger::{SecretKey, TransactionId};
 
 use super::build_disk;
 use super::scenario::{Content, Scenario};
 use super::simulated_disk::{LOG, SimulatedDisk, WATERMARK};
+use crate::storage::disk::{DiskFile, SegmentedFile};
+use crate::storage::frame_reader::FrameReader;
+use crate::storage::frame_tag::FrameKey;
 use crate::storage::log::{Key, compute_checksum, encode_value};
 
 const HEADER_LENGTH: usize = 12;
 /// The index of the batch that stores the proof.
 const PROOF_BATCH: usize = 4;
 const PROOF_BYTE: u8 = 0xaa;
+const SEGMENT_LENGTH: usize = 256 << 10;
 
 /// Returns two rounds, with a proof of `proof_length` bytes that no record lists.
 fn create_scenario(proof_length: usize) -> Scenario {
@@ -69,6 +73,7 @@ fn recover_after_flip(scenario: &Scenario, payloads: &[Vec<u8>], bit_index: usiz
     disk.edit_file(LOG, |bytes| bytes[bit_index / 8] ^= 1 << (bit_index % 8));
     let writer = scenario.open_writer(&disk).unwrap();
     assert!(!writer.get_store().take_damaged_rounds().is_empty());
+    assert_eq!([0, 1].map(|_| writer.get_store().take_replay_damage_count()), [1, 0]);
     assert!(writer.get_store().read_transition::<u8>(3).is_err());
     scenario.read_content(writer.get_store()).unwrap()
 }
@@ -116,6 +121,71 @@ fn replays_no_frame_to_which_a_damaged_length_points() {
             let actual = recover_after_flip(&scenario, &payloads, bit_index);
             assert!(expected[usize::from(has_tags)..].contains(&actual), "bit {bit_index}");
         }
+    }
+}
+
+#[test]
+fn keeps_the_untagged_frames_after_a_damaged_length() {
+    let scenario = create_scenario(256);
+    let expected = scenario.compute_expected(scenario.batches.len());
+    let payloads = list_payloads(&scenario, false);
+    let start = find_frame_offset(&payloads, PROOF_BATCH);
+    for bit_index in 8 * start..8 * (start + size_of::<u64>()) {
+        assert_eq!(
+            recover_after_flip(&scenario, &payloads, bit_index),
+            expected,
+            "bit {bit_index}"
+        );
+    }
+}
+
+/// Returns the offsets of the frames that a replay finds in `log` after `edit_file`.
+fn list_frame_offsets(log: &[u8], edit_file: impl FnOnce(&SegmentedFile)) -> Vec<usize> {
+    let directory = tempfile::tempdir().unwrap();
+    let file = SegmentedFile::open(directory.path().to_owned(), SEGMENT_LENGTH as u64).unwrap();
+    file.write_at(0, log).unwrap();
+    edit_file(&file);
+    let (key, mut offsets) = (FrameKey::new(&SecretKey::from_seed([1; 32])), Vec::new());
+    let mut reader = FrameReader::new(&file, &key, |_| true);
+    let result = reader.read_frames(0..log.len() as u64, |offset, _| {
+        offsets.push(offset as usize);
+        Ok(())
+    });
+    assert!(!result.unwrap());
+    offsets
+}
+
+#[test]
+fn finds_untagged_frames_after_a_pruned_prefix_but_not_after_a_lost_one() {
+    let build_log = |offset: usize| {
+        // The first byte of the first frame's length is zero.
+        let mut log = vec![PROOF_BYTE; offset];
+        (0..2).for_each(|_| log.extend(encode_frame(log.len(), &[1; 256])));
+        log
+    };
+    for offset in [70_001, 128 << 10, SEGMENT_LENGTH + 70_001] {
+        let log = build_log(offset);
+        let actual = list_frame_offsets(&log, |file| file.discard_prefix(offset as u64).unwrap());
+        assert_eq!(actual, [offset, offset + HEADER_LENGTH + 256]);
+        assert!(
+            list_frame_offsets(&log, |file| file.write_at(0, &vec![0; offset]).unwrap()).is_empty()
+        );
+    }
+    let delete_segment = |file: &SegmentedFile| file.discard_prefix(SEGMENT_LENGTH as u64).unwrap();
+    assert!(list_frame_offsets(&build_log(SEGMENT_LENGTH), delete_segment).is_empty());
+}
+
+#[test]
+fn ignores_a_checksum_match_if_the_length_may_be_intact() {
+    // A bank can choose its proof so that a damaged item length leads to such an early match.
+    let payload = encode_value(&(Key::ReportingState, vec![PROOF_BYTE; 20]));
+    let frame_length = HEADER_LENGTH + payload.len();
+    for frame_count in [2, 3] {
+        let mut log = Vec::from_iter(
+            (0..frame_count).flat_map(|index| encode_frame(index * frame_length, &payload)),
+        );
+        log[..8].copy_from_slice(&encode_value(&((payload.len() + frame_length) as u64)));
+        assert!(!list_frame_offsets(&log, |_| {}).contains(&frame_length));
     }
 }
 

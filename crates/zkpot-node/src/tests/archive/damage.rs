@@ -78,6 +78,20 @@ fn damage_starts_a_scrub_of_all_shards() {
 }
 
 #[test]
+fn a_damaged_state_starts_a_scrub() {
+    let mut fixture = ArchiveCluster::create_without_scrubs();
+    fixture.start_nodes(0..4);
+    fixture.create_history();
+    let shards = [fixture.damage_shard(0, "000000.shard-0-of-4")];
+    let path = fixture.get_path("data-0/states/2");
+    wait_until(|| path.exists());
+    fs::write(path, "damaged").unwrap();
+    fixture.fetch_body(0, "/v1/states/2");
+    wait_until(|| are_intact(&shards));
+    wait_until(|| fixture.nodes[0].as_ref().unwrap().metrics.scrubs.get() > 0);
+}
+
+#[test]
 fn a_pruned_validator_finishes_its_backfill_after_losing_its_log_and_index() {
     let mut fixture = ArchiveCluster::start_pruned(4);
     fixture.stop_node(0);
