@@ -15,3 +15,7 @@ the approved changes from the genesis to the checkpoint's hash. That also repair
 **Tests.** The first four tests of `zkpot-client/tests/client/state_directory.rs`.
 
 **Cost.** One download of the earlier changes at the first synchronization with `checkpoint`. No file layout changes.
+
+**Earlier rounds.** An independent, model-run test of this fix found that, with a new `checkpoint`, the agent dropped the results that it
+owed, and `submit --submission` failed for an earlier round. Both decided before the first synchronization. They now learn the earlier
+changes first. The test is `a_checkpoint_beside_the_genesis_hides_no_earlier_result`.

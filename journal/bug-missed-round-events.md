@@ -16,3 +16,12 @@ no part in it. A former member reads the whole record.
 
 **Cost.** An agent whose key no known configuration lists reports errors, and its missed rounds only once it learns its membership. A clock
 that jumps ahead still reports the rounds that it skips.
+
+**Two more cases,** from an independent, model-run test of this fix:
+
+- An agent that had stored a submission for a round after its removal never exited, because it may not read that record. The round's header
+  names a configuration without the sender, which now shows the absence. The test is
+  `the_agent_settles_a_submission_after_the_removal_of_its_bank`.
+- With a curator, a paused agent reported the rounds of an awaited holdout as missed, because the configuration does not state their
+  benchmark. It now reads that from the records, and reports the round if it cannot within 5 s. The test is
+  `a_paused_agent_misses_no_round_of_an_awaited_holdout_beside_a_curator`.

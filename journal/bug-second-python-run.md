@@ -19,3 +19,8 @@ only if no equal one is there.
 privacy delays of different forests then added up, and that separate processes still used up the limit. A file lock around the proof would
 let a paused process block the others. The tests are `a_delayed_submission_does_not_delay_that_of_another_model` and
 `overlapping_processes_make_one_submission_of_a_model`.
+
+**A file saved before `register`.** The same test saved a second run's model to a new path and then registered it, and that file got
+`unregistered_commitment`. Keeping its seed would make a second run wait for another holdout, and rewriting it would replace a user's file.
+So after that refusal `zkpot submit` proves the admitted copy, if its parameters are equal, at the cost of a second proof. The file is still
+refused from a state directory without that copy. The test is `submit_uses_the_admitted_copy_of_a_model_with_another_seed`.

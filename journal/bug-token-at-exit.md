@@ -14,3 +14,7 @@ status 3 after a wrong PIN, which the units do not restart. The URI's paths are 
 **Tests.** The last two tests of `client_commands/token.rs`. The one for the crash repeats a race 100 times.
 
 **Cost.** A hung token delays the exit.
+
+**A second crash.** An independent, model-run test of this fix saw 2 of 334 commands crash on overloaded cores. The backtrace was that of
+OpenSSL's thread-local destructor, in a worker that had signed and ended while `exit` ran OpenSSL's cleanup. All calls into tokens now run
+on one thread that never ends, so a process uses one token at a time. No deterministic test shows this race.

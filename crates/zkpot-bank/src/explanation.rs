@@ -87,7 +87,7 @@ pub(crate) async fn explain_result(
         // A former member may not poll for an entry.
         Err(ReadError::Denied(_)) => {
             client.wait_for_round(header.round).await?;
-            client.fetch_inclusion_proof(header.round, header.compute_id()).await?
+            client.fetch_result(header).await?
         }
         result => result?,
     };

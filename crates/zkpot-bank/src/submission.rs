@@ -6,9 +6,11 @@ use std::sync::Arc;
 
 use futures::FutureExt;
 use futures::future::maybe_done;
+use zkpot_api::ErrorCode;
 use zkpot_client::TransactionKind;
 use zkpot_ledger::{Round, Transaction};
 use zkpot_model::PrivateModel;
+use zkpot_train::ModelFile;
 
 use crate::round_choice::prove_before_deadline;
 use crate::{Bank, BankError, OutcomeName, ProgressEvent, SendOptions, SendReport};
@@ -46,6 +48,29 @@ impl Bank {
                 return Ok(report);
             }
         }
+    }
+
+    /// Like [`Bank::submit_model`], but if the holdout admits a stored model that differs only in its
+    /// seed, it submits that one. [`Bank::reuse_stored_model`] may have registered it for `model`.
+    pub async fn submit_model_or_copy(
+        &self,
+        model: &PrivateModel,
+        options: &SendOptions,
+    ) -> Result<SendReport, BankError> {
+        let report = self.submit_model(model, options).await?;
+        let round = report.header.round;
+        if report.outcome == OutcomeName::Refused
+            && report.get_error_code() == Some(ErrorCode::UnregisteredCommitment)
+            && let Ok(bank_id) = self.get_id(round)
+            && let Ok(Some(commitment)) =
+                self.get_client().fetch_admitted_commitment(round, bank_id).await
+            && let Ok(copy) = self.load_model(commitment).map(ModelFile::into_private_model)
+            && copy.blinding_seed != model.blinding_seed
+            && (copy.schema_digest, &copy.model) == (model.schema_digest, &model.model)
+        {
+            return self.submit_model(&copy, options).await;
+        }
+        Ok(report)
     }
 
     /// Returns `error`, unless it is an outage and an earlier submission of `model` to its round may be

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use zkpot_api::{BalancesResponse, ErrorCode};
 use zkpot_ledger::{
-    ACTIVATION_DELAY, BankId, Commitment, Ed25519, FinalHeader, FinalRecord, Header,
+    ACTIVATION_DELAY, BankId, BodyKind, Commitment, Ed25519, FinalHeader, FinalRecord, Header,
     InclusionProof, LedgerState, RecordHash, RecordHeader, Round, Threshold, Transaction,
     TransactionId, Verified,
 };
@@ -145,6 +145,23 @@ impl Client {
             return Err(ReadError::BrokenLink { round: round + 1 });
         }
         result
+    }
+
+    /// Like [`Client::fetch_inclusion_proof`], but also for a round after the removal of the bank that
+    /// sent `header`, whose record that bank may not read.
+    pub async fn fetch_result(
+        &self,
+        header: &Header,
+    ) -> Result<Option<Verified<InclusionProof>>, ReadError> {
+        let configuration = self.get_configuration(header.round);
+        if matches!(header.body.get_kind(), BodyKind::Submission | BodyKind::Registration)
+            && configuration.find_bank_id(&header.sender).is_none()
+            && self.fetch_header(header.round).await?.header.configuration_hash
+                == configuration.get_hash()
+        {
+            return Ok(None);
+        }
+        self.fetch_inclusion_proof(header.round, header.compute_id()).await
     }
 
     /// Returns the entry of `id` in the final record of `round`, or `None` if it has none.

@@ -76,6 +76,7 @@ impl<'a> SendLog<'a> {
         options: &SubmitOptions,
     ) -> Result<SubmitOutcome, SessionError> {
         let (key, header) = (self.session.get_key()?, transaction.get_header());
+        self.session.link_round(header.round).await?;
         if let Ok(Some(proof)) = self.find_receipt(header) {
             return Ok(SubmitOutcome::Saved(proof));
         }
@@ -190,7 +191,7 @@ impl<'a> SendLog<'a> {
         header: &Header,
     ) -> Result<Option<InclusionProof>, SessionError> {
         let client = self.session.get_client();
-        let proof = client.fetch_inclusion_proof(header.round, header.compute_id()).await?;
+        let proof = client.fetch_result(header).await?;
         let proof = proof.map(|proof| proof.into_inner());
         if let Some(proof) = proof.clone()
             && !matches!(self.find_receipt(header), Ok(Some(_)))

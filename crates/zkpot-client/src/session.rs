@@ -230,6 +230,14 @@ impl Session {
         Ok(())
     }
 
+    /// Calls [`Session::link_genesis`] if `round` precedes the first known configuration.
+    pub async fn link_round(&self, round: Round) -> Result<(), SessionError> {
+        if round < self.client.get_chain().get_trusted().activation_round {
+            self.link_genesis().await?;
+        }
+        Ok(())
+    }
+
     /// Stores the configuration changes that any request has learned since the last call: all if more
     /// than f validators confirm the newest one, and else those up to the round of a verified receipt.
     pub(crate) fn store_transitions(&self, receipt_round: Option<Round>) -> Result<(), FileError> {

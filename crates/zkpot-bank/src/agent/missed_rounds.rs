@@ -1,11 +1,36 @@
 //! Finds the rounds that had a benchmark, but no submission of this bank.
 
 use std::collections::BTreeSet;
+use std::time::Duration;
 
-use zkpot_ledger::Round;
+use zkpot_client::Client;
+use zkpot_ledger::{Round, ScheduledBenchmark};
 
 /// A clock that jumps far ahead reports only this many of the rounds that it skips.
 const MAX_SKIPPED_ROUND_COUNT: Round = 1_000;
+/// How long an outage may delay the report of a missed round.
+const LOOKUP_TIMEOUT: Duration = Duration::from_secs(5);
+
+pub(super) struct BenchmarkLookup {
+    pub round: Round,
+    /// `None` if it is unknown, and `Some(None)` if the round had no benchmark.
+    pub benchmark: Option<Option<ScheduledBenchmark>>,
+}
+
+/// Reads the benchmarks of `rounds`, which only records state if there are curators.
+pub(super) async fn fetch_benchmarks(client: Client, rounds: Vec<Round>) -> Vec<BenchmarkLookup> {
+    let mut lookups =
+        Vec::from_iter(rounds.into_iter().map(|round| BenchmarkLookup { round, benchmark: None }));
+    let reads = async {
+        for lookup in &mut lookups {
+            if let Ok(benchmark) = client.fetch_round_benchmark(lookup.round).await {
+                lookup.benchmark = Some(benchmark.map(|benchmark| benchmark.scheduled));
+            }
+        }
+    };
+    let _ = tokio::time::timeout(LOOKUP_TIMEOUT, reads).await;
+    lookups
+}
 
 #[derive(Debug, Default)]
 pub(super) struct MissedRounds {

@@ -17,10 +17,10 @@ use std::time::Duration;
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep_until};
 use zkpot_client::{TransactionKind, get_time_ms};
-use zkpot_ledger::{BankId, ConfigurationHash, Round, Signer, TransactionId};
+use zkpot_ledger::{BankId, ConfigurationHash, Round, ScheduledBenchmark, Signer, TransactionId};
 
 pub use self::event::{Event, Step};
-use self::missed_rounds::MissedRounds;
+use self::missed_rounds::{BenchmarkLookup, MissedRounds, fetch_benchmarks};
 use self::reload::{Inputs, Reloader, read_model};
 use self::steps::{StepContext, StepReport};
 use self::unchecked_rounds::{load_unchecked_rounds, store_first_unchecked_round};
@@ -67,6 +67,8 @@ pub struct Agent {
     /// The first of `unchecked_rounds` when it was last stored.
     stored_first_round: Option<Round>,
     missed_rounds: MissedRounds,
+    /// The reads that decide whether rounds with a curator were missed.
+    benchmark_lookups: JoinSet<Vec<BenchmarkLookup>>,
     /// Known once any configuration has listed one of the agent's keys.
     bank_id: Option<BankId>,
     /// That of the last [`Event::AwaitingHoldout`].
@@ -100,6 +102,7 @@ impl Agent {
             unchecked_rounds,
             stored_first_round: None,
             missed_rounds: MissedRounds::default(),
+            benchmark_lookups: JoinSet::new(),
             bank_id,
             awaited_cutoff_round: None,
             running_steps: BTreeSet::new(),
@@ -128,6 +131,7 @@ impl Agent {
         }
         while self.open_round.round <= last_round
             || self.unchecked_rounds.range(..=last_round).next().is_some()
+            || !self.benchmark_lookups.is_empty()
         {
             tokio::select! {
                 () = sleep_until(next_step_time) => {
@@ -136,6 +140,9 @@ impl Agent {
                 }
                 Some(result) = self.tasks.join_next() => {
                     self.finish_step(result.unwrap_or_else(|error| resume_unwind(error.into_panic())));
+                }
+                Some(result) = self.benchmark_lookups.join_next() => {
+                    self.finish_lookups(result.unwrap_or_else(|error| resume_unwind(error.into_panic())));
                 }
             }
             self.report_missed_rounds(last_round);
@@ -153,19 +160,38 @@ impl Agent {
         rounds.retain(|&round| {
             round <= last_round && self.is_eligible(bank_id, round) && !self.has_receipt(round)
         });
+        let client = self.context.bank.get_client();
+        let (undecided, missed): (Vec<_>, Vec<_>) =
+            rounds.into_iter().partition(|round| client.get_configuration(*round).has_curators());
+        if !undecided.is_empty() {
+            self.benchmark_lookups.spawn(fetch_benchmarks(client.clone(), undecided));
+        }
         self.unreported_events
-            .splice(0..0, rounds.into_iter().map(|round| Event::MissedRound { round }));
+            .splice(0..0, missed.into_iter().map(|round| Event::MissedRound { round }));
+    }
+
+    /// Reports each round as missed, unless a record shows that it admitted no model of this bank.
+    fn finish_lookups(&mut self, lookups: Vec<BenchmarkLookup>) {
+        for BenchmarkLookup { round, benchmark } in lookups {
+            if benchmark.is_none_or(|benchmark| self.may_admit_model(benchmark)) {
+                self.unreported_events.push(Event::MissedRound { round });
+            }
+        }
+    }
+
+    fn may_admit_model(&self, benchmark: Option<ScheduledBenchmark>) -> bool {
+        benchmark.is_some_and(|benchmark| {
+            benchmark
+                .get_cutoff_round()
+                .is_none_or(|cutoff| Some(cutoff) > self.awaited_cutoff_round)
+        })
     }
 
     /// Returns whether the configuration lets the bank take part in `round`.
     fn is_eligible(&self, bank_id: BankId, round: Round) -> bool {
         let configuration = self.context.bank.get_client().get_configuration(round);
         let may_admit = configuration.has_curators()
-            || configuration.get_benchmark(round).is_some_and(|benchmark| {
-                benchmark
-                    .get_cutoff_round()
-                    .is_none_or(|cutoff| Some(cutoff) > self.awaited_cutoff_round)
-            });
+            || self.may_admit_model(configuration.get_benchmark(round));
         may_admit
             && configuration
                 .banks

@@ -217,6 +217,7 @@ impl StepContext {
     }
 
     pub async fn check_inclusion(self, round: Round) -> Result<StepReport, BankError> {
+        self.bank.session.link_round(round).await?;
         let (client, send_log) = (self.bank.get_client(), self.bank.session.get_send_log());
         let (headers, mut events) =
             (send_log.list_headers(TransactionKind::Submission, round)?, Vec::new());

@@ -24,9 +24,10 @@ impl FileFormat for FirstUncheckedRound {
 pub(super) fn load_unchecked_rounds(session: &Session) -> Result<BTreeSet<Round>, FileError> {
     let first_round = FirstUncheckedRound::read_file(&session.get_chain_path(FILE_NAME))
         .map_or(Round::MAX, |FirstUncheckedRound(round)| round);
-    let chain = session.get_client().get_chain();
+    // The chain may start at a configured checkpoint until the first synchronization.
+    let genesis_round = session.get_genesis().activation_round;
     let rounds = session.get_send_log().list_rounds(TransactionKind::Submission)?;
-    let newest_first = rounds.into_iter().rev().filter(|round| chain.get_committee(*round).is_ok());
+    let newest_first = rounds.into_iter().rev().filter(|round| *round >= genesis_round);
     let unchecked =
         newest_first.enumerate().take_while(|&(index, round)| index < 2 || round >= first_round);
     Ok(unchecked.map(|(_, round)| round).collect())

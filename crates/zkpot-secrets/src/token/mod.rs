@@ -6,7 +6,7 @@ mod uri;
 use std::fmt;
 use std::path::PathBuf;
 use std::sync::atomic::{AtomicBool, Ordering};
-use std::sync::{Mutex, PoisonError, RwLock};
+use std::sync::{LazyLock, Mutex, PoisonError, RwLock};
 
 use cryptoki::context::Pkcs11;
 use cryptoki::error::{Error, RvError};
@@ -16,6 +16,7 @@ use cryptoki::object::{Attribute, AttributeType, KeyType, ObjectClass, ObjectHan
 use cryptoki::session::{Session, UserType};
 use cryptoki::slot::{Slot, TokenInfo};
 use cryptoki::types::AuthPin;
+use rayon::{ThreadPool, ThreadPoolBuildError, ThreadPoolBuilder};
 use zkpot_files::FileError;
 use zkpot_ledger::{Digest, Ed25519, PublicKey, Signature, SignatureScheme};
 
@@ -36,6 +37,17 @@ static HAS_REFUSED_PIN: AtomicBool = AtomicBool::new(false);
 /// exit, which runs the modules' destructors while other threads may still sign handshakes.
 pub fn stop_token_calls() {
     *IS_STOPPED.write().unwrap_or_else(PoisonError::into_inner) = true;
+}
+
+/// Runs `call` on a thread that never ends. A module may attach destructors to each thread that uses it,
+/// which crash if that thread ends during the process's exit.
+fn run_on_token_thread<T: Send>(
+    call: impl FnOnce() -> Result<T, TokenError> + Send,
+) -> Result<T, TokenError> {
+    static POOL: LazyLock<Result<ThreadPool, ThreadPoolBuildError>> = LazyLock::new(|| {
+        ThreadPoolBuilder::new().num_threads(1).thread_name(|_| "pkcs11".into()).build()
+    });
+    POOL.as_ref().map_err(|error| TokenError::Operation(error.to_string()))?.install(call)
 }
 
 /// Returns whether a token has refused a PIN of this process, so that a restart would repeat it.
@@ -105,12 +117,14 @@ struct Login {
 impl TokenKey {
     pub(crate) fn open(uri: &str, may_prompt: bool) -> Result<Self, TokenError> {
         let uri = TokenUri::parse(uri)?;
-        let module = Module::load(&uri)?;
-        let (_, token) = find_token(&module.context, &uri)?;
-        let pin = obtain_pin(&uri, &token, may_prompt)?;
-        let mut connector = Connector { module, uri, pin, is_pin_refused: false };
-        let login = connector.log_in()?;
-        Ok(Self { public_key: login.public_key, state: Mutex::new((connector, Some(login))) })
+        run_on_token_thread(|| {
+            let module = Module::load(&uri)?;
+            let (_, token) = find_token(&module.context, &uri)?;
+            let pin = obtain_pin(&uri, &token, may_prompt)?;
+            let mut connector = Connector { module, uri, pin, is_pin_refused: false };
+            let login = connector.log_in()?;
+            Ok(Self { public_key: login.public_key, state: Mutex::new((connector, Some(login))) })
+        })
     }
 
     pub(crate) fn get_public_key(&self) -> PublicKey {
@@ -118,34 +132,39 @@ impl TokenKey {
     }
 
     pub(crate) fn sign_message(&self, message: &[u8]) -> Result<Signature, TokenError> {
-        let mut state = self.state.lock().expect("the lock is never held across a panic");
-        let is_stopped = IS_STOPPED.read().unwrap_or_else(PoisonError::into_inner);
-        if *is_stopped {
-            return Err(TokenError::Operation("the process is exiting".into()));
-        }
-        let (connector, login) = &mut *state;
-        if let Some(Ok(signature)) =
-            login.as_ref().map(|login| connector.sign_message(login, message))
-        {
-            return Ok(signature);
-        }
-        *login = None;
-        let new_login = connector.log_in()?;
-        if new_login.public_key != self.public_key {
-            return Err(TokenError::Operation("it now holds another key".into()));
-        }
-        connector.sign_message(login.insert(new_login), message)
+        run_on_token_thread(|| {
+            let mut state = self.state.lock().expect("the lock is never held across a panic");
+            let is_stopped = IS_STOPPED.read().unwrap_or_else(PoisonError::into_inner);
+            if *is_stopped {
+                return Err(TokenError::Operation("the process is exiting".into()));
+            }
+            let (connector, login) = &mut *state;
+            if let Some(Ok(signature)) =
+                login.as_ref().map(|login| connector.sign_message(login, message))
+            {
+                return Ok(signature);
+            }
+            *login = None;
+            let new_login = connector.log_in()?;
+            if new_login.public_key != self.public_key {
+                return Err(TokenError::Operation("it now holds another key".into()));
+            }
+            connector.sign_message(login.insert(new_login), message)
+        })
     }
 }
 
 impl Drop for TokenKey {
     fn drop(&mut self) {
-        let is_stopped = IS_STOPPED.read().unwrap_or_else(PoisonError::into_inner);
-        // Closing the session is a call into the token.
-        let login = self.state.get_mut().unwrap_or_else(PoisonError::into_inner).1.take();
-        if *is_stopped {
-            std::mem::forget(login);
-        }
+        let _ = run_on_token_thread(|| {
+            let is_stopped = IS_STOPPED.read().unwrap_or_else(PoisonError::into_inner);
+            // Closing the session is a call into the token.
+            let login = self.state.get_mut().unwrap_or_else(PoisonError::into_inner).1.take();
+            if *is_stopped {
+                std::mem::forget(login);
+            }
+            Ok(())
+        });
     }
 }
 

@@ -53,7 +53,7 @@ impl Arguments {
 
     async fn submit_model(&self, path: &Path, output: Output) -> anyhow::Result<ExitCode> {
         let (model, bank) = (read_model_file(path)?.into_private_model(), self.config.open_bank()?);
-        match bank.submit_model(&model, &self.send.to_options()).await {
+        match bank.submit_model_or_copy(&model, &self.send.to_options()).await {
             Ok(report) => finish_submission(&bank, &report, output).await,
             Err(error) => {
                 output.print_report(&ModelRefusal::from_error(&error).ok_or(error)?)?;

@@ -6,13 +6,13 @@ use std::net::TcpStream;
 use std::time::Duration;
 
 use serde_json::Value;
-use zkpot_bank::{Bank, OutcomeName, ProgressEvent, SendOptions, read_model_file};
-use zkpot_client::get_time_ms;
+use zkpot_bank::{Agent, Bank, Event, OutcomeName, ProgressEvent, SendOptions, read_model_file};
+use zkpot_client::{Session, get_time_ms};
 use zkpot_devnet::PortLease;
 use zkpot_files::{FileFormat, IfExists};
 use zkpot_ledger::{Body, Registration, Round, SecretKey, Transaction};
 use zkpot_model::Benchmark;
-use zkpot_train::SyntheticPopulation;
+use zkpot_train::{ModelFile, SyntheticPopulation};
 
 use crate::agent::wait_for_event;
 use crate::cluster::{AUDITOR, Cluster, Process, Workspace, select_bank, wait_until};
@@ -320,4 +320,87 @@ fn the_metrics_server_closes_its_oldest_connection() {
     let mut streams = Vec::from_iter((0..40).map(|_| TcpStream::connect(&address).unwrap()));
     streams[0].set_read_timeout(Some(Duration::from_secs(30))).unwrap();
     assert_eq!(streams[0].read(&mut [0]).unwrap(), 0);
+}
+
+#[test]
+fn a_checkpoint_beside_the_genesis_hides_no_earlier_result() {
+    let (cluster, bank) = (start_with_holdout(1002, 1000), select_bank(0));
+    let report = cluster.run_command(format!("submit {bank} --model model-0")).unwrap();
+    cluster.read_record(apply_edit(&cluster, "set_max_hidden_units = 64"));
+    cluster.run_command(format!("ledger checkpoint {AUDITOR} --output checkpoint")).unwrap();
+    let config =
+        "genesis = '../genesis.zkc'\ncheckpoint = '../checkpoint'\nkey = '../bank-0/bank.key'";
+    cluster.write_text("bank-0/bank.toml", config);
+    cluster.write_text("other.toml", config.replace("../", ""));
+    let path = report["submission_file"].as_str().unwrap();
+    for command in [
+        format!("agent {bank} --model model-0 --last-round {}", report["round"]),
+        format!("submit --config other.toml --submission {path}"),
+    ] {
+        assert_eq!(cluster.run_command(command).unwrap()["submission_id"], report["submission_id"]);
+    }
+}
+
+#[test]
+fn the_agent_settles_a_submission_after_the_removal_of_its_bank() {
+    let (cluster, bank) = (start_with_holdout(1002, 1000), select_bank(0));
+    let report = cluster.run_command(format!("submit {bank} --model model-0")).unwrap();
+    let path = cluster.get_path(report["submission_file"].as_str().unwrap());
+    let header = Transaction::read_file(&path).unwrap().get_header().clone();
+    let round = apply_edit(&cluster, "remove_bank = { name = 'bank-0' }");
+    let session = Session::open(&cluster.get_path("bank-0/bank.toml")).unwrap();
+    let (key, send_log) = (session.get_key().unwrap(), session.get_send_log());
+    let late = Transaction::sign(key, header.chain_id, round, header.body, Default::default());
+    send_log.store_transaction(&late).unwrap();
+    let path = send_log.get_transaction_path(late.get_header());
+    fs::write(path.with_extension("0.unanswered"), "").unwrap();
+    cluster.read_record(round);
+    let mut agent = spawn_agent(&cluster, &format!("model-0 --last-round {round}"));
+    wait_until("the agent reports both results", || {
+        let errors = list_events(&agent, "error");
+        assert!(!errors.iter().any(|e| e.to_string().contains("unauthorized")), "{errors:?}");
+        list_events(&agent, "result").len() == 2
+    });
+    assert_eq!(agent.wait_for_result().unwrap()["status"], "refused");
+}
+
+#[test]
+fn a_paused_agent_misses_no_round_of_an_awaited_holdout_beside_a_curator() {
+    let workspace = Workspace::with_generated_data();
+    let holdout = workspace.read_benchmark("holdout");
+    let cluster = Cluster::start_with(workspace, 1, |consortium| {
+        consortium.appoint_curator();
+        consortium.schedule_holdout(&holdout, 3, 1);
+    });
+    cluster.read_record(3);
+    let bank = Bank::open(&cluster.get_path("bank-0/bank.toml")).unwrap();
+    let agent = Agent::new(bank, &cluster.get_path("model-0")).unwrap();
+    let (last_round, mut has_paused) = (cluster.get_open_round() + 8, false);
+    let run = agent.run_rounds(last_round, |event| {
+        match event {
+            Event::MissedRound { round } if has_paused => return Err(round),
+            Event::AwaitingHoldout { .. } => {
+                has_paused = true;
+                cluster.read_record(last_round);
+            }
+            _ => {}
+        }
+        Ok(())
+    });
+    assert_eq!(tokio::runtime::Runtime::new().unwrap().block_on(run), Ok(()));
+    assert!(has_paused);
+}
+
+#[test]
+fn submit_uses_the_admitted_copy_of_a_model_with_another_seed() {
+    let (cluster, bank) = (start_with_holdout(8, 6), select_bank(0));
+    cluster.run_command(format!("model register model-0 {bank}")).unwrap();
+    let source = read_model_file(&cluster.get_path("model-0")).unwrap().get_source_model().clone();
+    let model = ModelFile::from_source(source, cluster.read_benchmark("public").get_schema());
+    model.unwrap().write_file(&cluster.get_path("reseeded"), IfExists::Fail).unwrap();
+    cluster.run_command(format!("benchmark release holdout {CURATOR} --wait")).unwrap();
+    cluster.wait_until_open(8);
+    cluster.run_command(format!("submit {bank} --model reseeded")).unwrap();
+    let failure = cluster.get_failure(format!("submit {bank} --model model-1"));
+    assert_eq!(failure, "unregistered_commitment");
 }
