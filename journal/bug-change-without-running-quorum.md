@@ -17,4 +17,4 @@ The first fix only connected to the peer port, and an independent, model-run tes
 **Cost.** A refusal takes 5 s, in which validators that are still starting are asked again. At most f keys can be replaced in place by one change, because the old process still holds the address.
 
 **What remains.** The new address of a validator that keeps its key cannot be checked, because it listens there only after the change.
-Nor can the peer port of a validator that still runs release 0.3, or one that the operator cannot reach.
+Nor can a peer port that the operator cannot reach. A new validator that runs release 0.3 does not count: a second test showed that its closed connection looks like a dead forwarder.

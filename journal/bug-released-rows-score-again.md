@@ -25,6 +25,9 @@ scheduled a used digest.
 - A backup under another key skipped its own digests, and the scan skipped the benchmark of a replaced schema.
 - A holdout of release 0.3 without its file counted as known.
 
+A test of the second fix found that new frauds were refused for matching known rows of the other label, and that a second restore released the first chain's holdout. Rows now match only within a label,
+and each copy in `released/` has its chain id.
+
 A rule in the validators was rejected: it would put 8 bytes for every row ever used into the replicated state.
 
 **Tests.** Those of `curator::released_rows` in `client_commands` fail against the binary of 642c637.
@@ -35,5 +38,5 @@ A rule in the validators was rejected: it would put 8 bytes for every row ever u
 on an old ledger. Each round needs a few more reads of a quorum, and a holdout's hashes are now written before its upload. Each `benchmark release` of a holdout downloads
 every benchmark, and keeps a copy in `released/` of a writable state directory. `history/` gains `scan-progress`.
 
-**What remains.** Rows that were edited are recognized only statistically. A scheduled holdout can have as many known rows as chance could explain.
+**What remains.** Rows that were edited are recognized only statistically. A scheduled holdout can have as many known rows as chance could explain, and oversampled frauds count as chance.
 After `genesis restore`, only the state directory knows the old chain's rows.

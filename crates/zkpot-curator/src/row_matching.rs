@@ -9,7 +9,7 @@ use zkpot_model::{
     Benchmark, FeatureColumn, FeatureSchema, MISSING_CODE, OTHER_CATEGORY_CODE, to_code,
 };
 
-/// The rows of a known benchmark, indexed for the rows of one schema.
+/// The rows of a known benchmark that have one label, indexed for the rows of one schema.
 pub(crate) struct RowIndex<'a> {
     columns: Vec<SharedColumn<'a>>,
     /// In order of their codes in `columns`.
@@ -25,7 +25,7 @@ struct SharedColumn<'a> {
 }
 
 impl<'a> RowIndex<'a> {
-    pub fn new(benchmark: &'a Benchmark, query_schema: &'a FeatureSchema) -> Self {
+    pub fn new(benchmark: &'a Benchmark, query_schema: &'a FeatureSchema, label: bool) -> Self {
         let find_column = |(query_index, query): (usize, &'a FeatureColumn)| {
             let mut candidates = benchmark.get_schema().get_columns().iter().enumerate();
             let (known_index, known) =
@@ -41,7 +41,9 @@ impl<'a> RowIndex<'a> {
         let columns =
             Vec::from_iter(query_schema.get_columns().iter().enumerate().filter_map(find_column));
         let get_codes = |row: &'a [i16]| columns.iter().map(|column| row[column.known_index]);
-        let mut sorted_rows = Vec::from_iter(benchmark.iter_rows());
+        let rows = benchmark.iter_rows().zip(benchmark.get_labels());
+        let mut sorted_rows =
+            Vec::from_iter(rows.filter(|(_, actual)| **actual == label).map(|(row, _)| row));
         sorted_rows.sort_unstable_by(|left, right| get_codes(left).cmp(get_codes(right)));
         Self { columns, sorted_rows }
     }

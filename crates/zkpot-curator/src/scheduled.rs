@@ -4,6 +4,7 @@
 //! So each known benchmark's own duplicates measure how many matches are chance.
 
 use std::collections::BTreeSet;
+use std::path::PathBuf;
 
 use zkpot_client::Session;
 use zkpot_files::{FileFormat, list_directory};
@@ -31,7 +32,7 @@ pub struct ReleaseCheck<'a> {
 impl<'a> ReleaseCheck<'a> {
     /// Benchmarks that only rounds before `first_compared_round` name are not downloaded.
     pub fn new(session: &'a Session, holdout: &'a Benchmark, first_compared_round: Round) -> Self {
-        let compared_digests = BTreeSet::from([holdout.get_digest().into()]);
+        let compared_digests = BTreeSet::new();
         Self {
             session,
             first_compared_round,
@@ -48,14 +49,17 @@ impl<'a> ReleaseCheck<'a> {
             return Ok(());
         }
         for path in list_directory(&self.session.get_state_path(RELEASED_DIRECTORY))? {
-            let digest = path.file_name().and_then(|name| name.to_str()?.parse().ok());
-            if let Some(digest) = digest.filter(|digest| !self.compared_digests.contains(digest)) {
+            let digest = path.file_stem().and_then(|name| name.to_str()?.parse().ok());
+            if let Some(digest) = digest.filter(|digest| !self.compared_digests.contains(digest))
+                && path != self.get_copy_path()
+            {
                 self.known_rows.add_benchmark(&Benchmark::read_file(&path)?)?;
                 self.compared_digests.insert(digest);
             }
         }
         for (digest, has_paid) in list_ledger_benchmarks(client, self.first_compared_round).await? {
-            if !self.compared_digests.contains(&digest)
+            if digest.0 != self.known_rows.holdout.get_digest()
+                && !self.compared_digests.contains(&digest)
                 && let Some(benchmark) = fetch_stored_benchmark(client, digest, has_paid).await?
             {
                 self.known_rows.add_benchmark(&benchmark)?;
@@ -67,10 +71,14 @@ impl<'a> ReleaseCheck<'a> {
 
     /// Keeps a copy of the holdout, which the caller is about to upload.
     pub fn store_holdout(&self) -> Result<(), CuratorError> {
-        let holdout = self.known_rows.holdout;
-        let digest = BenchmarkDigest::from(holdout.get_digest());
-        let path = self.session.get_state_path(format!("{RELEASED_DIRECTORY}/{digest}"));
-        Ok(self.session.store_file(&path, holdout)?)
+        Ok(self.session.store_file(&self.get_copy_path(), self.known_rows.holdout)?)
+    }
+
+    /// Has the chain id, because only a release on the same chain can be repeated.
+    fn get_copy_path(&self) -> PathBuf {
+        let digest = BenchmarkDigest::from(self.known_rows.holdout.get_digest());
+        let chain_id = self.session.get_client().get_chain().get_newest().chain_id;
+        self.session.get_state_path(format!("{RELEASED_DIRECTORY}/{digest}.{chain_id}"))
     }
 }
 
@@ -90,10 +98,14 @@ impl<'a> KnownRows<'a> {
 
     /// Fails if `benchmark` has too many rows of one label, alone or with the earlier ones.
     pub fn add_benchmark(&mut self, benchmark: &Benchmark) -> Result<(), CuratorError> {
-        let index = RowIndex::new(benchmark, self.holdout.get_schema());
-        let flags = Vec::from_iter(self.holdout.iter_rows().map(|row| index.contains_row(row)));
+        let indexes =
+            [false, true].map(|label| RowIndex::new(benchmark, self.holdout.get_schema(), label));
+        let get_index = |label: &bool| &indexes[usize::from(*label)];
+        let rows = self.holdout.iter_rows().zip(self.holdout.get_labels());
+        let flags = Vec::from_iter(rows.map(|(row, label)| get_index(label).contains_row(row)));
+        let rows = benchmark.iter_rows().zip(benchmark.get_labels());
         let duplicate_flags =
-            Vec::from_iter(benchmark.iter_rows().map(|row| index.contains_duplicate(row)));
+            Vec::from_iter(rows.map(|(row, label)| get_index(label).contains_duplicate(row)));
         self.known_flags.iter_mut().zip(&flags).for_each(|(known, flag)| *known |= flag);
         let duplicates = [false, true].map(|label| count_flags(benchmark, &duplicate_flags, label));
         for label in [false, true] {

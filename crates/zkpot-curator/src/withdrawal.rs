@@ -18,8 +18,12 @@ pub async fn withdraw_holdout(
     name: &str,
 ) -> Result<(Event, bool), CuratorError> {
     let state_directory = session.get_state_path("");
-    let (digest, _) = open_history(&state_directory)?.find_pending(name)?;
-    let is_released = timeout(LEDGER_TIMEOUT, is_released(session.get_client(), digest)).await;
+    let history = open_history(&state_directory)?;
+    let (digest, _) = history.find_pending(name)?;
+    let is_exposed = history.is_exposed(digest)?;
+    drop(history);
+    let is_released =
+        timeout(LEDGER_TIMEOUT, is_released(session.get_client(), digest, is_exposed)).await;
     let is_released = is_released.ok().and_then(Result::ok);
     if is_released == Some(true) {
         return Err(CuratorError::AlreadyReleased(name.to_owned()));
@@ -27,9 +31,15 @@ pub async fn withdraw_holdout(
     Ok((open_history(&state_directory)?.withdraw_holdout(name)?, is_released.is_some()))
 }
 
-async fn is_released(client: &Client, digest: BenchmarkDigest) -> Result<bool, ReadError> {
+async fn is_released(
+    client: &Client,
+    digest: BenchmarkDigest,
+    is_exposed: bool,
+) -> Result<bool, ReadError> {
     match client.fetch_holdout_queue().await?.find_holdout(digest) {
-        Some(holdout) => Ok(holdout.first_round.is_some()),
-        None => client.is_benchmark_stored(digest).await,
+        Some(holdout) if holdout.first_round.is_some() => Ok(true),
+        Some(_) if is_exposed => Ok(false),
+        // Whoever has uploaded the rows may also have sent a release that is not final yet.
+        _ => client.is_benchmark_stored(digest).await,
     }
 }

@@ -10,7 +10,7 @@ use futures::{StreamExt, TryFutureExt};
 use tokio::time::{Instant, sleep, timeout};
 use tokio_rustls::TlsConnector;
 use zkpot_ledger::{Configuration, Validator, get_quorum_size};
-use zkpot_tls::{KEY_PROBE_PROTOCOL, create_client_config, derive_server_name, rustls};
+use zkpot_tls::{KEY_PROBE_PROTOCOL, create_client_config, derive_server_name};
 
 use super::GovernanceError;
 use crate::{ByteStream, Client, RequestError};
@@ -120,13 +120,9 @@ async fn check_peer_key(stream: Box<dyn ByteStream>, validator: &Validator) -> R
     config.alpn_protocols = vec![KEY_PROBE_PROTOCOL.into()];
     let (host, _) = validator.peer_address.rsplit_once(':').unwrap_or_default();
     let handshake = TlsConnector::from(Arc::new(config)).connect(derive_server_name(host), stream);
-    let cause = match timeout(CONNECT_TIMEOUT, handshake).await {
-        Ok(Err(error)) if error.get_ref().is_some_and(|inner| inner.is::<rustls::Error>()) => {
-            error.to_string()
-        }
-        // Release 0.3 closes the connection instead of proving its key.
-        Ok(_) => return Ok(()),
-        Err(error) => error.to_string(),
-    };
-    Err(format!("does not prove its key at its peer_address ({cause})"))
+    let result =
+        timeout(CONNECT_TIMEOUT, handshake).await.unwrap_or_else(|error| Err(error.into()));
+    result
+        .map(drop)
+        .map_err(|error| format!("does not prove its key at its peer_address ({error})"))
 }

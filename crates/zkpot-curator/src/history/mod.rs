@@ -264,6 +264,12 @@ impl History {
         Ok((digest, entry.sample.name))
     }
 
+    /// Returns whether this state directory knows that the rows of the pending `digest` were uploaded.
+    pub(crate) fn is_exposed(&self, digest: BenchmarkDigest) -> Result<bool, FileError> {
+        let entry: Fingerprint = read_value(&self.get_path(PENDING_DIRECTORY, digest))?;
+        Ok(!self.find_hashes(&entry.sorted_hashes, Vec::new())?.contains(&false))
+    }
+
     /// Ensures that this state directory never releases the pending holdout `name`.
     pub(crate) fn withdraw_holdout(&self, name: &str) -> Result<Event, CuratorError> {
         let (digest, file_name) = self.find_pending(name)?;

@@ -64,3 +64,22 @@ fn refuses_a_few_rows_of_each_of_many_benchmarks() {
     let refusal = find_refusal(&build_benchmark(&rows, 6, 1.0), &benchmarks).unwrap();
     assert!(refusal.contains("in earlier benchmarks"), "{refusal}");
 }
+
+#[test]
+fn accepts_frauds_that_resemble_known_rows_of_the_other_label() {
+    let [mut known, rows] = [0, 1].map(|seed| generate_rows(seed, 5000, 3));
+    known
+        .iter_mut()
+        .step_by(100)
+        .zip(generate_rows(2, 25, 8000).iter().cycle())
+        .take(26)
+        .for_each(|(row, fraud)| *row = *fraud);
+    known
+        .iter_mut()
+        .step_by(100)
+        .skip(26)
+        .zip(generate_rows(3, 24, 8000))
+        .for_each(|(row, fraud)| *row = fraud);
+    let [holdout, benchmark] = [rows, known].map(|rows| build_benchmark(&rows, 6, 1.0));
+    assert_eq!(find_refusal(&holdout, &[benchmark]), None);
+}

@@ -83,8 +83,7 @@ impl TestCluster {
                 .err()
                 .and_then(RequestError::get_code);
             // A validator can report a round before it has adopted the test clock's jump (rule W1).
-            code != Some(ErrorCode::RoundNotOpen)
-                || request.get_round() != self.get_open_round()
+            code != Some(ErrorCode::RoundNotOpen) || request.get_round() != self.get_open_round()
         });
         let mut responses = vec![result.expect("the request was sent")?];
         let is_included = matches!(responses[0], DirectResponse::Included(_));

@@ -340,12 +340,16 @@ fn refuses_a_committee_without_a_running_quorum() {
         (cluster.devnet.get_validators()[index].clone(), PortLease::acquire_any().unwrap());
     let index = cluster.devnet.add_validator(&KeySource::Random.create_validator_keys(2)).unwrap();
     let other_address = cluster.devnet.get_validators()[index].peer_address.clone();
+    let listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+    let closing_address = listener.local_addr().unwrap().to_string();
+    std::thread::spawn(move || listener.incoming().for_each(drop));
     let public_key = cluster.generate_key("other.key").parse().unwrap();
     let peer_address = format!("127.0.0.1:{}", lease.get_port());
     for (name, validator) in [
         ("wrong-key", Validator { public_key, ..added.clone() }),
         ("wrong-port", Validator { peer_address, ..added.clone() }),
         ("other-port", Validator { peer_address: other_address, ..added.clone() }),
+        ("closed-port", Validator { peer_address: closing_address, ..added.clone() }),
         ("right", added),
     ] {
         let edits = format!("[[edits]]\nadd_validator = {}", format_validator(&validator));
@@ -357,6 +361,7 @@ fn refuses_a_committee_without_a_running_quorum() {
         ("wrong-key", "is unreachable at its api_url"),
         ("wrong-port", "is unreachable at its peer_address"),
         ("other-port", "does not prove its key at its peer_address"),
+        ("closed-port", "does not prove its key at its peer_address"),
     ];
     let commands = cases.map(|(name, _)| format!("change submit {name} {OPERATOR}"));
     for (result, (_, expected)) in run_concurrently(&cluster, commands).into_iter().zip(cases) {

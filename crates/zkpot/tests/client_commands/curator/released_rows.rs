@@ -159,3 +159,31 @@ fn a_new_curator_refuses_the_rows_of_a_pending_schema_that_was_replaced() {
     let _agent = spawn_agent(&cluster);
     assert_refusal(&spawn_curator(&cluster, ""), "next.csv");
 }
+
+#[test]
+fn a_state_directory_releases_no_holdout_again_on_another_chain() {
+    let [first, second] = [(); 2].map(|()| {
+        let workspace = Workspace::with_generated_data();
+        let holdout = workspace.read_benchmark("holdout");
+        Cluster::start_with(workspace, 1, |consortium| consortium.schedule_holdout(&holdout, 3, 1))
+    });
+    first.run_command(format!("benchmark release holdout {CURATOR} --wait")).unwrap();
+    fs::rename(first.get_path("curator/state"), second.get_path("kept")).unwrap();
+    let config = select_state_directory(&second, "kept");
+    let failure = second.get_failure(format!("benchmark release holdout {config} --wait"));
+    assert!(failure.contains("banks know this holdout"), "{failure}");
+}
+
+#[test]
+fn a_backup_cannot_withdraw_a_holdout_that_was_uploaded_after_it() {
+    let cluster = start_cluster(1, 3000, 1);
+    let digest = wait_for_event(&spawn_curator(&cluster, ""), "accepted", "")["digest"].take();
+    create_backup(&cluster, "curator/state");
+    let (_agent, curator) = (spawn_agent(&cluster), spawn_curator(&cluster, ""));
+    let directory = cluster.devnet.get_layout().get_data_directory(0).join("benchmarks");
+    wait_until("the rows are uploaded", || directory.join(digest.as_str().unwrap()).exists());
+    drop(curator);
+    let config = select_state_directory(&cluster, "backup");
+    let failure = cluster.get_failure(format!("curator withdraw rows-0000.csv {config}"));
+    assert!(failure.contains("cannot be withdrawn"), "{failure}");
+}
