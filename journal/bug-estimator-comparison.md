@@ -16,3 +16,6 @@ of the benchmark's rows or of the validation rows.
 `test_raw_scores_are_log_odds_and_a_lost_offset_is_refused` and `test_comparison_on_a_minority_of_the_rows_needs_validation_rows`.
 
 **Cost.** Up to three comparisons instead of one. Columns of both types behind one scaler are refused if the type matters.
+
+**Later find** of an independent, model-run test. With `threshold`, the raw score s of an SGD classifier or a perceptron counted twice, because its export has the logits -s and s.
+The Python export now halves it (`test_threshold_reads_an_sgd_score_as_log_odds`).

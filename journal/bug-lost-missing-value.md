@@ -15,3 +15,5 @@ values, so that takes over one in 50 of a column's splits. A number that leaves 
 `missing_values_in_training_but_not_in_the_rows_require_the_missing_value` in `crates/zkpot/tests/model_commands/stumps.rs`.
 
 **Cost.** Some right imports need `--missing-value=nan`. Other numbers that share the sentinel's code are read as missing, which the comparison counts.
+
+**Still open.** A rare sentinel does not make the ONNX export of a `Booster` ask for `--missing-value`. `test_rare_sentinel_requires_the_missing_value_of_an_onnx_booster` is expected to fail.

@@ -17,3 +17,7 @@ A model that was fitted on float16 differed on 72 of 488 flagged rows with the d
 **Tests.** The last five tests of `crates/zkpot-train/tests/csv.rs`, and the last three of `parquet.rs`. The float16 case of `test_every_format_gives_the_same_benchmark` is expected to fail.
 
 **Cost.** A new schema from an affected file has another digest. Some files with thousands separators need `--decimal-mark`.
+
+**Regressions of this fix,** found by an independent, model-run test. The text category `101,205` became 101205, which its own text did not match. Groups of three digits now stay text,
+and a formatted numeral matches its plain one. Polars' hexadecimal part names were reordered, so names of one length now sort as text. `python/tests/test_table_formats.py` shows both.
+**Still open,** with a test there that is expected to fail: one `1.234,50` makes a column of `48.137` read as 48137.

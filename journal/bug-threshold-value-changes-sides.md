@@ -19,3 +19,8 @@ test, whose midpoint missed the value 0.04 by rounding. Such a number now counts
 `crates/zkpot/tests/model_commands/stumps.rs`, and `test_thresholds_at_repeated_values_hold_on_a_fetched_benchmark` in `python/tests/test_fitted_features.py`.
 
 **Cost.** Importing a card-data forest took up to 0.22 s longer, in one run of each. No format changes. A model file keeps its old splits until it is imported again.
+
+**Later finds** of an independent, model-run test. The midpoints of `tree_method="exact"` were taken for values, which changed up to 85 of about 1,180 flagged rows. Their extra decimals now
+identify them (`test_midpoints_of_the_exact_method_are_not_values`).
+**Still open:** the estimate hides several values in one code (`test_estimate_shows_values_that_share_a_code` is expected to fail). Dropping the known value of a code with far more rows
+than a knot was tried, but imports beyond the limit still passed.

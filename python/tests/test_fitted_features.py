@@ -1,18 +1,22 @@
 """An import follows the names, the order and the types of the features in training."""
 
+import subprocess
+
 import catboost
 import numpy as np
+import onnxmltools
 import pandas as pd
 import polars
 import pytest
 import xgboost
-from conftest import generate_rows, split_labels
+from conftest import COMMAND, generate_rows, split_labels
+from onnxmltools.convert.common.data_types import FloatTensorType
 from scipy.special import expit
 from sklearn.base import clone
 from sklearn.calibration import CalibratedClassifierCV
 from sklearn.compose import make_column_transformer
 from sklearn.ensemble import HistGradientBoostingClassifier
-from sklearn.linear_model import LogisticRegression, SGDClassifier
+from sklearn.linear_model import LogisticRegression, Perceptron, SGDClassifier
 from sklearn.model_selection import GridSearchCV, TunedThresholdClassifierCV
 from sklearn.pipeline import make_pipeline
 from sklearn.preprocessing import OneHotEncoder, StandardScaler
@@ -206,3 +210,60 @@ def test_integer_categories_without_exact_codes_keep_their_leaves(is_catboost, t
 def test_threshold_applies_to_a_hinge_loss(classifier, benchmark):
     model = Model.from_estimator(clone(classifier).fit(FEATURES, LABELS), benchmark, threshold=0.2)
     assert model.report["estimator"]["benchmark"]["changed_row_count"] <= 10
+
+
+@pytest.mark.parametrize("classifier", [SGDClassifier(alpha=0.1, random_state=0), Perceptron()])
+def test_threshold_reads_an_sgd_score_as_log_odds(classifier, benchmark, benchmark_rows):
+    pipeline = make_pipeline(StandardScaler(), clone(classifier)).fit(FEATURES, LABELS)
+    expected = expit(pipeline.decision_function(benchmark_rows[FEATURES.columns])) >= 0.2
+    model = Model.from_estimator(pipeline, benchmark, threshold=0.2)
+    assert (model.predict(benchmark) != expected).sum() <= 10
+
+
+def fit_postal_codes(codes, tree_method, directory):
+    """Returns a classifier of the integers `codes`, a fetched benchmark and its predictions."""
+    rng = np.random.default_rng(0)
+    risks, indexes = rng.normal(size=len(codes)), rng.integers(0, len(codes), 40_000)
+    fees = rng.normal(size=len(indexes)).round(1)
+    labels = (3 * risks[indexes] + fees > 3).astype(int)
+    rows = pd.DataFrame({"code": codes[indexes], "fee": fees, "fraud": labels})
+    classifier = xgboost.XGBClassifier(tree_method=tree_method, n_jobs=1)
+    classifier.fit(*split_labels(rows[10_000:]))
+    expected = classifier.predict(split_labels(rows[:10_000])[0])
+    return classifier, create_fetched_benchmark(rows[:10_000], directory), expected
+
+
+def test_midpoints_of_the_exact_method_are_not_values(tmp_path):
+    codes = np.random.default_rng(0).choice(15_000, 1000, replace=False)
+    classifier, fetched, expected = fit_postal_codes(codes, "exact", tmp_path)
+    model = Model.from_estimator(classifier, fetched)
+    assert (model.predict(fetched) != expected).sum() <= model.report["changed_row_count"] + 15
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a code is read as one value")
+def test_estimate_shows_values_that_share_a_code(tmp_path):
+    districts = np.random.default_rng(5).choice(900, 150, replace=False)
+    codes = (10_000 + 100 * districts[:, None] + np.arange(10)).ravel()
+    classifier, fetched, expected = fit_postal_codes(codes, "hist", tmp_path)
+    try:
+        model = Model.from_estimator(classifier, fetched)
+    except FidelityError as error:
+        assert "splits separate values that have one code" in str(error)
+    else:
+        actual = model.predict(fetched)
+        assert 10 * (actual != expected).sum() <= (actual | expected).sum()
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only labels show it in ONNX")
+def test_rare_sentinel_requires_the_missing_value_of_an_onnx_booster(tmp_path):
+    ages = np.append(np.arange(1000) % 60 + 18.0, [-999] * 100)
+    rows = pd.DataFrame({"age": ages, "fraud": ((ages > 70) | (ages < 0)).astype(int)})
+    matrix = xgboost.DMatrix(ages[:, None], rows["fraud"], missing=-999)
+    booster = xgboost.train({"objective": "binary:logistic", "nthread": 1}, matrix, 10)
+    inputs = [("input", FloatTensorType([None, 1]))]
+    graph = onnxmltools.convert_xgboost(booster, initial_types=inputs)
+    (tmp_path / "model.onnx").write_bytes(graph.SerializeToString())
+    Benchmark.from_rows(rows[:1002], "fraud").save(tmp_path / "rows.zkb")
+    arguments = [tmp_path / "model.onnx", "--benchmark", tmp_path / "rows.zkb"]
+    command = [COMMAND, "model", "import", *arguments, "--output", tmp_path / "model"]
+    assert "--missing-value" in subprocess.run(command, capture_output=True, text=True).stderr

@@ -11,7 +11,7 @@ import numpy as np
 
 from zkpot import _native
 from zkpot._estimator_rows import EstimatorRows, FeatureFormat
-from zkpot._exporters import get_classes, is_instance, list_parts
+from zkpot._exporters import get_classes, is_instance
 from zkpot.errors import FidelityError
 
 
@@ -147,13 +147,7 @@ def compute_scores(estimator: Any, features: Any, is_classifier: bool) -> Any:
         if hasattr(estimator, "predict_proba"):
             return estimator.predict_proba(features)
         if hasattr(estimator, "decision_function"):
-            scores = estimator.decision_function(features)
-            # The export of this class has the score and its negation as two logits.
-            is_sgd = any(
-                is_instance(part, "sklearn.linear_model", "SGDClassifier")
-                for part in list_parts(estimator)
-            )
-            return np.column_stack([-scores, scores]) if is_sgd else scores
+            return estimator.decision_function(features)
     return estimator.predict(features)
 
 

@@ -5,6 +5,8 @@ use std::collections::HashMap;
 use unicode_normalization::UnicodeNormalization;
 use zkpot_model::{MAX_NAME_LENGTH, normalize_category};
 
+use crate::table::parse_formatted_numeral;
+
 /// What programs write for a missing cell. No new schema names one of these.
 pub(crate) const MISSING_MARKERS: [&str; 7] = ["", "NaN", "nan", "NULL", "null", "#N/A", "<NA>"];
 /// Markers that are also real categories, such as Namibia's code. A new schema names them in a
@@ -61,17 +63,23 @@ pub(super) fn to_key(text: &str) -> String {
 pub struct CategoryMatcher {
     exact_indexes: HashMap<String, usize>,
     indexes_by_key: HashMap<String, Vec<usize>>,
+    /// The categories such as `5,411`, by the plain numeral that a schema from CSV has for them.
+    indexes_by_numeral: HashMap<String, Vec<usize>>,
 }
 
 impl CategoryMatcher {
     /// Indexes `categories`.
     pub fn new(categories: &[String]) -> Self {
         let (mut exact_indexes, mut indexes_by_key) = (HashMap::new(), HashMap::<_, Vec<_>>::new());
+        let mut indexes_by_numeral = HashMap::<_, Vec<_>>::new();
         for (index, text) in categories.iter().enumerate() {
             exact_indexes.entry(normalize_category(text).into()).or_insert(index);
             indexes_by_key.entry(to_key(text)).or_default().push(index);
+            if let Some(numeral) = parse_formatted_numeral(&to_key(text)) {
+                indexes_by_numeral.entry(numeral).or_default().push(index);
+            }
         }
-        Self { exact_indexes, indexes_by_key }
+        Self { exact_indexes, indexes_by_key, indexes_by_numeral }
     }
 
     /// Returns the index of the one category that `text` stands for.
@@ -80,9 +88,15 @@ impl CategoryMatcher {
         exact_index.or_else(|| Some(<[_; 1]>::try_from(self.list_spellings(text)).ok()?[0]))
     }
 
-    /// Returns the indexes of all spellings of `text`.
+    /// Returns the indexes of all spellings of `text`. A formatted numeral matches a plain one, but
+    /// no other formatted one, because `1,2` and `1,20` may be lists.
     pub(super) fn list_spellings(&self, text: &str) -> &[usize] {
-        self.indexes_by_key.get(&to_key(text)).map_or(&[], Vec::as_slice)
+        let key = to_key(text);
+        self.indexes_by_key
+            .get(&key)
+            .or_else(|| self.indexes_by_numeral.get(&key))
+            .or_else(|| self.indexes_by_key.get(&parse_formatted_numeral(&key)?))
+            .map_or(&[], Vec::as_slice)
     }
 }
 

@@ -20,6 +20,8 @@ use crate::InputType;
 
 /// Thresholds of `x <= t` are values, and not midpoints, if one in this many is a knot's value.
 const THRESHOLDS_PER_KNOT: usize = 8;
+/// Thresholds of `x < t` are midpoints if one in this many has more decimals than the knots explain.
+const THRESHOLDS_PER_LONG_DECIMAL: usize = 4;
 /// The halvings that narrow the interval between two codes to far below the precision of float32.
 const BISECTION_STEP_COUNT: usize = 48;
 /// The significant digits that identify a float64.
@@ -100,6 +102,7 @@ impl ValueSearch<'_> {
     fn list_tested_values(&self, tests: &[&SourceTest]) -> Result<Vec<f64>, SourceForestError> {
         let is_float32 = self.input.operations.contains(&Operation::Convert(InputType::Float32));
         let (mut operands, mut inclusive_thresholds) = (Vec::new(), Vec::new());
+        let mut strict_thresholds = Vec::new();
         for test in tests {
             match **test {
                 SourceTest::InSet(ref members) => operands.extend_from_slice(members),
@@ -107,12 +110,45 @@ impl ValueSearch<'_> {
                 SourceTest::AtMost(_) if !is_float32 => {}
                 // The importers write XGBoost's `x < t` as `x <= t.next_down()`.
                 SourceTest::AtMost(bound) if f64::from(bound as f32) == bound.next_up() => {
-                    operands.push(bound.next_up());
+                    strict_thresholds.push(bound.next_up());
                 }
                 SourceTest::AtMost(threshold) => inclusive_thresholds.push(threshold),
             }
         }
-        Ok([self.invert_operands(operands)?, self.list_quantiles(inclusive_thresholds)?].concat())
+        let mut values = self.invert_operands(strict_thresholds)?;
+        if self.are_midpoints(&values) {
+            values.clear();
+        }
+        values.extend(self.invert_operands(operands)?);
+        values.extend(self.list_quantiles(inclusive_thresholds)?);
+        Ok(values)
+    }
+
+    /// Returns whether `thresholds`, in the column's unit, lie between values, as those of XGBoost's
+    /// exact method do. About half of such numbers have more decimals than the values.
+    fn are_midpoints(&self, thresholds: &[f64]) -> bool {
+        let ColumnEncoding::Numeric { knots, .. } = &self.column.encoding else { return false };
+        let list_exponents = |mut values: Vec<f64>| {
+            sort_distinct(&mut values);
+            let mut exponents =
+                Vec::from_iter(values.into_iter().filter_map(find_last_digit_exponent));
+            exponents.sort_unstable();
+            exponents
+        };
+        let exponents = list_exponents(thresholds.to_vec());
+        if exponents.is_empty() {
+            return false;
+        }
+        let knot_values =
+            self.decoded_values.iter().copied().filter(|&value| knots.has_value(value));
+        let knot_exponents = list_exponents(knot_values.collect());
+        exponents.iter().zip(1usize..).any(|(exponent, actual_count)| {
+            let knot_count = knot_exponents.partition_point(|other| other <= exponent);
+            let expected_count =
+                (knot_count * exponents.len()).div_ceil(knot_exponents.len().max(1));
+            actual_count > 2 * expected_count
+                && (actual_count - expected_count) * THRESHOLDS_PER_LONG_DECIMAL > exponents.len()
+        })
     }
 
     /// Returns the numbers of those `thresholds` of `x <= t` that are not midpoints. Histogram
@@ -241,6 +277,13 @@ impl ValueSearch<'_> {
         values.extend(replaced_values);
         Ok(values)
     }
+}
+
+/// Returns the power of 10 of the last significant digit of `value`, or `None` if it is 0.
+fn find_last_digit_exponent(value: f64) -> Option<i32> {
+    let text = format!("{value:e}");
+    let (mantissa, exponent) = text.split_once('e').filter(|_| value != 0.0)?;
+    Some(exponent.parse::<i32>().ok()? - mantissa.split('.').nth(1).map_or(0, str::len) as i32)
 }
 
 fn sort_distinct(values: &mut Vec<f64>) {

@@ -157,11 +157,15 @@ impl CategoryIndex {
 fn convert_numerals(entries: &mut [(usize, Category)], decimal_marks: &[DecimalMark]) {
     let names = entries.iter_mut().map(|(_, category)| &mut category.name);
     let names = Vec::from_iter(names.filter(|name| !is_marker(name)));
-    // Postal codes such as `560 001` are text, and so are `(1)` and `1-`.
-    let is_spaced_code =
-        |name: &str| name.split(' ').all(|group| group.len() == 3 && group.parse::<u16>().is_ok());
+    // Postal codes such as `560 001` and lists such as `101,205` are text, as are `+1 242`, `(1)`
+    // and `1-`.
+    let is_spaced_code = |name: &str| {
+        name.split([' ', ',']).all(|group| group.len() == 3 && group.parse::<u16>().is_ok())
+    };
     if names.iter().all(|name| is_spaced_code(name))
-        || names.iter().any(|name| name.ends_with([')', '-']))
+        || names
+            .iter()
+            .any(|name| name.ends_with([')', '-']) || name.starts_with('+') && name.contains(' '))
     {
         return;
     }

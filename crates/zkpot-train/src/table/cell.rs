@@ -41,6 +41,13 @@ pub(super) fn list_numerals(cell: &str, decimal_marks: &[DecimalMark]) -> Vec<St
     numerals
 }
 
+/// Returns the numeral that the category `text` spells with thousands separators or a decimal
+/// comma. `5,411` is 5411, and the accounting forms `(1)` and `1-` are not numerals.
+pub(crate) fn parse_formatted_numeral(text: &str) -> Option<String> {
+    let is_formatted = format_numeral(text).is_none() && !text.ends_with([')', '-']);
+    is_formatted.then(|| list_numerals(text, &DecimalMark::ALL).into_iter().next())?
+}
+
 /// Returns whether `cell` has a thousands separator that cannot be a decimal mark, as `1.234,5` has.
 pub(super) fn has_certain_grouping(cell: &str) -> bool {
     cell.matches(['.', ',']).count() > 1 && infer_decimal_mark(cell).is_some()

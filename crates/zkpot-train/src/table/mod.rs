@@ -16,6 +16,7 @@ use std::path::Path;
 use zkpot_model::{FeatureSchema, to_feature};
 
 pub(crate) use self::cell::is_same_label;
+pub(crate) use self::cell::parse_formatted_numeral;
 pub use self::cell::{DecimalMark, parse_binary_label};
 use self::columns::ColumnSelection;
 pub use self::error::{CellError, RowLocation, TableError, TableErrorKind};

@@ -91,7 +91,11 @@ fn list_part_names(directory: &Path) -> std::io::Result<Vec<PathBuf>> {
             _ => names.push(PathBuf::from(name)),
         }
     }
-    names.sort_by_cached_key(|name| (pad_numbers(name), name.clone()));
+    names.sort_unstable();
+    // Names of one length are already padded, and their numbers may be hexadecimal, as in Polars.
+    if names.iter().any(|name| name.as_os_str().len() != names[0].as_os_str().len()) {
+        names.sort_by_cached_key(|name| pad_numbers(name));
+    }
     Ok(names)
 }
 
