@@ -132,3 +132,112 @@ its writing, so [the manual](../README.md#manual) is the authority on today's be
 - [Promise checks of release 0.2](promise-check.md)
 - [Release check of 0.3: formats, old commands and the manual](release-check-0.3.md)
 - [Promise check of release 0.3](promise-check-0.3.md)
+
+## Bugs
+
+- [Removed keys kept reading the ledger](bug-access-after-removal.md)
+- [A change of all peer addresses stranded validators](bug-address-change-strands-validators.md)
+- [The agent missed a change that became final late](bug-agent-misses-late-change.md)
+- [The agent missed a benchmark although it had the model](bug-agent-trusts-local-registration.md)
+- [Audits ignored and erased the hashes of earlier audits](bug-audit-log-evidence.md)
+- [A pruned validator that lost its log never finished its backfill](bug-backfill-after-lost-log.md)
+- [A bank could be the curator of a scheduled holdout](bug-bank-curates-scheduled-holdout.md)
+- [A rolling rebuild lost released benchmarks, and their index by schema](bug-benchmarks-lost-in-rebuild.md)
+- [A blocked standard error stopped a validator](bug-blocked-standard-error.md)
+- [`bootstrap_peers` overrode later changes](bug-bootstrap-peers-override-changes.md)
+- [An agent replaced working connections](bug-busy-connection-replaced.md)
+- [A change to validators that do not run stopped the ledger](bug-change-without-running-quorum.md)
+- [The independent checker computed wrong ids](bug-checker-omits-input-options.md)
+- [A checkpoint erased the verified changes](bug-checkpoint-erases-changes.md)
+- [CI passed checks that did not run](bug-ci-passes-without-tests.md)
+- [An outage published a benchmark that was only for comparison](bug-comparison-benchmark-published.md)
+- [The curator left rounds without a new holdout](bug-curator-skips-rounds.md)
+- [`ZkpotDamageFound` missed some damage](bug-damage-without-alert.md)
+- [A client reused connections that a firewall had dropped](bug-dead-connections.md)
+- [Decoders allocated before they checked a count](bug-decoding-memory.md)
+- [Deleted states and subdirectories were not repaired while the validator ran](bug-deleted-files-not-repaired.md)
+- [One member exhausted a validator's file descriptors](bug-descriptor-exhaustion.md)
+- [`submit --model` did not retry its download](bug-download-without-retries.md)
+- [An early clock at a start disabled the rollback rules](bug-early-clock-at-start.md)
+- [One early clock lowered the answer count of rule R8](bug-early-clock-lowers-answer-count.md)
+- [Python's comparison passed another model](bug-estimator-comparison.md)
+- [An export from a checkpoint was unusable](bug-export-from-checkpoint.md)
+- [A faulty relay could stall a recovery](bug-faulty-relay-stalls-recovery.md)
+- [Files of other rounds misled the bank's client](bug-files-of-other-rounds.md)
+- [A submission's time showed the size of its forest](bug-forest-size-in-submission-time.md)
+- [Bytes of a proof were replayed as log frames](bug-forged-log-frames.md)
+- [A fork that dropped a configuration change was not detected](bug-fork-across-a-change.md)
+- [A model's columns were guessed or rebound](bug-guessed-column-order.md)
+- [`--positive-label 0` inverted the validation labels](bug-inverted-validation-labels.md)
+- [A validator that joined with an HTTP `api_url` served TLS](bug-joined-validator-serves-tls.md)
+- [A validator answered `late` before its own deadline](bug-late-before-own-deadline.md)
+- [A late submission was paid after a suspension](bug-late-submission-after-suspension.md)
+- [Empty validators refused a survivor that had joined after the genesis](bug-later-validator-is-refused.md)
+- [A liar's slow pieces delayed a repair without bound](bug-liar-doubles-allowance.md)
+- [A validator with its own `heartbeat_interval` kept losing its quorum](bug-local-heartbeat-interval.md)
+- [XGBoost's number for a missing value was lost](bug-lost-missing-value.md)
+- [Idle connections to the metrics address stopped the agent](bug-metrics-connections.md)
+- [Tables were silently misread](bug-misread-tables.md)
+- [The agent reported the wrong missed rounds, and no last result](bug-missed-round-events.md)
+- [The simulator's exemption for deferred requests is too wide (open)](bug-monitor-exempts-deferred-requests.md)
+- [The simulator expected `refused` from a bank that could not know it](bug-monitor-expects-refusal-from-stale-bank.md)
+- [A submission kept waiting at a validator's old address](bug-moved-validator.md)
+- [New validators that missed one round stayed restored](bug-new-validators-stay-restored.md)
+- [Damage started no scrub of the shards](bug-no-shard-scrub-after-damage.md)
+- [Removed validators counted as peers](bug-non-members-count-as-peers.md)
+- [A notice never expired](bug-notice-without-expiry.md)
+- [Release 0.3 counted provisional answers](bug-old-release-counts-early-answers.md)
+- [Commands panicked if standard error was on a full disk](bug-panic-on-standard-error.md)
+- [The `change` commands counted a partitioned validator as a holder](bug-partitioned-holder-in-change.md)
+- [Models stayed in plaintext despite a passphrase](bug-plaintext-models.md)
+- [A proof of any length was stored before it was checked](bug-proof-of-any-length-is-stored.md)
+- [A proposer waited for a view that could not become final](bug-proposer-waits-for-nullified-view.md)
+- [Pruning deleted a model that a holdout admitted](bug-pruned-admitted-model.md)
+- [Pruning deleted a holdout that other rounds used as a public benchmark](bug-pruned-public-benchmark.md)
+- [Pruning deleted the last intact copies while shards were damaged](bug-pruning-trusts-unread-shards.md)
+- [The repair of lost packs was quadratic in the ledger's age](bug-quadratic-pack-repair.md)
+- [A `binary:logitraw` booster was divided at a margin of 0.5](bug-raw-booster-boundary.md)
+- [One member's reads starved all other reads](bug-read-queue.md)
+- [A balancer's `/ready` check made a restart permanent](bug-ready-health-check.md)
+- [`/ready` blamed the quorum for other causes](bug-ready-names-wrong-cause.md)
+- [A recorded submission was reported as refused](bug-refused-although-recorded.md)
+- [Refusing a benchmark for one round hid it from all earlier rounds](bug-refused-stored-benchmark.md)
+- [Models that the manual supports were refused](bug-refused-supported-models.md)
+- [A registration did not stand after the clock was set back](bug-registration-order.md)
+- [A validator reported the reward of a proof that it had rejected](bug-rejected-proof-is-reported.md)
+- [A release was refused right after its upload](bug-release-overtakes-upload.md)
+- [Released rows scored a later holdout](bug-released-rows-score-again.md)
+- [A correct bank that reached no quorum delayed every record](bug-renewals-without-quorum.md)
+- [One validator that repeated a false response cost a bank its round](bug-repeated-responses.md)
+- [Python's recovery returned the receipt of a registration](bug-resend-of-a-registration.md)
+- [A restart before a change took effect waited for the new validators](bug-restart-before-activation.md)
+- [A short restart during a long stall counts as a long outage](bug-restart-during-a-stall.md)
+- [`genesis restore` dropped the public benchmark in force](bug-restore-drops-benchmark.md)
+- [After a restore, an agent with the next schema missed every holdout](bug-restore-during-schema-change.md)
+- [A provisional validator skipped the gap check of rule R9](bug-resumed-provisional-validator.md)
+- [Retired validators did not serve the public benchmarks of old rounds](bug-retired-validators-withhold-benchmark.md)
+- [A rotated key did not work until the next round](bug-rotated-key-in-a-round.md)
+- [A schema change deleted waiting holdouts](bug-schema-change-deletes-holdouts.md)
+- [With rounds of 1 s, the scrub stayed paused](bug-scrub-with-short-rounds.md)
+- [Repeated and concurrent Python calls diverged](bug-second-python-run.md)
+- [A restart reset the limit of transactions per sender](bug-sender-limit-after-restart.md)
+- [Silent validators delayed a submission by 5 s each](bug-silent-validators-delay-submit.md)
+- [A benchmark never arrived over a slow link](bug-slow-benchmark-exchange.md)
+- [A slow token made submissions fail or hang](bug-slow-token.md)
+- [Snapshots from a stall decided reported rounds again](bug-snapshots-from-a-stall.md)
+- [The `change` commands decided on a stale census](bug-stale-census-in-change.md)
+- [Stalled downloads hung for 300 s](bug-stalled-downloads.md)
+- [With a curator, a submission hung until the deadline](bug-submit-hangs-in-an-outage.md)
+- [A test sent a request before its validator had opened the round](bug-test-sends-before-round-opens.md)
+- [Rows whose value is an XGBoost threshold changed sides](bug-threshold-value-changes-sides.md)
+- [Token keys crashed at the exit, and services repeated a wrong PIN](bug-token-at-exit.md)
+- [Three failures contradicted the page of the API](bug-undocumented-failures.md)
+- [Replacing all validators lost the unpruned history](bug-unpruned-history-lost-in-change.md)
+- [An unreadable sector or a missing segment made every start fail](bug-unreadable-log-blocks-start.md)
+- [One gap made the rest of a log of release 0.3 unreadable](bug-untagged-log-skipped.md)
+- [One bank's invalid uploads blocked the curator's holdout](bug-upload-queue.md)
+- [A TCP urgent byte delayed a record](bug-urgent-byte.md)
+- [An outage gave verdicts from an outdated configuration](bug-verdicts-in-an-outage.md)
+- [`verify` used an outdated configuration](bug-verify-without-synchronization.md)
+- [Proofs that awaited a benchmark delayed the previous round's report](bug-waiting-proofs-block-report.md)
+- [A withdrawn holdout scored rounds](bug-withdrawal-lost.md)
