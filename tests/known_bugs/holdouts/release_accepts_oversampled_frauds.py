@@ -1,4 +1,4 @@
-"""N84: `benchmark release` accepts a holdout whose frauds are all public, if those were oversampled.
+"""`benchmark release` accepts a holdout whose frauds are all public, if those were oversampled.
 
 The public benchmark has each of its 18 frauds twice. The holdout has new negative rows, and those frauds.
 Expected: a command refuses it. With --control, the frauds are new too.
