@@ -377,3 +377,35 @@ tests:
           - exp_labels: {severity: warning, job: zkpot-curator, instance: a}
             exp_annotations:
               summary: The curator's steps keep failing. Its error events give the cause.
+
+  # With rounds of an hour, a lasting failure is one event per hour.
+  - interval: 1m
+    input_series:
+      - {series: 'zkpot_curator_errors_total{job="zkpot-curator", instance="a"}', values: 0x19 1x39}
+      - {series: 'zkpot_curator_failing{job="zkpot-curator", instance="a"}', values: 0x19 1x39}
+      - {series: 'zkpot_curator_failing{job="zkpot-curator", instance="b"}', values: 1x1 0x27 1x1 0x27}
+    alert_rule_test:
+      - {alertname: ZkpotCuratorErrors, eval_time: 1m}
+      - {alertname: ZkpotCuratorErrors, eval_time: 22m}
+      - alertname: ZkpotCuratorErrors
+        eval_time: 31m
+        exp_alerts:
+          - exp_labels: {severity: warning, job: zkpot-curator, instance: a}
+            exp_annotations:
+              summary: The curator's steps keep failing. Its error events give the cause.
+
+  # Only validator a has an unconfirmed report in every round.
+  - interval: 5m
+    input_series:
+      - {series: 'zkpot_round_duration_seconds{job="zkpot-validator", instance="a"}', values: 3600x47}
+      - {series: 'zkpot_round_duration_seconds{job="zkpot-validator", instance="b"}', values: 600x47}
+      - {series: 'zkpot_unconfirmed_reports_total{job="zkpot-validator", instance="a"}', values: 0x11 1x11 2x11 3x11}
+      - {series: 'zkpot_unconfirmed_reports_total{job="zkpot-validator", instance="b"}', values: 0x11 1x11 2x11 3x11}
+    alert_rule_test:
+      - {alertname: ZkpotRewardsUnconfirmed, eval_time: 150m}
+      - alertname: ZkpotRewardsUnconfirmed
+        eval_time: 190m
+        exp_alerts:
+          - exp_labels: {severity: warning, job: zkpot-validator, instance: a}
+            exp_annotations:
+              summary: The validator repeatedly reports rewards before their second verification. Give it more cores.

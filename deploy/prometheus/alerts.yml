@@ -44,7 +44,12 @@ groups:
           summary: A quorum admitted an invalid proof, or the two verifiers disagree. Run zkpot audit elsewhere.
 
       - alert: ZkpotRewardsUnconfirmed
-        expr: changes(zkpot_unconfirmed_reports_total[1h]) > 2
+        # The counter changes once per round, so each range has at least four rounds.
+        expr: >-
+          changes(zkpot_unconfirmed_reports_total[1h]) > 2
+          or changes(zkpot_unconfirmed_reports_total[6h]) > 2 and zkpot_round_duration_seconds > 900
+          or changes(zkpot_unconfirmed_reports_total[1d]) > 2 and zkpot_round_duration_seconds > 5400
+          or changes(zkpot_unconfirmed_reports_total[4d]) > 2 and zkpot_round_duration_seconds > 21600
         labels: {severity: warning}
         annotations:
           summary: The validator repeatedly reports rewards before their second verification. Give it more cores.
@@ -205,7 +210,10 @@ groups:
           summary: The curator refused a file. Read its event, then remove the file from refused/ or move it to approved/.
 
       - alert: ZkpotCuratorErrors
-        expr: increase(zkpot_curator_errors_total[30m]) > 2
+        # The counter has a lasting failure only once per round.
+        expr: >-
+          increase(zkpot_curator_errors_total[30m]) > 2
+          or avg_over_time(zkpot_curator_failing[10m]) > 0.5 and zkpot_curator_failing offset 10m
         labels: {severity: warning}
         annotations:
           summary: The curator's steps keep failing. Its error events give the cause.

@@ -68,3 +68,17 @@ def test_a_cost_that_fits_takes_one_line_on_a_phone(page, scenario):
     page.set_viewport_size(VIEWPORTS[1])
     select_round(page, scenario.record["round"])
     assert page.locator("#entries td", has_text="2,225").bounding_box()["height"] < 25
+
+
+def test_a_name_wraps_instead_of_an_amount_on_a_desktop(page, scenario):
+    name = "First Northern Savings and Loan Association"
+    entry = scenario.record["entries"][0] | {"bank": name, "reward": 500_000}
+    patch_responses(page, "rounds/*", lambda _: {"entries": [entry]})
+    page.set_viewport_size(VIEWPORTS[0])
+    select_round(page, scenario.record["round"])
+    line_count = page.locator("#entries td", has_text="500,000").evaluate("""cell => {
+      const range = document.createRange();
+      range.selectNodeContents(cell);
+      return new Set([...range.getClientRects()].map(box => box.bottom)).size;
+    }""")
+    assert line_count == 1

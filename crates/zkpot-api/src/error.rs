@@ -68,6 +68,8 @@ pub enum ErrorCode {
     OutcomeUnknown,
     /// The validator failed.
     Internal,
+    /// The `Range` header selects no byte.
+    UnsatisfiableRange,
 }
 
 impl ErrorCode {
@@ -90,6 +92,7 @@ impl ErrorCode {
             | Self::ReleaseTooEarly
             | Self::StaleConfiguration => 409,
             Self::TooLarge => 413,
+            Self::UnsatisfiableRange => 416,
             Self::InvalidProof
             | Self::InvalidSignature
             | Self::WrongChain

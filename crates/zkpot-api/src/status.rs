@@ -93,8 +93,8 @@ pub struct Status {
     #[borsh(skip)]
     #[serde(default = "get_first_rules_version")]
     pub newest_rules_version: u32,
-    /// The evidence of a fork, if it has seen one: its own last header, and a certified one of the
-    /// next round that does not link to it.
+    /// The evidence of a fork, if it has seen one: a header of its own, and a certified one that
+    /// has the same round, or has the next round and does not link to it.
     #[borsh(skip)]
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub conflicting_headers: Vec<FinalHeader>,

@@ -138,9 +138,11 @@ impl Endpoint {
         let body = self.fetch_bytes(request, SMALL_RESPONSE).await?;
         let mut status: Status =
             serde_json::from_slice(&body).map_err(RequestError::from_invalid)?;
-        let Status { name, version, stall_reason, peers, .. } = &mut status;
+        let Status { name, version, stall_reason, peers, history, .. } = &mut status;
         let peer_names = peers.iter_mut().map(|peer| &mut peer.name);
-        for text in peer_names.chain(name).chain([version]).chain(stall_reason) {
+        let retired_names = history.iter_mut().flat_map(|each| &mut each.needed_retired_validators);
+        for text in peer_names.chain(retired_names).chain(name).chain([version]).chain(stall_reason)
+        {
             *text = sanitize_text(text);
         }
         Ok(status)

@@ -14,7 +14,8 @@ use crate::storage::read_round_settings;
 
 /// How a peer's header relates to the stored one of its round.
 #[derive(Clone, Debug)]
-pub(crate) enum HeaderComparison {
+pub enum HeaderComparison {
+    /// It is the same, whatever its certificate.
     Equal,
     /// It differs, and the stored configuration of the round does not certify it.
     Unverified,
@@ -23,8 +24,8 @@ pub(crate) enum HeaderComparison {
 }
 
 /// Returns `None` if the round of `other` cannot be read. It blocks.
-pub(crate) fn compare_header(
-    history: &impl History,
+pub fn compare_header(
+    history: &dyn History,
     other: FinalHeader,
     scheme: &'static dyn SignatureScheme,
 ) -> Option<HeaderComparison> {

@@ -50,6 +50,7 @@ pub use agreement::{Agreement, Ballot, Justification};
 pub use checker::{CheckedEvent, Checker};
 pub use context::Identity;
 pub use event::{Effect, Event, Priority, RequestId, Response, StreamId, Verdict, VerificationJob};
+pub use fork_search::{HeaderComparison, compare_header};
 pub use id_set::IdSet;
 pub use memory_storage::MemoryStorage;
 pub use message::{

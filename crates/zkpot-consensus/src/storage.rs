@@ -161,7 +161,7 @@ pub trait History {
 }
 
 /// Returns the configuration of the final `round`. After an adopted state, the disk may lack it.
-pub(crate) fn read_round_settings(history: &impl History, round: Round) -> Option<Settings> {
+pub(crate) fn read_round_settings(history: &dyn History, round: Round) -> Option<Settings> {
     let expected = history.read_header(round)?.header.configuration_hash;
     let activation_round = history.list_activation_rounds().into_iter().rfind(|r| *r <= round)?;
     let settings = history.read_settings(activation_round)?;

@@ -4,6 +4,8 @@
 //! rounds before it scores, and stays secret while no bank would be scored on it.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use zkpot_client::{Session, SessionError, SubmitOptions, SubmitOutcome, get_time_ms};
@@ -51,6 +53,10 @@ pub struct Curator {
     /// A failure that repeats is reported once per round.
     reported_errors: BTreeSet<(Round, String)>,
     unreported_events: Vec<Event>,
+    /// Whether a step of the current iteration has failed.
+    has_failed: bool,
+    /// The value of `has_failed` after the last iteration.
+    is_failing: Arc<AtomicBool>,
 }
 
 impl Curator {
@@ -92,7 +98,14 @@ impl Curator {
             uploaded_digests: BTreeSet::new(),
             reported_errors: BTreeSet::new(),
             unreported_events: Vec::new(),
+            has_failed: false,
+            is_failing: Arc::default(),
         })
+    }
+
+    /// Returns a flag that is set while a step fails, although its event occurs only once per round.
+    pub fn get_failure_flag(&self) -> Arc<AtomicBool> {
+        Arc::clone(&self.is_failing)
     }
 
     /// Runs until `last_round` has closed. A failed step is reported and repeated, so only a failure
@@ -104,6 +117,7 @@ impl Curator {
     ) -> Result<(), E> {
         while self.session.get_next_round() <= last_round {
             let result = self.run_steps().await;
+            self.is_failing.store(std::mem::take(&mut self.has_failed), Ordering::Relaxed);
             self.unreported_events.drain(..).try_for_each(&mut report_event)?;
             result?;
             tokio::time::sleep(STEP_INTERVAL).await;
@@ -159,6 +173,7 @@ impl Curator {
             Ok(()) | Err(CuratorError::Database(_)) => return result,
             Err(error) => error.to_string(),
         };
+        self.has_failed = true;
         self.reported_errors.retain(|(error_round, _)| *error_round == round);
         if self.reported_errors.insert((round, message.clone())) {
             self.unreported_events.push(Event::Error { round, message });

@@ -414,11 +414,7 @@ fn log_changes(old: &Status, new: &Status) {
         _ => {}
     }
     if let (None, Some(conflict)) = (&old.conflicting_header, &new.conflicting_header) {
-        let round = conflict.header.round.min(new.final_round);
-        tracing::error!(
-            round,
-            "a quorum has certified a record that conflicts with the stored one"
-        );
+        crate::view::log_conflict(conflict.header.round.min(new.final_round));
     }
     if old.reported_round != new.reported_round {
         tracing::info!(round = new.reported_round, "reported a final round");

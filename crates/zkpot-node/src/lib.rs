@@ -26,6 +26,7 @@ mod driver;
 mod environment;
 mod error;
 mod fair_queue;
+mod fork_detection;
 mod inbox;
 mod listener;
 mod logging;

@@ -60,7 +60,7 @@ define_metrics! {
     quorum_size: Gauge = Gauge::default(),
     /// The peers whose key two processes use.
     duplicated_peers: Gauge = Gauge::default(),
-    /// The rolling holdouts that are announced and not in use yet.
+    /// The rolling holdouts that are announced and not in use yet, without those whose release is overdue.
     queued_holdouts: Gauge = Gauge::default(),
     /// The age of the rolling holdout in use over max_benchmark_age_seconds, or 0.
     holdout_age_ratio: FloatGauge = Gauge::default(),

@@ -19,6 +19,7 @@ use crate::arrival::ArrivalWatermark;
 use crate::benchmarks::{BenchmarkStore, exchange_benchmarks};
 use crate::discovery::{CommitteeChanges, PeerSelector};
 use crate::driver::{Driver, Services};
+use crate::fork_detection::ForkDetector;
 use crate::inbox::{Clock, Inbox, Input};
 use crate::listener::bind_listener;
 use crate::metrics::Metrics;
@@ -213,12 +214,15 @@ impl Node {
         let (benchmark_messages, benchmark_deliveries) = tokio::sync::mpsc::unbounded_channel();
         let history = StorageService::create_history(Arc::clone(&store), Arc::clone(&metrics));
         let changes = Arc::new(CommitteeChanges::new(Arc::clone(&view), history));
+        let history = StorageService::create_history(Arc::clone(&store), Arc::clone(&metrics));
+        let fork_detector = Some(Arc::new(ForkDetector::new(Arc::clone(&view), history)));
         let settings = TransportSettings {
             identity: tls_identity.clone(),
             genesis_hash: genesis.get_hash(),
             boot_id,
             parameters,
             checker: Some(replica.get_checker()),
+            fork_detector,
             committee_changes: Some(Arc::clone(&changes)),
             trusted_proxies: config.trusted_proxies.clone(),
             stream_decorator: environment.stream_decorator,

@@ -9,7 +9,7 @@ use tokio::sync::watch;
 use zkpot_consensus::Status;
 use zkpot_ledger::{
     ACTIVATION_DELAY, Balances, BenchmarkDigest, Configuration, ConfigurationHash, Evaluation,
-    LedgerState, PublicKey, Round, Validator,
+    FinalHeader, LedgerState, PublicKey, Round, Validator,
 };
 
 /// The part that changes about once per round.
@@ -47,8 +47,23 @@ impl ReplicaView {
         Arc::clone(&self.status.lock())
     }
 
-    pub fn set_status(&self, status: Status) {
-        *self.status.lock() = Arc::new(status);
+    /// Keeps earlier evidence of a fork, unless `status` has its own.
+    pub fn set_status(&self, mut status: Status) {
+        let mut current = self.status.lock();
+        if status.conflicting_header.is_none() {
+            status.conflicting_header.clone_from(&current.conflicting_header);
+        }
+        *current = Arc::new(status);
+    }
+
+    /// Adds evidence of a fork that the replica has not received, unless the status has some.
+    pub fn record_conflict(&self, header: Arc<FinalHeader>) {
+        let (round, mut status) = (header.header.round, self.status.lock());
+        if status.conflicting_header.is_none() {
+            Arc::make_mut(&mut status).conflicting_header = Some(header);
+            drop(status);
+            log_conflict(round);
+        }
     }
 
     /// Returns the number of member banks in the newest configuration.
@@ -78,6 +93,10 @@ impl ReplicaView {
         }
         receiver.borrow().reported_round
     }
+}
+
+pub(crate) fn log_conflict(round: Round) {
+    tracing::error!(round, "a quorum has certified a record that conflicts with the stored one");
 }
 
 impl LedgerView {

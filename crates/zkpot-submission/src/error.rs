@@ -44,5 +44,10 @@ impl RequestError {
 /// Makes a validator's text safe to print in a terminal.
 pub fn sanitize_text(text: &str) -> String {
     let characters = text.chars().take(MAX_MESSAGE_LENGTH);
-    characters.map(|character| if character.is_control() { ' ' } else { character }).collect()
+    // These ranges have the line and paragraph separators, and the controls of the text's direction.
+    let is_control = |character: char| {
+        character.is_control()
+            || matches!(character, '\u{2028}'..='\u{202e}' | '\u{2066}'..='\u{2069}')
+    };
+    characters.map(|character| if is_control(character) { ' ' } else { character }).collect()
 }

@@ -7,11 +7,14 @@ use std::time::Duration;
 
 use futures::future::{join, join_all};
 use serde::Serialize;
-use zkpot_api::{Availability, HistoryStatus};
-use zkpot_client::{Client, Endpoint, RequestError, RoundSelector, format_time, get_time_ms};
+use tokio::sync::oneshot;
+use zkpot_api::{Availability, ErrorCode, HistoryStatus};
+use zkpot_client::{
+    Client, Endpoint, ReadError, RequestError, RoundSelector, format_time, get_time_ms,
+};
 use zkpot_ledger::{
     ACTIVATION_DELAY, Configuration, ConfigurationChain, FinalHeader, Metric, RecordHeader, Round,
-    ScheduledBenchmark, get_quorum_size,
+    ScheduledBenchmark, Threshold, get_quorum_size,
 };
 
 use crate::format::format_table;
@@ -19,7 +22,8 @@ use crate::history_health::{HistoryHealth, are_rounds_missing};
 
 /// It includes the name look-up, which takes 5 s if the first name server is down.
 const STATUS_TIMEOUT: Duration = Duration::from_secs(8);
-/// A round counts as stalled if it is not final this long after its deadline.
+/// A round counts as delayed if it is not final this long after its deadline. While a quorum is ready,
+/// it counts as stalled only after the settlement interval as well.
 const STALL_THRESHOLD_MS: u64 = 3_000;
 /// A correct validator gives its latest header, and two as evidence of a fork.
 const MAX_HEADER_COUNT: usize = 3;
@@ -27,33 +31,40 @@ const MAX_HEADER_COUNT: usize = 3;
 /// Asks every validator for its status.
 pub async fn collect_report(client: &Client) -> Report {
     let time_ms = get_time_ms();
-    let queries = join_all(client.get_endpoints().into_iter().map(query_validator));
-    let (validators, latest) = join(queries, client.fetch_latest_header()).await;
+    let (validators, latest) = query_consortium(client).await;
     let read_error = latest.as_ref().err().map(ToString::to_string);
-    let latest = latest.ok().map(|read| read.value.map(|latest| latest.into_inner().header));
+    let latest = latest.ok();
     let final_round =
         latest.as_ref().map(|latest| latest.as_ref().map_or(0, |header| header.round));
     let timing = client.get_chain().get_newest().timing;
     let open_round = timing.get_round_at(time_ms);
-    let stalled_round = final_round
-        .map(|round| round + 1)
-        .filter(|round| timing.get_deadline_ms(*round) + STALL_THRESHOLD_MS < time_ms);
+    let is_ready = |row: &&ValidatorRow| row.availability == Some(Availability::Ready);
+    let ready_count = validators.iter().filter(is_ready).count();
+    let quorum_size = get_quorum_size(validators.len());
+    let is_overdue = |round: Round, allowed_delay_ms: u64| {
+        timing.get_deadline_ms(round) + allowed_delay_ms + STALL_THRESHOLD_MS < time_ms
+    };
+    let delayed_round = final_round.map(|round| round + 1).filter(|round| is_overdue(*round, 0));
+    let stalled_round = delayed_round.filter(|round| {
+        ready_count < quorum_size
+            || is_overdue(*round, client.get_configuration(*round).get_settlement_interval_ms())
+    });
     let configuration = client.get_configuration(open_round);
     let open_round_terms = (latest.as_ref())
         .and_then(|latest| find_round_terms(&configuration, latest.as_ref(), open_round.max(1)));
     // A new ledger has the same time for its first holdout as for each later one.
     let ledger_age_seconds = time_ms.saturating_sub(timing.start_time_ms) / 1000;
-    let lacks_holdout = configuration.has_curators()
-        && latest
-            .flatten()
-            .map_or(configuration.get_benchmark(open_round.max(1)).is_none(), |header| {
-                header.find_benchmark(open_round) == Some(None)
-            });
+    let lacks_benchmark = open_round_terms.as_ref().map(|terms| terms.benchmark.is_none());
+    let lacks_holdout = if configuration.has_curators() { lacks_benchmark } else { Some(false) };
+    let max_age_seconds = configuration.get_max_benchmark_age_seconds().into();
     let is_benchmark_expired =
-        lacks_holdout && ledger_age_seconds > configuration.get_max_benchmark_age_seconds().into();
-    let is_ready = |row: &&ValidatorRow| row.availability == Some(Availability::Ready);
-    let ready_count = validators.iter().filter(is_ready).count();
-    let quorum_size = get_quorum_size(validators.len());
+        lacks_holdout.map(|is_lacking| is_lacking && ledger_age_seconds > max_age_seconds);
+    // A recorded change may already supply the later rounds.
+    let newest = Arc::clone(client.get_chain().get_newest());
+    let lacks_benchmark_source =
+        final_round.is_some() && !newest.has_curators() && newest.schedule.is_empty();
+    let refusal_count = validators.iter().filter(|row| row.is_key_refused).count();
+    let is_key_refused = Threshold::OneCorrect.is_reached(refusal_count, validators.len());
     // More witnesses than may lie are needed.
     let witnesses = validators.iter().filter(|row| !row.duplicated_peers.is_empty());
     let has_duplicate = witnesses.count() > validators.len() - quorum_size;
@@ -68,7 +79,9 @@ pub async fn collect_report(client: &Client) -> Report {
         is_healthy: ready_count >= quorum_size
             && final_round.is_some()
             && stalled_round.is_none()
-            && !is_benchmark_expired
+            && is_benchmark_expired != Some(true)
+            && !(lacks_benchmark_source && lacks_benchmark == Some(true))
+            && !is_key_refused
             && !has_duplicate
             && conflicting_round.is_none()
             && !lacks_rounds
@@ -78,16 +91,46 @@ pub async fn collect_report(client: &Client) -> Report {
         deadline: format_time(timing.get_deadline_ms(open_round)),
         final_round,
         read_error,
+        is_key_refused,
+        delayed_round,
         stalled_round,
         conflicting_round,
         lacks_holdout,
         is_benchmark_expired,
+        lacks_benchmark_source,
         ready_count,
         quorum_size,
         history,
         lacks_rounds,
         validators,
     }
+}
+
+/// Returns each validator's status, and the header of the latest final round.
+async fn query_consortium(
+    client: &Client,
+) -> (Vec<ValidatorRow>, Result<Option<RecordHeader>, ReadError>) {
+    let (endpoints, timer) = (client.get_endpoints(), tokio::time::sleep(STATUS_TIMEOUT));
+    let (validator_count, (count_sender, count_receiver)) = (endpoints.len(), oneshot::channel());
+    let queries = async {
+        let rows = join_all(endpoints.into_iter().map(query_validator)).await;
+        let _ = count_sender.send(rows.iter().filter(|row| row.availability.is_some()).count());
+        rows
+    };
+    // Each step of the read waits for the silent validators, unless more than f have answered.
+    let timeout = async {
+        let answer_count = count_receiver.await.ok()?;
+        timer.await;
+        let is_confirmed = Threshold::OneCorrect.is_reached(answer_count, validator_count);
+        (!is_confirmed).then_some(ReadError::Unconfirmed { answer_count, validator_count })
+    };
+    let read = async {
+        tokio::select! {
+            read = client.fetch_latest_header() => Ok(read?.value.map(|each| each.into_inner().header)),
+            Some(error) = timeout => Err(error),
+        }
+    };
+    join(queries, read).await
 }
 
 /// Returns `None` if a record after `latest` can still change the terms of `round`.
@@ -136,11 +179,18 @@ pub struct Report {
     final_round: Option<Round>,
     /// Why `final_round` is unknown.
     read_error: Option<String>,
+    /// Whether more than f validators refuse the configured key.
+    pub is_key_refused: bool,
+    /// A round that is overdue, even if validators may still be waiting for on-time submissions.
+    delayed_round: Option<Round>,
     stalled_round: Option<Round>,
     /// A round of which quorums have certified two different records.
     conflicting_round: Option<Round>,
-    lacks_holdout: bool,
-    is_benchmark_expired: bool,
+    /// This and the next field are `None` while the open round's holdout is unknown.
+    lacks_holdout: Option<bool>,
+    is_benchmark_expired: Option<bool>,
+    /// Whether the newest configuration has neither a curator nor a scheduled benchmark.
+    lacks_benchmark_source: bool,
     ready_count: usize,
     quorum_size: usize,
     history: Option<HistoryHealth>,
@@ -161,6 +211,8 @@ struct ValidatorRow {
     name: String,
     /// Why this client got no status.
     error: Option<String>,
+    /// Whether that is `unauthorized`. Anyone can read `availability` and `reported_round`.
+    is_key_refused: bool,
     availability: Option<Availability>,
     version: Option<String>,
     reported_round: Option<Round>,
@@ -178,9 +230,10 @@ struct ValidatorRow {
 
 async fn query_validator(endpoint: Arc<Endpoint>) -> ValidatorRow {
     let name = endpoint.get_validator().name.clone();
+    let mut gateway = None;
     let query = async {
         // This request opens the connection, so the next one takes a single round trip.
-        endpoint.fetch_gateway_status().await?;
+        gateway = Some(endpoint.fetch_gateway_status().await?);
         let start_time_ms = get_time_ms();
         let status = endpoint.fetch_status().await?;
         let request_time_ms = start_time_ms..=get_time_ms();
@@ -199,6 +252,7 @@ async fn query_validator(endpoint: Arc<Endpoint>) -> ValidatorRow {
             ValidatorRow {
                 name,
                 error: None,
+                is_key_refused: false,
                 availability: Some(status.gateway.availability),
                 version: Some(status.version),
                 reported_round: Some(status.gateway.reported_round),
@@ -210,7 +264,17 @@ async fn query_validator(endpoint: Arc<Endpoint>) -> ValidatorRow {
                 headers: latest.into_iter().chain(status.conflicting_headers).collect(),
             }
         }
-        Err(error) => ValidatorRow { name, error: Some(error.to_string()), ..Default::default() },
+        Err(error) => {
+            let gateway = gateway.filter(|_| error.get_code() == Some(ErrorCode::Unauthorized));
+            ValidatorRow {
+                name,
+                error: Some(error.to_string()),
+                is_key_refused: gateway.is_some(),
+                availability: gateway.map(|gateway| gateway.availability),
+                reported_round: gateway.map(|gateway| gateway.reported_round),
+                ..Default::default()
+            }
+        }
     }
 }
 
@@ -249,7 +313,7 @@ impl fmt::Display for Report {
                 row.reported_round.map(|round| round.to_string()).unwrap_or_default(),
                 row.clock_offset_ms.map(|offset| format!("{offset:+} ms")).unwrap_or_default(),
                 row.version.clone().unwrap_or_default(),
-                state.or(row.error.clone()).unwrap_or_default(),
+                row.error.clone().or(state).unwrap_or_default(),
             ]
         });
         let header = ["Index", "Validator", "Final round", "Clock", "Version", "State"];
@@ -283,19 +347,39 @@ impl fmt::Display for Report {
             self.write_statements(formatter, |row| {
                 Some(format!("Stalled in {}", row.stall_reason.as_ref()?))
             })?;
+        } else if self.delayed_round.is_some() {
+            self.write_statements(formatter, |row| {
+                Some(format!("Delayed in {}", row.stall_reason.as_ref()?))
+            })?;
         }
+        let lacks_benchmark =
+            self.open_round_terms.as_ref().is_some_and(|terms| terms.benchmark.is_none());
         match self.stalled_round {
-            _ if self.is_healthy && self.lacks_holdout => {
+            _ if self.is_healthy && self.lacks_holdout == Some(true) => {
                 writeln!(formatter, "Healthy, but banks cannot submit before the first holdout")
+            }
+            _ if self.is_healthy && lacks_benchmark => {
+                writeln!(formatter, "Healthy, but banks cannot submit before the next benchmark")
+            }
+            _ if self.is_healthy && self.lacks_benchmark_source => {
+                writeln!(formatter, "Healthy, but a recorded change ends the last benchmark")
             }
             _ if self.is_healthy => writeln!(formatter, "Healthy"),
             _ if let Some(round) = self.conflicting_round => writeln!(
                 formatter,
                 "Unhealthy: round {round} has two conflicting records; stop all validators"
             ),
+            _ if self.is_key_refused => writeln!(
+                formatter,
+                "Unknown: the validators refuse the configured key, which is not a member's"
+            ),
             Some(round) => writeln!(formatter, "Unhealthy: round {round} is overdue"),
             None if let Some(error) = &self.read_error => writeln!(formatter, "Unhealthy: {error}"),
-            None if self.is_benchmark_expired => {
+            None if self.lacks_benchmark_source && lacks_benchmark => writeln!(
+                formatter,
+                "Unhealthy: no round will have a benchmark; schedule one, or appoint a curator"
+            ),
+            None if self.is_benchmark_expired == Some(true) => {
                 writeln!(formatter, "Unhealthy: no holdout is in force; check `zkpot curator`")
             }
             None if self.history.as_ref().is_some_and(|history| !history.is_readable()) => {

@@ -123,8 +123,7 @@ impl IntoResponse for UnsatisfiableRange {
     fn into_response(self) -> Response {
         let message = format!("the Range header selects none of the {} bytes", self.0);
         let headers = [(header::CONTENT_RANGE, format!("bytes */{}", self.0))];
-        let failure = Failure::new(ErrorCode::MalformedRequest, message);
-        (StatusCode::RANGE_NOT_SATISFIABLE, headers, failure).into_response()
+        (headers, Failure::new(ErrorCode::UnsatisfiableRange, message)).into_response()
     }
 }
 

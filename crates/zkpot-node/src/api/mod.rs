@@ -8,6 +8,7 @@ mod former_members;
 mod handshake_queue;
 mod ledger;
 mod operations;
+mod parse_failure;
 mod quota;
 mod registrations;
 mod request;

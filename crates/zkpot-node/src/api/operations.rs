@@ -262,11 +262,12 @@ impl Api {
         }
 
         let holdouts = &ledger.get_holdout_queue().0;
-        let is_queued = |first_round: Option<Round>| first_round.is_none_or(|r| r > open_round);
-        set_gauge(
-            &metrics.queued_holdouts,
-            holdouts.iter().filter(|h| is_queued(h.first_round)).count(),
-        );
+        // The ledger keeps an announcement that its curator has withdrawn or abandoned.
+        let queued_holdouts = holdouts.iter().filter(|holdout| match holdout.first_round {
+            Some(first_round) => first_round > open_round,
+            None => holdout.cutoff_round + zkpot_ledger::ACTIVATION_DELAY >= next_round,
+        });
+        set_gauge(&metrics.queued_holdouts, queued_holdouts.count());
         let is_rolling = |digest| holdouts.iter().any(|holdout| holdout.digest == digest);
         let current = ledger.get_benchmark(next_round).map(|benchmark| benchmark.scheduled);
         let age_ms = current.filter(|entry| is_rolling(entry.digest)).map_or(0, |entry| {

@@ -8,6 +8,7 @@ use std::time::{Duration, Instant};
 use axum::Router;
 use axum::extract::Query;
 use futures::{FutureExt, TryFutureExt};
+use http_body_util::BodyExt;
 use hyper::Method;
 use hyper::server::conn::http1;
 use hyper::service::{Service, service_fn};
@@ -19,6 +20,7 @@ use tokio::time::timeout;
 use zkpot_api::{CONFIGURATION_HEADER, NOTICE_HEADER, WaitQuery};
 use zkpot_ledger::PublicKey;
 
+use super::parse_failure::{ParseFailureFilter, ResponseTracker};
 use super::quota::Quota;
 use super::request::STEP_TIMEOUT;
 use super::short_reads::ShortReads;
@@ -132,7 +134,9 @@ async fn serve_requests(
     api: &Api,
 ) -> std::io::Result<()> {
     let (router, reservation) = (TowerToHyperService::new(router), &Mutex::new(reservation));
+    let tracker = &Arc::new(ResponseTracker::default());
     let service = service_fn(move |mut request: hyper::Request<_>| {
+        let guard = tracker.begin_response();
         client.charge_request(api);
         client.record_notice(&request);
         // Idle connections are evicted before those that wait for a receipt.
@@ -147,10 +151,17 @@ async fn serve_requests(
             let hash = api.view.get_newest_configuration_hash();
             let value = hash.to_string().try_into().expect("hexadecimal digits are a valid value");
             response.headers_mut().insert(CONFIGURATION_HEADER, value);
-            response
+            // Unlike `map_frame`, this keeps the body's length.
+            response.map(|body| {
+                body.map_err(move |error| {
+                    let _ = &guard;
+                    error
+                })
+            })
         })
     });
-    http1::Builder::new()
+    let filter = ParseFailureFilter { stream: ShortReads(&mut *stream), tracker };
+    let result = http1::Builder::new()
         .timer(TokioTimer::new())
         .header_read_timeout(IDLE_TIMEOUT)
         // Otherwise hyper discards a complete request as soon as its client closes.
@@ -159,9 +170,12 @@ async fn serve_requests(
         .max_header_size(BUFFER_LENGTH)
         // hyper then holds a response's bytes, and so its reservation, until they are written.
         .writev(true)
-        .serve_connection(TokioIo::new(ShortReads(stream)), service)
+        .serve_connection(TokioIo::new(filter), service)
         .without_shutdown()
         .await
-        .map(drop)
-        .map_err(std::io::Error::other)
+        .map(drop);
+    if let Err(error) = &result {
+        timeout(STEP_TIMEOUT, tracker.write_failure(stream, error)).await??;
+    }
+    result.map_err(std::io::Error::other)
 }

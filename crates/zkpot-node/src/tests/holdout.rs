@@ -201,6 +201,26 @@ fn votes_for_the_release_of_a_rolling_holdout_only_once_it_holds_the_rows() {
 }
 
 #[test]
+fn an_announcement_counts_as_queued_only_until_its_release_is_overdue() {
+    let mut cluster = TestCluster::new(1, ApiAccess::Plaintext);
+    let curator = cluster.consortium.bank_keys[0].clone();
+    let settings = &mut cluster.consortium.settings;
+    let public_key = curator.get_public_key();
+    settings.curators.push(Participant { name: "curator".into(), public_key });
+    let (chain_id, schema_digest) = (settings.chain_id, settings.schema_digest);
+    cluster.start_nodes([0]);
+    let announcement = Announcement { digest: [7; 32].into(), schema_digest, sequence_number: 0 };
+    let body = Body::Announcement(announcement);
+    let transaction = Transaction::sign(&curator, chain_id, 1, body, Default::default());
+    cluster.submit_to(0, &transaction).unwrap();
+    for (round, expected_count) in [(2, 1), (3, 0)] {
+        cluster.finalize_round(round);
+        let expected = format!("zkpot_queued_holdouts {expected_count}\n");
+        assert!(cluster.fetch_text("/metrics").1.contains(&expected), "round {round}");
+    }
+}
+
+#[test]
 fn shows_in_the_metrics_that_the_open_round_has_no_benchmark() {
     let mut cluster = TestCluster::new(1, ApiAccess::Plaintext);
     cluster.consortium.settings.schedule[0].first_round = 2;

@@ -244,14 +244,20 @@ fn unusual_failures_have_their_documented_status_and_body() {
     let (status, error) = cluster.fetch_json(&format!("/v1/records/0/transactions/{:064}", 0));
     assert_eq!((status, error["message"].as_str()), (404, Some("round 0 has no record")));
     let page = include_str!("../../../../docs/api.md");
-    let unparsable = cluster.send_raw(b"POST /v1/direct HTTP/1.0\r\ncontent-length: -1\r\n\r\n");
-    assert_eq!(read_response(unparsable), (400, String::new()));
-    assert!(page.contains("not valid HTTP gets 400 with no body"));
+    let unparsable = "POST /v1/direct HTTP/1.0\r\ncontent-length: -1\r\n\r\n";
+    for request in [unparsable, "no HTTP at all\r\n\r\n"] {
+        let actual = read_error_code(cluster.send_raw(request.as_bytes()));
+        assert_eq!(actual, (400, "malformed_request".into()));
+    }
+    // The responses to earlier requests of the connection stay intact.
+    let pipelined = format!("GET /v1/records/x HTTP/1.1\r\nhost: a\r\n\r\n{unparsable}");
+    let (status, text) = read_response(cluster.send_raw(pipelined.as_bytes()));
+    assert_eq!((status, text.matches("malformed_request").count()), (400, 2), "{text}");
     let digest = zkpot_ledger::BenchmarkDigest(cluster.benchmark.get_digest());
     let request = format!("GET /v1/benchmarks/{digest} HTTP/1.0\r\nrange: bytes=999999-\r\n\r\n");
     assert_eq!(
         read_error_code(cluster.send_raw(request.as_bytes())),
-        (416, "malformed_request".into())
+        (416, "unsatisfiable_range".into())
     );
-    assert!(page.contains("| 416 | `malformed_request`"));
+    assert!(page.contains("| 416 | `unsatisfiable_range`"));
 }

@@ -5,7 +5,7 @@ use std::ops::Range;
 use std::process::Command;
 use std::time::Duration;
 
-use zkpot_ledger::{Edit, FinalRecord, Round, Validator};
+use zkpot_ledger::{Edit, FinalRecord, RecordHeader, Round, Validator};
 
 use super::cluster::{TestCluster, assert_recorded};
 use super::wait_until;
@@ -48,6 +48,11 @@ fn create_snapshots() -> (TestCluster, FinalRecord) {
     assert_recorded(&record, &[&transaction]);
     stop_nodes(&mut cluster);
     (cluster, record)
+}
+
+fn fetch_conflicting_headers(cluster: &TestCluster, index: usize) -> Vec<RecordHeader> {
+    let status = cluster.runtime.block_on(cluster.connect_to(index).fetch_status()).unwrap();
+    status.conflicting_headers.into_iter().map(|each| each.header).collect()
 }
 
 /// Starts `indexes`, which include 0, and asserts that they do not recover.
@@ -120,9 +125,9 @@ fn a_validator_that_kept_a_round_shows_the_evidence_when_a_quorum_replaces_it() 
     let next = cluster.finalize_round(3);
     cluster.start_node(0);
     wait_until(|| cluster.fetch_text("/metrics").1.contains("zkpot_conflicting_record 1\n"));
-    let status = cluster.runtime.block_on(cluster.connect_to(0).fetch_status()).unwrap();
-    let headers: Vec<_> = status.conflicting_headers.into_iter().map(|each| each.header).collect();
-    assert_eq!(headers, [record.record.header, next.record.header]);
+    // A peer's comparison can supply the evidence of round 2 first.
+    let expected = [record.record.header, next.record.header];
+    wait_until(|| fetch_conflicting_headers(&cluster, 0) == expected);
 }
 
 #[test]
@@ -179,4 +184,28 @@ fn confirmed_validators_obtain_the_ledger_from_one_that_joined_after_the_genesis
     let message = cluster.fetch_text("/ready").1;
     cluster.start_nodes([0, 1, 2, 4]);
     assert!(message.contains("round 2 was reported") && !message.contains("--last-round 0"));
+}
+
+#[test]
+fn a_fork_is_detected_on_both_sides_if_it_drops_the_new_key_of_the_survivor() {
+    let (mut cluster, _) = create_snapshots();
+    cluster.start_nodes(0..4);
+    let name = cluster.validators[3].name.clone();
+    let edit = Edit::ReplaceValidator(Validator { name, ..cluster.validators[4].clone() });
+    cluster.submit_to(0, &cluster.sign_change(3, vec![edit])).unwrap();
+    cluster.finalize_round(4);
+    cluster.start_nodes([4]);
+    stop_nodes(&mut cluster);
+    run_script(&cluster, 0..3, r#"rm -r "$1"; mv "$2" "$1""#);
+    confirm_round(&mut cluster, 0..3, 1);
+    cluster.pass_deadline(5);
+    cluster.start_nodes(0..3);
+    cluster.finalize_round(5);
+    cluster.start_node(4);
+    for index in [4, 0] {
+        wait_until(|| !fetch_conflicting_headers(&cluster, index).is_empty());
+        let [own, other] = &fetch_conflicting_headers(&cluster, index)[..] else { panic!() };
+        assert!(own.round == other.round && own != other, "{own:?} {other:?}");
+    }
+    assert!(cluster.fetch_text("/metrics").1.contains("zkpot_conflicting_record 1\n"));
 }

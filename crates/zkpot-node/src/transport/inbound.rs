@@ -25,7 +25,7 @@ use super::wire::{
     check_frame_length, configure_inbound_socket, list_alpn_protocols, parse_wire_version,
     read_value, run_with_timeout, write_value,
 };
-use super::{Context, Peer, introduction};
+use super::{Context, Peer, comparison, introduction};
 use crate::ByteStream;
 use crate::budget::{EvictingBudget, Holder};
 use crate::inbox::{Envelope, Input};
@@ -108,7 +108,7 @@ async fn peek_byte(stream: &TcpStream) -> Result<u8, ConnectionError> {
     }
 }
 
-/// Returns `None` for the connection of an introduction.
+/// Returns `None` for the connection of an introduction or a comparison.
 async fn accept_handshake(
     context: &Context,
     tls_config: Arc<ServerConfig>,
@@ -139,6 +139,10 @@ async fn accept_handshake(
             context.introductions.accept_introduction(changes, holder, handshake).await?;
         }
         return Ok(None);
+    }
+    if is_offered(comparison::ALPN_PROTOCOL) {
+        let handshake = StartHandshake::from_parts(accepted, io);
+        return context.comparisons.accept_comparison(context, handshake).await.map(|()| None);
     }
     let key = preamble_key
         .or_else(|| zkpot_tls::parse_alpn_value(&accepted.client_hello(), DIALER_ALPN_PREFIX))

@@ -10,7 +10,6 @@ use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures::future::select_ok;
 use tokio::io::AsyncReadExt;
 use tokio::net::TcpStream;
 use tokio::sync::Semaphore;
@@ -22,7 +21,7 @@ use zkpot_ledger::{CommitteeChange, Round};
 use zkpot_tls::rustls::ServerConfig;
 use zkpot_tls::{ClientPolicy, Identity};
 
-use super::outbound::connect_tls;
+use super::outbound::{connect_anonymously, create_anonymous_connector};
 use super::wire::{ConnectionError, HANDSHAKE_TIMEOUT, read_value, run_with_timeout, write_value};
 use super::{Context, Peer};
 use crate::budget::{EvictingBudget, Holder};
@@ -91,9 +90,7 @@ impl IntroductionAcceptor {
 /// Introduces this validator whenever `peer` has no connection to it, until the task is aborted.
 pub(super) async fn repeat_introductions(context: Arc<Context>, peer: Arc<Peer>) {
     let Some(changes) = &context.committee_changes else { return };
-    let mut tls_config = zkpot_tls::create_client_config(None, peer.public_key.0);
-    tls_config.alpn_protocols = vec![ALPN_PROTOCOL.to_vec()];
-    let connector = TlsConnector::from(Arc::new(tls_config));
+    let connector = create_anonymous_connector(&peer, ALPN_PROTOCOL);
     let lane = &peer.inbound_lanes[TrafficClass::Control as usize];
     loop {
         tokio::time::sleep(RETRY_INTERVAL).await;
@@ -118,12 +115,7 @@ async fn send_introduction(
     connector: &TlsConnector,
     changes: Arc<CommitteeChanges>,
 ) -> Result<(), ConnectionError> {
-    let addresses = peer.addresses.borrow().clone();
-    let mut attempts = Vec::new();
-    for address in &addresses {
-        attempts.push(Box::pin(connect_tls(context, peer, address, connector, None)));
-    }
-    let (mut connection, _) = select_ok(attempts).await?;
+    let mut connection = connect_anonymously(context, peer, connector).await?;
     let known_round: Round = read_value(&mut connection, size_of::<Round>()).await?;
     let encode = move || changes.read_change(known_round).map(|change| borsh::to_vec(&change));
     let frame = spawn_blocking(encode).await.map_err(io::Error::from)?;

@@ -6,6 +6,7 @@
 //! replica send what still matters. See `journal/transport.md`.
 
 mod boot_history;
+mod comparison;
 mod cpu_share;
 mod inbound;
 mod introduction;
@@ -30,6 +31,7 @@ use zkpot_ledger::{BootId, ConfigurationHash, PublicKey, Validator};
 use zkpot_tls::Identity;
 
 use self::boot_history::BootHistory;
+use self::comparison::ComparisonAcceptor;
 use self::cpu_share::CpuShare;
 use self::inbound::InboundLane;
 use self::introduction::IntroductionAcceptor;
@@ -40,6 +42,7 @@ use crate::archive::ArchiveMailbox;
 use crate::benchmarks::BenchmarkMessage;
 use crate::budget::EvictingBudget;
 use crate::discovery::CommitteeChanges;
+use crate::fork_detection::ForkDetector;
 use crate::inbox::Inbox;
 use crate::metrics::Metrics;
 use crate::repair::RepairMailbox;
@@ -62,6 +65,8 @@ pub(crate) struct TransportSettings {
     pub checker: Option<Checker>,
     /// `None` disables introductions, for tests without a ledger.
     pub committee_changes: Option<Arc<CommitteeChanges>>,
+    /// `None` disables comparisons, for the same tests.
+    pub fork_detector: Option<Arc<ForkDetector>>,
     pub trusted_proxies: TrustedProxies,
     pub stream_decorator: Option<Arc<dyn StreamDecorator>>,
     pub inbox: Inbox,
@@ -93,6 +98,7 @@ struct Context {
     endpoints: Mutex<Endpoints>,
     large_frames: EvictingBudget,
     introductions: IntroductionAcceptor,
+    comparisons: ComparisonAcceptor,
     last_refusal_log: Mutex<Option<Instant>>,
 }
 
@@ -183,6 +189,7 @@ impl Transport {
         let context = Arc::new(Context {
             public_key: PublicKey(settings.identity.get_public_key()),
             introductions: IntroductionAcceptor::new(&settings.identity),
+            comparisons: ComparisonAcceptor::new(&settings.identity),
             settings,
             peers: RwLock::default(),
             endpoints: Mutex::default(),
@@ -327,7 +334,9 @@ impl Transport {
         let link = outbound::maintain_link(Arc::clone(&self.context), Arc::clone(&peer));
         let introductions =
             introduction::repeat_introductions(Arc::clone(&self.context), Arc::clone(&peer));
-        let link = futures::future::join(link, introductions);
+        let comparisons =
+            comparison::repeat_comparisons(Arc::clone(&self.context), Arc::clone(&peer));
+        let link = futures::future::join3(link, introductions, comparisons);
         let link = peer.removed.clone().run_until_cancelled_owned(link);
         self.supervisor.spawn_task(&self.runtime, "peer link", async {
             link.await;

@@ -243,3 +243,24 @@ async fn write_chunk(
     }
     Ok(())
 }
+
+/// Returns a connector for `alpn_protocol` that authenticates only `peer`.
+pub(super) fn create_anonymous_connector(peer: &Peer, alpn_protocol: &[u8]) -> TlsConnector {
+    let mut tls_config = zkpot_tls::create_client_config(None, peer.public_key.0);
+    tls_config.alpn_protocols = vec![alpn_protocol.to_vec()];
+    TlsConnector::from(Arc::new(tls_config))
+}
+
+/// Connects to the first address at which `peer` proves its key.
+pub(super) async fn connect_anonymously(
+    context: &Context,
+    peer: &Peer,
+    connector: &TlsConnector,
+) -> Result<Connection, ConnectionError> {
+    let addresses = peer.addresses.borrow().clone();
+    let mut attempts = Vec::new();
+    for address in &addresses {
+        attempts.push(Box::pin(connect_tls(context, peer, address, connector, None)));
+    }
+    Ok(select_ok(attempts).await?.0)
+}

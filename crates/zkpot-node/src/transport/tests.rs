@@ -85,6 +85,7 @@ impl TestNetwork {
             parameters: Parameters::default(),
             checker: None,
             committee_changes: None,
+            fork_detector: None,
             trusted_proxies: vec![PROXY_ADDRESS.to_owned()].try_into().unwrap(),
             stream_decorator,
             inbox,

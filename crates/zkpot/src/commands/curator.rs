@@ -4,6 +4,7 @@ use std::fmt;
 use std::net::SocketAddr;
 use std::path::PathBuf;
 use std::process::ExitCode;
+use std::sync::atomic::Ordering;
 
 use anyhow::{Context, anyhow};
 use clap::{Args, Subcommand, value_parser};
@@ -110,13 +111,17 @@ impl Arguments {
         let intake = Intake { input_directory: directory.clone(), inspector };
         let curator =
             Curator::open(config.open_session()?, intake, self.comparison.compare_from_round)?;
-        let (errors, refused_files): (Counter, Gauge) = Default::default();
+        let (errors, refused_files, failing): (Counter, Gauge, Gauge) = Default::default();
         if let Some(address) = self.metrics_address {
             let mut registry = Registry::with_prefix("zkpot_curator");
             registry.register("errors", "The reported failures", errors.clone());
             registry.register("refused_files", "The files in refused/", refused_files.clone());
-            let update_gauges =
-                move || _ = refused_files.set(count_refused_files(&directory) as i64);
+            registry.register("failing", "1 while a step fails", failing.clone());
+            let is_failing = curator.get_failure_flag();
+            let update_gauges = move || {
+                refused_files.set(count_refused_files(&directory) as i64);
+                failing.set(is_failing.load(Ordering::Relaxed).into());
+            };
             start_metrics_server(address, registry, update_gauges).await?;
         }
         let report_event = |event| {

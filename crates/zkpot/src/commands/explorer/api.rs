@@ -12,16 +12,17 @@ use zkpot_bank::{Explanation, explain_transaction};
 use zkpot_bank::{ReceiptReport, fetch_record_if_final};
 use zkpot_client::{Client, ReadError, Session, StoredReceipt, get_time_ms};
 use zkpot_files::FileFormat;
-use zkpot_ledger::{BankId, ChainError, ChainId, FinalRecord, Outcome, Round, Signer, Timing};
+use zkpot_ledger::{BankId, ChainError, ChainId, FinalRecord, Outcome, Round, Timing};
 
 use super::error::LookupError;
 use super::history::{BankHistory, HistoryCache};
 use super::id_prefix::IdPrefix;
+use super::membership::Member;
 use crate::health;
 use crate::record_report::RecordReport;
 
 struct Explorer {
-    session: Session,
+    member: Member,
     history: HistoryCache,
 }
 
@@ -35,7 +36,10 @@ pub fn build_router(session: Session) -> Router {
         .route("/rounds/{round}/entries", get(explain_entry))
         .route("/banks/{bank_id}", get(fetch_history))
         .route("/receipts", post(explain_receipt))
-        .with_state(Arc::new(Explorer { session, history: HistoryCache::default() }))
+        .with_state(Arc::new(Explorer {
+            member: Member::new(session),
+            history: HistoryCache::default(),
+        }))
 }
 
 #[derive(Serialize)]
@@ -45,19 +49,22 @@ struct Consortium {
     time_ms: u64,
     /// Indexed by bank id.
     bank_names: Vec<String>,
+    /// The banks that have not left.
+    member_bank_count: usize,
     own_bank_id: Option<BankId>,
 }
 
 /// Asks no validator, so the page also uses it as a heartbeat.
 async fn describe_consortium(State(explorer): SharedExplorer) -> Json<Consortium> {
-    let (session, chain) = (&explorer.session, explorer.session.get_client().get_chain());
-    let (configuration, key) = (chain.get_newest(), session.get_key().ok());
+    let chain = explorer.member.get_session().get_client().get_chain();
+    let configuration = chain.get_newest();
     Json(Consortium {
         chain_id: configuration.chain_id,
         timing: configuration.timing,
         time_ms: get_time_ms(),
         bank_names: configuration.banks.iter().map(|bank| bank.name.clone()).collect(),
-        own_bank_id: key.and_then(|key| configuration.find_bank_id(&key.get_public_key())),
+        member_bank_count: configuration.get_member_count(),
+        own_bank_id: explorer.member.get_membership().bank_id,
     })
 }
 
@@ -70,9 +77,9 @@ struct Status {
 }
 
 async fn query_status(State(explorer): SharedExplorer) -> Json<Status> {
-    let client = explorer.session.get_client();
-    let health = health::collect_report(client).await;
-    Json(Status { health, is_provisional: client.is_newest_record_provisional() })
+    let health = explorer.member.collect_health().await;
+    let is_provisional = explorer.member.get_session().get_client().is_newest_record_provisional();
+    Json(Status { health, is_provisional })
 }
 
 async fn fetch_final_record(client: &Client, round: Round) -> anyhow::Result<FinalRecord> {
@@ -96,7 +103,8 @@ async fn fetch_round(
     State(explorer): SharedExplorer,
     Path(round): Path<Round>,
 ) -> Result<Json<RoundReport>, LookupError> {
-    let client = explorer.session.get_client();
+    let session = explorer.member.get_session();
+    let client = session.get_client();
     let final_record = fetch_final_record(client, round).await?;
     let metric = final_record.record.header.metric;
     let ineligible_ranks = final_record.record.entries.iter().filter_map(|entry| {
@@ -113,7 +121,9 @@ async fn fetch_history(
     State(explorer): SharedExplorer,
     Path(bank_id): Path<BankId>,
 ) -> Result<Json<BankHistory>, LookupError> {
-    Ok(Json(explorer.history.fetch_history(explorer.session.get_client(), bank_id).await?))
+    let session = explorer.member.get_session();
+    let last_round = explorer.member.get_membership().last_round;
+    Ok(Json(explorer.history.fetch_history(session.get_client(), bank_id, last_round).await?))
 }
 
 #[derive(Deserialize)]
@@ -127,10 +137,11 @@ async fn explain_entry(
     Query(EntryQuery { id }): Query<EntryQuery>,
 ) -> Result<Json<Explanation>, LookupError> {
     let prefix: IdPrefix = id.parse()?;
-    let entries = fetch_final_record(explorer.session.get_client(), round).await?.record.entries;
+    let session = explorer.member.get_session();
+    let entries = fetch_final_record(session.get_client(), round).await?.record.entries;
     let index = (prefix.find_index(entries.iter().map(|entry| entry.header.compute_id()))?)
         .with_context(|| format!("the record of round {round} does not contain {prefix}"))?;
-    Ok(Json(explain_transaction(&explorer.session, &entries[index].header).await?))
+    Ok(Json(explain_transaction(&session, &entries[index].header).await?))
 }
 
 async fn explain_receipt(
@@ -138,5 +149,5 @@ async fn explain_receipt(
     file: Bytes,
 ) -> Result<Json<ReceiptReport>, LookupError> {
     let StoredReceipt(proof) = StoredReceipt::decode_file(&file).context("cannot read the file")?;
-    Ok(Json(ReceiptReport::explain_receipt(&explorer.session, &proof).await?))
+    Ok(Json(ReceiptReport::explain_receipt(&explorer.member.get_session(), &proof).await?))
 }

@@ -41,9 +41,11 @@ impl HistoryCache {
         &self,
         client: &Client,
         bank_id: BankId,
+        last_readable_round: Option<Round>,
     ) -> Result<BankHistory, ReadError> {
         // An unconfirmed record can still be replaced, so it must not enter the cache.
         let final_round = client.fetch_final_round().await?.require_confirmation()?.value;
+        let final_round = final_round.min(last_readable_round.unwrap_or(Round::MAX));
         let timing = client.get_chain().get_newest().timing;
         let mut rounds = self.0.lock().await;
         // A checkpoint verifies no earlier record.

@@ -4,6 +4,7 @@ mod api;
 mod error;
 mod history;
 mod id_prefix;
+mod membership;
 mod routes;
 
 use std::fmt;

@@ -7,8 +7,8 @@ const COUNTDOWN_INTERVAL_MS = 250;
 
 let countdownTimer;
 
-export function renderHeader({ chain_id, timing, time_ms, bank_names }) {
-  setText(getElement("chain"), `Chain ${formatHash(chain_id)}, ${formatCount(bank_names.length, "bank")}`);
+export function renderHeader({ chain_id, timing, time_ms, member_bank_count }) {
+  setText(getElement("chain"), `Chain ${formatHash(chain_id)}, ${formatCount(member_bank_count, "bank")}`);
   const clockOffsetMs = time_ms - Date.now();
   renderCountdown(timing, time_ms);
   clearInterval(countdownTimer);

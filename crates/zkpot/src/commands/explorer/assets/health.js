@@ -20,9 +20,12 @@ let pollCount = 0;
 export let finalRound = null;
 
 export function updateHealth() {
-  return panel.loadSelection("status", ++pollCount, (signal) =>
-    fetchResult("status", { signal: AbortSignal.any([signal, AbortSignal.timeout(STATUS_TIMEOUT_MS)]) }),
-  );
+  return panel.loadSelection("status", ++pollCount, async (signal) => {
+    const timeoutSignal = AbortSignal.timeout(STATUS_TIMEOUT_MS);
+    const result = await fetchResult("status", { signal: AbortSignal.any([signal, timeoutSignal]) });
+    // The heartbeat reports a silent explorer process.
+    return timeoutSignal.aborted ? { ...result, error: "The validators have not answered in time." } : result;
+  });
 }
 
 export function resetHealth() {
@@ -38,7 +41,7 @@ function clearStatus() {
 function renderStatus(status) {
   const items = status.validators.map(({ name, availability, error }) => {
     if (availability === "ready") return createElement("li", { className: "ready" }, name);
-    return createElement("li", {}, `${name}: ${error ? `unreachable (${error})` : (AVAILABILITY_LABELS[availability] ?? availability)}`);
+    return createElement("li", {}, `${name}: ${availability ? (AVAILABILITY_LABELS[availability] ?? availability) : `unreachable (${error})`}`);
   });
   getElement("validators").replaceChildren(...items);
   setText(getElement("ledger-warning"), listWarnings(status).join(" "));
@@ -54,16 +57,18 @@ function describeTerms(terms) {
 
 function listWarnings(status) {
   const { validators, read_error, is_provisional, stalled_round, conflicting_round, is_benchmark_expired } = status;
-  const readError = validators.every((validator) => validator.error) ? "no validator answers" : read_error;
+  const readError = validators.every((validator) => !validator.availability) ? "no validator answers" : read_error;
   const stallReason = validators.find((validator) => validator.stall_reason)?.stall_reason;
   const duplicates = [...new Set(validators.flatMap((validator) => validator.duplicated_peers))];
   return [
     conflicting_round !== null && `Round ${conflicting_round} has two conflicting records. Operators must stop all validators.`,
     status.ready_count < status.quorum_size && `Fewer than a quorum of ${status.quorum_size} validators are reachable and ready.`,
-    read_error && `The latest round is unknown: ${readError}.`,
+    status.is_key_refused && "The validators refuse the configured key, because it is not or no longer a member's.",
+    read_error && !status.is_key_refused && `The latest round is unknown: ${readError}.`,
     is_provisional && "Too few validators answered to confirm the latest record.",
     stalled_round && `Round ${stalled_round} is overdue${stallReason ? ` (${stallReason})` : ""}.`,
     is_benchmark_expired && "No holdout is in force, so rounds pay nothing.",
+    status.lacks_benchmark_source && "The consortium has neither a curator nor a scheduled benchmark, so later rounds pay nothing.",
     duplicates.length && `A validator reports that two processes use the key of ${duplicates.join(", ")}.`,
   ].filter(Boolean);
 }

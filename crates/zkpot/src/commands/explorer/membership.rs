@@ -1,0 +1,86 @@
+//! The explorer's session and bank, across a rotation or removal of its key.
+
+use std::sync::{Arc, Mutex};
+
+use tokio::sync::Semaphore;
+use zkpot_api::FormerMembers;
+use zkpot_client::Session;
+use zkpot_ledger::{BankId, ConfigurationChain, ConfigurationHash, PublicKey, Round, Signer};
+
+use crate::health::{Report, collect_report};
+
+/// What the known configurations say about one key.
+#[derive(Clone, Copy, Default)]
+pub struct Membership {
+    /// The last bank that had the key.
+    pub bank_id: Option<BankId>,
+    /// The last round that the key may read, if that bank has left.
+    pub last_round: Option<Round>,
+}
+
+pub struct Member {
+    session: Mutex<Arc<Session>>,
+    /// The result for a key and a newest configuration.
+    membership: Mutex<Option<((PublicKey, ConfigurationHash), Membership)>>,
+    /// A new key file may prompt for its passphrase, so only one request opens it.
+    key_reader: Arc<Semaphore>,
+}
+
+impl Member {
+    pub fn new(session: Session) -> Self {
+        let (session, key_reader) = (Mutex::new(Arc::new(session)), Arc::new(Semaphore::new(1)));
+        Self { session, membership: Mutex::default(), key_reader }
+    }
+
+    pub fn get_session(&self) -> Arc<Session> {
+        Arc::clone(&self.session.lock().expect("the lock is never held across a panic"))
+    }
+
+    pub fn get_membership(&self) -> Membership {
+        let session = self.get_session();
+        let Ok(key) = session.get_key().map(Signer::get_public_key) else {
+            return Membership::default();
+        };
+        let chain = session.get_client().get_chain();
+        let inputs = (key, chain.get_newest().get_hash());
+        let mut cache = self.membership.lock().expect("the lock is never held across a panic");
+        cache.take_if(|(cached_inputs, _)| *cached_inputs != inputs);
+        cache.get_or_insert_with(|| (inputs, find_membership(&chain, &key))).1
+    }
+
+    /// Continues with the key that the key file now holds, if the validators refuse only the old one.
+    pub async fn collect_health(&self) -> Report {
+        let session = self.get_session();
+        let report = collect_report(session.get_client()).await;
+        if report.is_key_refused
+            && let Ok(permit) = Arc::clone(&self.key_reader).try_acquire_owned()
+        {
+            let reopen = move || {
+                let _permit = permit;
+                session.reopen_if_key_changed()
+            };
+            if let Ok(Ok(Some(session))) = tokio::task::spawn_blocking(reopen).await {
+                let report = collect_report(session.get_client()).await;
+                if !report.is_key_refused {
+                    *self.session.lock().expect("the lock is never held across a panic") =
+                        Arc::new(session);
+                    return report;
+                }
+            }
+        }
+        report
+    }
+}
+
+fn find_membership(chain: &ConfigurationChain, key: &PublicKey) -> Membership {
+    if chain.get_newest().is_participant(key) {
+        return Membership { bank_id: chain.get_newest().find_bank_id(key), last_round: None };
+    }
+    let (mut bank_id, mut former_members) = (None, FormerMembers::default());
+    for configuration in chain.iterate_configurations() {
+        bank_id = configuration.find_bank_id(key).or(bank_id);
+        former_members.add_configuration(&configuration);
+    }
+    let last_round = former_members.find_member(key).map(|member| member.last_round);
+    Membership { bank_id, last_round }
+}
