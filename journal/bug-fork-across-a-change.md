@@ -12,3 +12,21 @@ It also works if only the new history has a change.
 **Cost.** A faulty peer can cause about log₂(rounds) reads for each search, within its limit of reads.
 
 **Test.** `a_fork_is_detected_if_only_one_history_has_a_configuration_change`.
+
+## If the change concerned the survivor
+
+**Found by** an independent, model-run review of the first fix.
+
+**Symptom.** If the forgotten rounds gave the survivor another key or peer address, it only reported that it had no quorum, and `zkpot status` passed.
+
+**Cause.** The search needs a link in both directions. The restored quorum refuses the new key, or dials the old address, and it ignores introductions because it has a quorum.
+
+**Fix.** Every 5 s, a validator without a quorum, or whose peer does not dial it, bisects its own headers with that peer on a separate connection. Both sides verify the other's header and raise the alert.
+The quorum must raise it too, because a client that knows only the new history cannot reach the survivor.
+Accepting introductions in spite of a quorum was rejected: the introduced change belongs to the other history, so it must not select peers, and it does not help if the survivor was replaced in the new history.
+
+**Cost.** A new protocol on the peer port, `zkpot-comparison/1`. Release 0.3 logs it as a refused connection. A peer that is down costs one more connection attempt every 5 s.
+Anyone who knows the genesis hash can have headers compared, on a quarter of one thread, and learns whether a header that it already holds is the stored one.
+After a real fork has been resolved, anyone who holds a header of the abandoned history can raise the alert again. Before, only a validator could.
+
+**Test.** `a_fork_is_detected_on_both_sides_if_it_drops_the_new_key_of_the_survivor`.
