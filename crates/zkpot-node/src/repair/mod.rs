@@ -140,6 +140,7 @@ impl Repairer {
         // Each read of a missing file counts, so restarting a scrub could keep it from ending.
         self.has_file_damage |= file_damage_count > 0;
         if self.remaining_round_count == 0 && std::mem::take(&mut self.has_file_damage) {
+            self.next_head_time = Instant::now();
             self.archive.request_scrub();
             self.start_scrub();
         }
@@ -184,8 +185,8 @@ impl Repairer {
     fn scrub_next_round(&mut self) -> u64 {
         self.scrubbed_round = self.scrubbed_round % self.last_scrub_round + 1;
         let length = self.check_round(self.scrubbed_round);
-        if length.is_none() {
-            self.suspected_rounds.insert(self.scrubbed_round);
+        if length.is_none() && self.suspected_rounds.insert(self.scrubbed_round) {
+            self.metrics.damaged_rounds.inc();
         }
         self.remaining_round_count -= 1;
         if self.remaining_round_count == 0 {

@@ -157,6 +157,20 @@ fn finds_and_repairs_damage_that_nobody_reads() {
 }
 
 #[test]
+fn a_completed_scrub_has_counted_the_rounds_that_it_could_not_repair() {
+    let mut cluster = create_scrubbing_cluster();
+    cluster.start_nodes(0..4);
+    History::create(&cluster);
+    (1..4).for_each(|index| cluster.stop_node(index));
+    let digest = BenchmarkDigest(cluster.benchmark.get_digest());
+    fs::write(cluster.get_path(&format!("data-0/benchmarks/{digest}")), "damaged").unwrap();
+    let metrics = &cluster.nodes[0].as_ref().unwrap().metrics;
+    let count = metrics.scrubs.get();
+    wait_until(|| metrics.scrubs.get() >= count + 2);
+    assert_eq!(metrics.damaged_rounds.get(), 1);
+}
+
+#[test]
 fn a_read_of_a_transaction_that_the_index_lacks_starts_a_repair() {
     let mut cluster = TestCluster::start(4);
     let history = History::create(&cluster);

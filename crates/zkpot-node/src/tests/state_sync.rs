@@ -169,6 +169,8 @@ fn serves_the_state_of_each_period_and_derives_a_damaged_one_again() {
         let header = cluster.runtime.block_on(header).unwrap().header;
         assert_eq!(wait_for_state(&cluster, 0, round).verify_commitment(&header), Ok(()));
     };
+    let identity_path = cluster.get_path("data-0/identity");
+    fs::remove_file(&identity_path).unwrap();
     [10, 20, 30, 40].into_iter().for_each(check_state);
     let codes = [0, 15, 50].map(|round| cluster.expect_code(endpoint.fetch_state(round)));
     assert_eq!(codes, [ErrorCode::NotFound, ErrorCode::NotFound, ErrorCode::NotFinal]);
@@ -177,6 +179,9 @@ fn serves_the_state_of_each_period_and_derives_a_damaged_one_again() {
             .unwrap();
     }
     [30, 20].into_iter().for_each(check_state);
+    // The scrub that this damage starts also covers the files of no round.
+    wait_until(|| cluster.nodes[0].as_ref().unwrap().metrics.scrubs.get() > 0);
+    assert!(identity_path.exists());
     let directory = cluster.configs[0].data_directory.join("states");
     fs::copy(directory.join("10"), directory.join("40")).unwrap();
     check_state(40);
