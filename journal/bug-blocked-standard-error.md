@@ -11,3 +11,6 @@
 **Tests.** `a_validator_with_a_blocked_standard_error_reports_rounds_and_stops`.
 
 **Cost.** SIGKILL loses the lines that are still queued.
+
+**Agents** printed their progress from the step that proves, so a blocked standard error cost every round. They now use the same queue, as
+`submits_while_its_standard_error_is_blocked` shows. A running curator writes nothing there. Both still wait for standard output, because an event must be written before it counts as reported.

@@ -8,7 +8,7 @@ use futures::FutureExt;
 use futures::future::maybe_done;
 use zkpot_api::ErrorCode;
 use zkpot_client::TransactionKind;
-use zkpot_ledger::{Round, Transaction};
+use zkpot_ledger::{Commitment, Round, Transaction};
 use zkpot_model::PrivateModel;
 use zkpot_train::ModelFile;
 
@@ -57,20 +57,44 @@ impl Bank {
         model: &PrivateModel,
         options: &SendOptions,
     ) -> Result<SendReport, BankError> {
-        let report = self.submit_model(model, options).await?;
-        let round = report.header.round;
+        let result = self.submit_model(model, options).await;
+        let round = match &result {
+            Ok(report) if report.outcome != OutcomeName::Saved => report.header.round,
+            Err(BankError::Unavailable { round, .. }) => *round,
+            _ => return result,
+        };
+        // An earlier call may have sent the copy, and its outcome is then that of `model`.
+        let send_log = self.session.get_send_log();
+        for transaction in send_log.list_transactions(TransactionKind::Submission, round)? {
+            let header = transaction.get_header();
+            if let Some(body) = header.get_submission()
+                && send_log.may_be_recorded(header)?
+                && self.load_copy(body.commitment, model).is_some()
+                && let report = options.send_transaction(&self.session, &transaction).await?
+                && report.outcome != OutcomeName::Refused
+            {
+                return Ok(report);
+            }
+        }
+        let report = result?;
         if report.outcome == OutcomeName::Refused
             && report.get_error_code() == Some(ErrorCode::UnregisteredCommitment)
             && let Ok(bank_id) = self.get_id(round)
             && let Ok(Some(commitment)) =
                 self.get_client().fetch_admitted_commitment(round, bank_id).await
-            && let Ok(copy) = self.load_model(commitment).map(ModelFile::into_private_model)
-            && copy.blinding_seed != model.blinding_seed
-            && (copy.schema_digest, &copy.model) == (model.schema_digest, &model.model)
+            && let Some(copy) = self.load_copy(commitment, model)
         {
             return self.submit_model(&copy, options).await;
         }
         Ok(report)
+    }
+
+    /// Returns the stored model with `commitment`, if it differs from `model` only in its seed.
+    fn load_copy(&self, commitment: Commitment, model: &PrivateModel) -> Option<PrivateModel> {
+        let copy = self.load_model(commitment).map(ModelFile::into_private_model).ok()?;
+        let is_copy = copy.blinding_seed != model.blinding_seed
+            && (copy.schema_digest, &copy.model) == (model.schema_digest, &model.model);
+        is_copy.then_some(copy)
     }
 
     /// Returns `error`, unless it is an outage and an earlier submission of `model` to its round may be

@@ -120,3 +120,37 @@ async fn only_a_receipt_shows_that_a_submission_has_expired() {
         assert_eq!(send_log.get_transaction_path(transaction.get_header()).exists(), is_kept);
     }
 }
+
+#[tokio::test]
+async fn one_refusal_in_an_exact_quorum_shows_the_limit_to_a_bank_that_has_exceeded_it() {
+    let fixture = Fixture::new(1).await;
+    let (bank, consortium) = (fixture.open_bank(), fixture.cluster.get_consortium());
+    let mut behaviours = [Behaviour::Honest; 7];
+    behaviours[..2].fill(Behaviour::Refusing(ErrorCode::NoQuorum));
+    behaviours[2] = Behaviour::Refusing(ErrorCode::SubmissionLimit);
+    fixture.cluster.set_behaviours(&behaviours);
+    let sign_submission = |score| consortium.sign_submission(0, 1, score, Default::default());
+    for score in 0..7 {
+        bank.get_session().get_send_log().store_transaction(&sign_submission(score)).unwrap();
+    }
+    let options = SendOptions { retry_timeout: Some(Duration::from_secs(1)) };
+    // The refusal of the eighth transaction may be false.
+    for (score, expected) in [(7, ErrorCode::NoQuorum), (8, ErrorCode::SubmissionLimit)] {
+        let report = options.send_transaction(bank.get_session(), &sign_submission(score)).await;
+        assert_eq!(report.unwrap().get_error_code(), Some(expected));
+    }
+}
+
+#[tokio::test]
+async fn the_receipt_of_a_copy_with_another_seed_answers_a_repeated_call_in_an_outage() {
+    let fixture = Fixture::new(1).await;
+    let (bank, copy) = (fixture.open_bank(), &fixture.models[0]);
+    bank.register_model(copy, &SendOptions::default()).await.unwrap();
+    let expected = bank.submit_model(copy.get_private_model(), &SendOptions::default()).await;
+    let mut model = copy.get_private_model().clone();
+    model.blinding_seed = [7; 32];
+    fixture.cluster.set_behaviours(&[Behaviour::Refusing(ErrorCode::NoQuorum); 7]);
+    let options = SendOptions { retry_timeout: Some(Duration::ZERO) };
+    let actual = bank.submit_model_or_copy(&model, &options).await.unwrap();
+    assert_eq!((actual.outcome, actual.header), (OutcomeName::Saved, expected.unwrap().header));
+}

@@ -20,12 +20,18 @@ use zkpot_files::{
 use zkpot_ledger::{
     Body, BodyKind, ChainError, Header, InclusionProof, PublicKey, Round, Signer, Transaction,
 };
+use zkpot_submission::Answer;
 
-use crate::{Session, SessionError, StoredReceipt, SubmitOptions, SubmitOutcome, verify_admission};
+use crate::{
+    Session, SessionError, StoredReceipt, SubmitOptions, SubmitOutcome, SubmitReport,
+    verify_admission,
+};
 
 const TRANSACTION_EXTENSION: &str = "transaction";
 const UNANSWERED_EXTENSION: &str = "unanswered";
 const RECEIPT_EXTENSION: &str = "receipt";
+/// No validator accepts more transactions of one kind from a sender in a round (rule A8).
+const MAX_TRANSACTIONS_PER_SENDER: usize = 8;
 
 /// The kinds of [`Body`].
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -99,7 +105,10 @@ impl<'a> SendLog<'a> {
             Ok((_, true)) => self.remove_markers(header)?,
             Ok((_, false)) | Err(_) => remove_file(&marker_path)?,
         }
-        let report = result?;
+        let mut report = result?;
+        if let Some(refusal) = self.find_limit_refusal(header, &report) {
+            report.outcome = SubmitOutcome::Refused(refusal);
+        }
         let refusal = match &report.outcome {
             SubmitOutcome::Saved(_) | SubmitOutcome::Unknown { .. } => return Ok(report.outcome),
             SubmitOutcome::Refused(refusal) => Some(refusal.clone()),
@@ -115,6 +124,23 @@ impl<'a> SendLog<'a> {
             return self.settle_other_attempts(header, refusal, timeout).await;
         }
         Ok(signing_result.map(|()| report.outcome)?)
+    }
+
+    /// Returns a validator's `submission_limit`, if `report` lacks a quorum and the stored transactions
+    /// confirm that answer. It otherwise takes f + 1 validators, because a faulty one can invent it.
+    fn find_limit_refusal(&self, header: &Header, report: &SubmitReport) -> Option<ApiError> {
+        let SubmitOutcome::Refused(ApiError { code: ErrorCode::NoQuorum, .. }) = report.outcome
+        else {
+            return None;
+        };
+        let refusal = report.requests.iter().find_map(|request| match &request.answer {
+            Answer::Refused(error) if error.code == ErrorCode::SubmissionLimit => Some(error),
+            _ => None,
+        })?;
+        let stored =
+            self.list_headers(TransactionKind::from_body(&header.body), header.round).ok()?;
+        let sent_count = stored.iter().filter(|other| other.sender == header.sender).count();
+        (sent_count > MAX_TRANSACTIONS_PER_SENDER).then(|| refusal.clone())
     }
 
     /// Stores `transaction`, unless its file is intact.

@@ -35,6 +35,17 @@ enum LogCommand {
 }
 
 impl LogQueue {
+    /// Starts the thread that writes the lines. The caller flushes the result before it exits.
+    pub fn start_writer() -> io::Result<Arc<Self>> {
+        let (sender, commands) = mpsc::sync_channel(MAX_QUEUED_LINE_COUNT);
+        let queue = Arc::new(Self { sender, dropped_line_count: 0.into() });
+        let writer_queue = Arc::clone(&queue);
+        thread::Builder::new()
+            .name("log-writer".into())
+            .spawn(move || writer_queue.write_lines(commands))?;
+        Ok(queue)
+    }
+
     /// Waits until the queued lines are written. Returns false if standard error is blocked.
     pub fn flush_lines(&self) -> bool {
         let (sender, receiver) = mpsc::channel();
@@ -74,12 +85,8 @@ impl Write for &LogQueue {
 /// Sends the process's logs to standard error, unless it already has a subscriber. The environment
 /// variable `RUST_LOG` overrides the level, which is `info`. The caller flushes the result before it exits.
 pub fn initialize_logging(format: LogFormat) -> io::Result<Arc<LogQueue>> {
-    let (sender, commands) = mpsc::sync_channel(MAX_QUEUED_LINE_COUNT);
-    let queue = Arc::new(LogQueue { sender, dropped_line_count: 0.into() });
-    let (writer_queue, panic_queue) = (Arc::clone(&queue), Arc::clone(&queue));
-    thread::Builder::new()
-        .name("log-writer".into())
-        .spawn(move || writer_queue.write_lines(commands))?;
+    let queue = LogQueue::start_writer()?;
+    let panic_queue = Arc::clone(&queue);
     let filter =
         EnvFilter::builder().with_default_directive(LevelFilter::INFO.into()).from_env_lossy();
     let builder = tracing_subscriber::fmt()

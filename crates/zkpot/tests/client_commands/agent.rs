@@ -2,11 +2,15 @@
 
 use std::collections::BTreeSet;
 use std::fs;
+use std::io::Write;
+use std::os::fd::OwnedFd;
+use std::os::unix::net::UnixStream;
+use std::process::Command;
 
 use serde_json::Value;
 use zkpot_train::SyntheticPopulation;
 
-use crate::cluster::{Cluster, Process, Workspace, select_bank, wait_until};
+use crate::cluster::{Cluster, PROGRAM, Process, Workspace, select_bank, wait_until};
 use crate::holdout::CURATOR;
 use crate::metered_proxy::MeteredProxy;
 use crate::rolling::{list_events, spawn_curator, start_cluster, write_files};
@@ -183,4 +187,28 @@ fn registers_again_after_another_process_has_replaced_its_registration() {
     // A refused submission has no receipt, so its absence is no broken promise.
     let result = wait_for_event(&agent, "result", 5);
     assert_eq!(result["status"], "refused");
+}
+
+#[test]
+fn submits_while_its_standard_error_is_blocked() {
+    let (cluster, (_reader, mut writer)) = (Cluster::start(), UnixStream::pair().unwrap());
+    writer.set_nonblocking(true).unwrap();
+    while writer.write(&[b'\n'; 4096]).is_ok() {}
+    writer.set_nonblocking(false).unwrap();
+    let arguments = format!("--json agent {} --model model-0", select_bank(0));
+    let mut agent = Command::new(PROGRAM)
+        .args(arguments.split_whitespace())
+        .current_dir(cluster.get_path(""))
+        .stdout(fs::File::create(cluster.get_path("events")).unwrap())
+        .stderr(OwnedFd::from(writer))
+        .spawn()
+        .unwrap();
+    let events_path = cluster.get_path("events");
+    let result = std::panic::catch_unwind(|| {
+        wait_until("the agent reports a result", || {
+            fs::read_to_string(&events_path).unwrap().contains(r#""status":"included""#)
+        });
+    });
+    agent.kill().and_then(|()| agent.wait()).unwrap();
+    result.unwrap();
 }

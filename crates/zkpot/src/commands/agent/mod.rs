@@ -2,13 +2,16 @@
 
 mod metrics;
 
+use std::io::Write;
 use std::net::SocketAddr;
 use std::path::PathBuf;
 use std::process::ExitCode;
+use std::sync::Arc;
 
 use clap::{Args, value_parser};
 use zkpot_bank::Agent;
 use zkpot_ledger::Round;
+use zkpot_node::LogQueue;
 use zkpot_output::Output;
 
 use self::metrics::AgentMetrics;
@@ -32,10 +35,16 @@ pub struct Arguments {
 
 impl Arguments {
     pub fn run(self, output: Output) -> anyhow::Result<ExitCode> {
-        let agent = Agent::new(self.config.open_bank()?, &self.model)?;
+        // A step that reports its progress must not wait for standard error.
+        let log_queue = LogQueue::start_writer()?;
+        let progress_queue = Arc::clone(&log_queue);
+        let bank = self.config.open_bank()?.with_progress(move |progress| {
+            let _ = progress_queue.as_ref().write_all(format!("{progress}\n").as_bytes());
+        });
+        let agent = Agent::new(bank, &self.model)?;
         let last_round = self.last_round.unwrap_or(Round::MAX);
         let metrics = AgentMetrics::default();
-        block_on(async {
+        let result = block_on(async {
             if let Some(address) = self.metrics_address {
                 metrics.start_server(address).await?;
             }
@@ -44,7 +53,8 @@ impl Arguments {
                 output.print_report(&event)
             };
             agent.run_rounds(last_round, report_event).await
-        })?;
-        Ok(ExitCode::SUCCESS)
+        });
+        log_queue.flush_lines();
+        result.map(|()| ExitCode::SUCCESS)
     }
 }
