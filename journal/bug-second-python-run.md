@@ -21,6 +21,13 @@ let a paused process block the others. The tests are `a_delayed_submission_does_
 `overlapping_processes_make_one_submission_of_a_model`.
 
 **A file saved before `register`.** The same test saved a second run's model to a new path and then registered it, and that file got
-`unregistered_commitment`. Keeping its seed would make a second run wait for another holdout, and rewriting it would replace a user's file.
-So after that refusal `zkpot submit` proves the admitted copy, if its parameters are equal, at the cost of a second proof. The file is still
-refused from a state directory without that copy. The test is `submit_uses_the_admitted_copy_of_a_model_with_another_seed`.
+`unregistered_commitment`. Keeping its seed would make a second run wait for another holdout.
+So after that refusal `zkpot submit` proves the admitted copy, if its parameters are equal, at the cost of a second proof. The test is
+`submit_uses_the_admitted_copy_of_a_model_with_another_seed`.
+
+That left the file refused from another state directory. A `Model` now remembers the files that it has created, and rewrites those that still hold it when it takes another seed.
+Nothing is lost, because a registration of the old seed would have its own copy. A loaded file is never rewritten. The test is
+`test_file_saved_before_a_second_registration_is_the_registered_model`.
+
+**A saved copy was reported as refused.** An independent, model-run test repeated `zkpot submit` in an outage, after the copy had been saved. The copy was looked up only after
+`unregistered_commitment`. Any failure now first looks for a sent copy in the round. The test is `the_receipt_of_a_copy_with_another_seed_answers_a_repeated_call_in_an_outage`.

@@ -51,6 +51,25 @@ def test_second_run_saves_the_registered_model(devnet, benchmark, tmp_path):
     assert (tmp_path / "model.zkm").read_bytes() == stored.read_bytes()
 
 
+@pytest.mark.parametrize("passphrase", [None, "a long passphrase for a model"])
+def test_file_saved_before_a_second_registration_is_the_registered_model(
+    passphrase, devnet, benchmark, tmp_path
+):
+    config, model = devnet.allocate_config(), create_model(benchmark)
+    first = create_model(benchmark)
+    Bank(config).register(first)
+    path, replaced_path = tmp_path / "model.zkm", tmp_path / "replaced.zkm"
+    model.save(replaced_path)
+    replaced_path.write_text("another file")
+    model.save(path, passphrase=passphrase)
+    Bank(config).register(model)
+    assert replaced_path.read_text() == "another file"
+    assert path.read_bytes().startswith(b"ZKPOTMOD") == (passphrase is None)
+    first.save(tmp_path / "first.zkm")
+    # A loaded model accepts only a file with its own seed.
+    Model.load(tmp_path / "first.zkm").save(path, passphrase=passphrase)
+
+
 @pytest.mark.parametrize("operation", [Bank.submit, Bank.register])
 def test_threads_send_one_transaction_for_one_model(devnet, benchmark, operation):
     bank, models = devnet.open_bank(), [create_model(benchmark) for _ in range(8)]

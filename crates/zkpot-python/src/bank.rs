@@ -101,8 +101,8 @@ impl Bank {
     /// Returns `model` with the seed that `submit` and `register` use for it.
     fn reuse_model(&self, py: Python, model: &Model) -> PyResult<Model> {
         let (bank, model_file) = (self.bank.clone(), model.share_with(&self.bank)?);
-        let reused = run_blocking(py, move || Ok(bank.reuse_stored_model(&model_file)?))?;
-        Ok(model.with_file(reused))
+        let model = model.clone();
+        run_blocking(py, move || model.replace_file(bank.reuse_stored_model(&model_file)?))
     }
 
     fn submit(&self, py: Python, model: &Model, timeout: Option<f64>) -> PyResult<String> {

@@ -8,7 +8,7 @@ use pyo3::prelude::*;
 use zkpot_bank::creation::{CreationError, ModelInputs, ModelReport, NewModel};
 use zkpot_bank::{Passphrase, have_equal_parameters, read_model_file_with_keyring};
 use zkpot_client::prepare_output_path;
-use zkpot_files::{FileFormat, IfExists};
+use zkpot_files::{FileError, FileFormat, IfExists, describe_io};
 use zkpot_train::{ImportOptions, ModelFile, import_model};
 
 use crate::benchmark::Benchmark;
@@ -38,6 +38,7 @@ struct TrainingFacts {
     is_validation_label_stated: bool,
 }
 
+#[derive(Clone)]
 #[pyclass(frozen, module = "zkpot._native")]
 pub struct Model {
     pub file: Arc<ModelFile>,
@@ -45,6 +46,38 @@ pub struct Model {
     passphrase: Option<Passphrase>,
     /// Whether the model has been loaded or saved.
     has_file: bool,
+    /// The files that `save` has created for this model.
+    created_files: Vec<CreatedFile>,
+}
+
+#[derive(Clone)]
+struct CreatedFile {
+    /// It is absolute, because the working directory can change.
+    path: PathBuf,
+    passphrase: Option<Passphrase>,
+}
+
+impl CreatedFile {
+    fn write_model(&self, model: &ModelFile, if_exists: IfExists) -> Result<(), FileError> {
+        match &self.passphrase {
+            Some(passphrase) => passphrase.write_file(model, &self.path, if_exists),
+            None => model.write_file(&self.path, if_exists),
+        }
+    }
+
+    /// Returns whether the file still holds `model`, and is encrypted as it was.
+    fn has_model(&self, model: &ModelFile) -> Result<bool, Error> {
+        let stored = match (ModelFile::read_file(&self.path).ok(), &self.passphrase) {
+            (stored, None) => stored,
+            (Some(_), Some(_)) => None,
+            (None, Some(passphrase)) => {
+                let keyring = create_keyring(None)?;
+                keyring.add_passphrase(passphrase.clone());
+                read_model_file_with_keyring(&self.path, &keyring).ok()
+            }
+        };
+        Ok(stored.is_some_and(|stored| stored.get_private_model() == model.get_private_model()))
+    }
 }
 
 impl Model {
@@ -63,9 +96,17 @@ impl Model {
         Ok(Arc::clone(&self.file))
     }
 
-    /// Returns `file` as a model with the same passphrase.
-    pub fn with_file(&self, file: ModelFile) -> Self {
-        Self { file: file.into(), passphrase: self.passphrase.clone(), has_file: self.has_file }
+    /// Returns `file`, which differs at most in its seed, as a model with the same passphrase. The
+    /// files that `save` has created get that seed too, because no round would admit their own.
+    pub fn replace_file(&self, file: ModelFile) -> Result<Self, Error> {
+        if file.get_private_model() != self.file.get_private_model() {
+            for created in &self.created_files {
+                if created.has_model(&self.file)? {
+                    created.write_model(&file, IfExists::Replace)?;
+                }
+            }
+        }
+        Ok(Self { file: file.into(), ..self.clone() })
     }
 }
 
@@ -123,7 +164,12 @@ impl Model {
             let texts = model.categories.texts.clone();
             let (model_file, report) = inputs.create_model(NewModel::Imported(model))?;
             Ok((
-                Self { file: model_file.into(), passphrase: None, has_file: false },
+                Self {
+                    file: model_file.into(),
+                    passphrase: None,
+                    has_file: false,
+                    created_files: Vec::new(),
+                },
                 to_json(&report),
                 validation_rows,
                 texts,
@@ -136,7 +182,12 @@ impl Model {
         let keyring = create_keyring(passphrase)?;
         run_blocking(py, move || {
             let file = read_model_file_with_keyring(&path, &keyring)?.into();
-            Ok(Self { file, passphrase: keyring.get_last_passphrase(), has_file: true })
+            Ok(Self {
+                file,
+                passphrase: keyring.get_last_passphrase(),
+                has_file: true,
+                created_files: Vec::new(),
+            })
         })
     }
 
@@ -152,6 +203,7 @@ impl Model {
         if let Some(passphrase) = self.passphrase.clone().filter(|_| !keyring.has_passphrase()) {
             keyring.add_passphrase(passphrase);
         }
+        let mut created_files = self.created_files.clone();
         run_blocking(py, move || {
             let passphrase = keyring.get_last_passphrase();
             let lacks_encryption = passphrase.is_some() && ModelFile::read_file(&path).is_ok();
@@ -164,6 +216,7 @@ impl Model {
                     file: stored.into(),
                     passphrase: keyring.get_last_passphrase(),
                     has_file: true,
+                    created_files,
                 });
             }
             prepare_output_path(&path)?;
@@ -171,11 +224,11 @@ impl Model {
                 None => keyring.read_passphrase_file()?,
                 passphrase => passphrase,
             };
-            match &passphrase {
-                Some(passphrase) => passphrase.write_file(&*file, &path, IfExists::Fail)?,
-                None => file.write_file(&path, IfExists::Fail)?,
-            }
-            Ok(Self { file, passphrase, has_file: true })
+            let mut created = CreatedFile { path, passphrase: passphrase.clone() };
+            created.write_model(&file, IfExists::Fail)?;
+            created.path = created.path.canonicalize().map_err(describe_io(&created.path))?;
+            created_files.push(created);
+            Ok(Self { file, passphrase, has_file: true, created_files })
         })
     }
 
