@@ -16,4 +16,12 @@ values, so that takes over one in 50 of a column's splits. A number that leaves 
 
 **Cost.** Some right imports need `--missing-value=nan`. Other numbers that share the sentinel's code are read as missing, which the comparison counts.
 
-**Still open.** A rare sentinel does not make the ONNX export of a `Booster` ask for `--missing-value`. `test_rare_sentinel_requires_the_missing_value_of_an_onnx_booster` is expected to fail.
+**ONNX.** The export of a `Booster` was asked about only if the labels showed a sentinel. An XGBoost graph now follows the rules of the JSON, unless skl2onnx wrote it: that converts
+only a classifier, and refuses one with such a number. Some right imports from onnxmltools therefore need `--missing-value=nan`. The test is `test_rare_sentinel_requires_the_missing_value_of_an_onnx_booster`.
+
+**Categorical columns.** Python's comparison gave a `Booster` the stated number as a plain category, and so refused a right import. If the schema did not name the number, it got the code of all
+other categories, which stood for a huge number: 130 of 2,000 later rows changed. That code is now missing if the column's thresholds have learned missing values.
+The test is `test_stated_missing_value_applies_to_a_categorical_column`.
+
+**Not fixed.** A split on a set of categories does not show whether training had missing values. An unnamed sentinel there shares one code with every unseen category, and either reading is
+wrong for the other. It stays unseen, and the report lists it under `unnamed_categories`.

@@ -13,6 +13,8 @@ only after a space, and still match an older schema that lacks them. The metadat
 
 **Not fixed: float16** gives another digest from Parquet than from CSV, which has its shortest decimal. Unlike a float32's, that decimal is another number for XGBoost.
 A model that was fitted on float16 differed on 72 of 488 flagged rows with the decimals, and on none with the exact values. One digest would thus make right imports wrong.
+Letting an existing schema choose the reading does not avoid that. One digest means one prediction for both files, whereas XGBoost predicts differently on them, so one of the two imports must
+disagree with its library. Today each agrees on its own file. Rounding a forest's inputs to float16 would only move the disagreement to the CSV file.
 
 **Tests.** The last five tests of `crates/zkpot-train/tests/csv.rs`, and the last three of `parquet.rs`. The float16 case of `test_every_format_gives_the_same_benchmark` is expected to fail.
 
@@ -20,4 +22,15 @@ A model that was fitted on float16 differed on 72 of 488 flagged rows with the d
 
 **Regressions of this fix,** found by an independent, model-run test. The text category `101,205` became 101205, which its own text did not match. Groups of three digits now stay text,
 and a formatted numeral matches its plain one. Polars' hexadecimal part names were reordered, so names of one length now sort as text. `python/tests/test_table_formats.py` shows both.
-**Still open,** with a test there that is expected to fail: one `1.234,50` makes a column of `48.137` read as 48137.
+
+**Later finds** of such tests:
+
+| Symptom | Cause | Fix | Test |
+| --- | --- | --- | --- |
+| One `1.234,50` made a column of `48.137` read as 48137. So did a `-999` in that column. | Grouping in one column counted for all. | The schema must also have the column in the thousands. Sentinels are no evidence. | `column_that_may_have_the_other_decimal_mark_is_ambiguous` |
+| The category `1 234` had another digest from CSV than from Parquet. | Only CSV converted it. | Parquet does too, and CatBoost's hashes are tried with separators. | `test_category_like_a_grouped_number_matches_its_own_text` |
+| A title with the label's name above numbered columns was refused. | It was taken for the header of a data row. | That needs the name in the same column, and labels that are words. | `title_with_the_label_name_is_not_the_header_of_numbered_columns` |
+| A model's `1.000` or `1,500` from a file with decimal commas matched nothing: 459 of 538 flagged rows changed, and none was reported. | A model's text was read only with a decimal point. | The other mark is tried next. | `test_text_of_a_decimal_comma_file_matches_its_number` |
+| CatBoost's `10` and `10,0` were one category in the benchmark. | The second hash was never tried. | It is, so the import is refused. | `test_hashes_of_one_number_with_and_without_a_decimal_comma_are_refused` |
+
+A new schema from a file whose column has only grouped numbers needs `--decimal-mark`, and one from Parquet text such as `1 234` has another digest.

@@ -22,5 +22,38 @@ test, whose midpoint missed the value 0.04 by rounding. Such a number now counts
 
 **Later finds** of an independent, model-run test. The midpoints of `tree_method="exact"` were taken for values, which changed up to 85 of about 1,180 flagged rows. Their extra decimals now
 identify them (`test_midpoints_of_the_exact_method_are_not_values`).
-**Still open:** the estimate hides several values in one code (`test_estimate_shows_values_that_share_a_code` is expected to fail). Dropping the known value of a code with far more rows
-than a knot was tried, but imports beyond the limit still passed.
+
+## Several values in one code
+
+**Symptom.** With 1,500 postal codes in clusters, the report had 0 to 6 changed rows where 65 to 67 of 529 to 606 flagged rows changed. LightGBM's midpoints were understated as much.
+
+**Cause.** The estimate gave every row of a code the known value or the shortest decimal, which is also what the quantizer takes, so the two could not differ.
+Dropping the known value of a code with many rows had failed for that reason: the decimal took its place.
+
+**Fix.** A knot is a typical value with its own code, so the codes beside the knots show how many rows lie close to a typical value. `shared_codes.rs` derives from the nearest 48 knots
+the share of a code's rows that have other values, and puts them at the code's two ends, at the column's resolution. A main value that is not known is drawn at random.
+
+Drawing the other values uniformly still gave half of LightGBM's count, because its thresholds lie between frequent values. The ends and a factor of 1.5 correct that.
+A forest's estimate is limited to a fifteenth of the flagged rows, and the refusal names `--validation`. These are changed rows of 10,000, for one seed:
+
+| Values | XGBoost: actual, before, now | LightGBM: actual, before, now |
+| --- | --- | --- |
+| 150 clusters of 10 | 65, 6, 75 | 30, 2, 31 |
+| 500 clusters of 3 | 67, 0, 88 | 26, 4, 30 |
+| 100 clusters of 5 | 1, 0, 40 | 0, 0, 0 |
+| The same, with skewed frequencies | 30, 0, 43 | 39, 18, 32 |
+| 1,500 scattered | 9, 0, 8 | 3, 0, 4 |
+| 1,000 real numbers, skewed | 0, 1, 8 | 12, 5, 7 |
+| 1,500 consecutive | 0, 0, 0 | 0, 0, 0 |
+
+**Tests.** `test_estimate_shows_values_that_share_a_code`.
+
+**Cost.** It is an estimate, not a bound. A forest whose estimate is between a fifteenth and a tenth needs `--validation`, and some estimates are too high, as the third row shows.
+
+## Training values with more decimals
+
+**Found by** an independent, model-run test of the bank's clients. If 40% of the training amounts had four decimals and the benchmark's had two, the thresholds of `hist` were taken for
+midpoints, and the first bug returned.
+
+**Fix.** Only an extra digit 5 now indicates a midpoint. A threshold with more decimals than the benchmark's values is dropped by itself.
+The test is `test_training_values_with_more_decimals_do_not_hide_changed_rows`.

@@ -10,6 +10,7 @@ import pandas as pd
 import pyarrow as pa
 import pytest
 import skl2onnx
+import xgboost
 from conftest import COMMAND, run_command, split_labels
 from onnxmltools.convert.common.data_types import FloatTensorType
 from sklearn.base import clone
@@ -97,6 +98,7 @@ def test_every_format_gives_the_same_benchmark(codes, tmp_path):
     [
         (["NA", "DE", "FR"], ["NA", "DE", "FR"]),
         ([742, 5411, 7995], ["0742", "5411", "7995"]),
+        (["5 411", "742", "7,995"], ["5 411", "742", "7,995"]),
         (["0742", "5411", "7995"], [742.0, 5411.0, 7995.0]),
     ],
 )
@@ -205,3 +207,19 @@ def test_positive_class_that_sorts_first_is_requested(tmp_path):
     benchmark = Benchmark.from_rows(rows, "fraud")
     arguments = check_refusal(tmp_path / "model.txt", benchmark, "pass --positive-label 0")
     assert run_command(*arguments, "--positive-label", 0)["true_positives"] == labels.sum()
+
+
+@pytest.mark.parametrize("is_named", [True, False])
+def test_stated_missing_value_applies_to_a_categorical_column(is_named):
+    rng = np.random.default_rng(0)
+    codes, amounts = rng.choice([-999, 0, 1, 2, 3, 4], 3000), rng.integers(0, 10, 3000)
+    features = pd.DataFrame({"amount": amounts, "code": codes})
+    labels = ((codes == -999) & (amounts > 3)) | (codes == 1) | ((codes == 4) & (amounts < 2))
+    matrix = xgboost.DMatrix(features, labels, missing=-999)
+    booster = xgboost.train({"objective": "binary:logistic", "nthread": 1}, matrix, 20)
+    rows = features.assign(fraud=labels)
+    public_rows = rows if is_named else rows[codes != -999]
+    benchmark = Benchmark.from_rows(public_rows, "fraud", categorical_columns=["code"])
+    model = Model.from_estimator(booster, benchmark, missing_value=-999)
+    actual = model.predict(Benchmark.from_rows(rows, schema_from=benchmark))
+    assert (actual == (booster.predict(matrix) > 0.5)).all()

@@ -8,8 +8,9 @@ import onnxmltools
 import pandas as pd
 import polars
 import pytest
+import skl2onnx
 import xgboost
-from conftest import COMMAND, generate_rows, split_labels
+from conftest import COMMAND, generate_rows, run_command, split_labels
 from onnxmltools.convert.common.data_types import FloatTensorType
 from scipy.special import expit
 from sklearn.base import clone
@@ -220,6 +221,25 @@ def test_threshold_reads_an_sgd_score_as_log_odds(classifier, benchmark, benchma
     assert (model.predict(benchmark) != expected).sum() <= 10
 
 
+@pytest.mark.parametrize(
+    "classifier", [SGDClassifier(alpha=0.1, random_state=0), LogisticRegression(), LinearSVC()]
+)
+def test_threshold_reads_the_raw_score_of_an_onnx_file_as_log_odds(
+    classifier, benchmark, benchmark_rows, tmp_path
+):
+    pipeline = make_pipeline(StandardScaler(), clone(classifier)).fit(FEATURES.to_numpy(), LABELS)
+    options = {type(classifier): {"raw_scores": True}}
+    graph = skl2onnx.to_onnx(pipeline, FEATURES[:1].to_numpy(np.float32), options=options)
+    (tmp_path / "model.onnx").write_bytes(graph.SerializeToString())
+    benchmark.save(tmp_path / "rows.zkb")
+    arguments = ["--benchmark", tmp_path / "rows.zkb", "--benchmark-column-order"]
+    arguments += ["--threshold", 0.2, "--output", tmp_path / "model"]
+    run_command("model", "import", tmp_path / "model.onnx", *arguments)
+    scores = pipeline.decision_function(benchmark_rows[FEATURES.columns].to_numpy())
+    actual = Model.load(tmp_path / "model").predict(benchmark)
+    assert (actual != (expit(scores) >= 0.2)).sum() <= 10
+
+
 def fit_postal_codes(codes, tree_method, directory):
     """Returns a classifier of the integers `codes`, a fetched benchmark and its predictions."""
     rng = np.random.default_rng(0)
@@ -240,21 +260,42 @@ def test_midpoints_of_the_exact_method_are_not_values(tmp_path):
     assert (model.predict(fetched) != expected).sum() <= model.report["changed_row_count"] + 15
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a code is read as one value")
-def test_estimate_shows_values_that_share_a_code(tmp_path):
-    districts = np.random.default_rng(5).choice(900, 150, replace=False)
-    codes = (10_000 + 100 * districts[:, None] + np.arange(10)).ravel()
+@pytest.mark.parametrize("tree_method", ["hist", "exact"])
+def test_training_values_with_more_decimals_do_not_hide_changed_rows(tree_method, tmp_path):
+    rng = np.random.default_rng(0)
+    prices, indexes = rng.choice(90_000, 400, replace=False) / 100, rng.integers(0, 400, 50_000)
+    is_converted = (rng.random(len(indexes)) < 0.4) & (np.arange(len(indexes)) >= 10_000)
+    amounts = np.where(is_converted, rng.uniform(0, 900, len(indexes)).round(4), prices[indexes])
+    fees = rng.normal(size=len(indexes)).round(1)
+    labels = 4 * ((indexes < 40) & ~is_converted) + fees > 3
+    rows = pd.DataFrame({"amount": amounts, "fee": fees, "fraud": labels.astype(int)})
+    classifier = xgboost.XGBClassifier(tree_method=tree_method, n_jobs=1)
+    expected = classifier.fit(*split_labels(rows[10_000:])).predict(split_labels(rows[:10_000])[0])
+    fetched = create_fetched_benchmark(rows[:10_000], tmp_path)
+    try:
+        model = Model.from_estimator(classifier, fetched)
+    except FidelityError as error:
+        assert tree_method == "exact" and "validation" in str(error)
+    else:
+        assert (model.predict(fetched) != expected).sum() <= model.report["changed_row_count"] + 15
+
+
+@pytest.mark.parametrize("district_count, district_size", [(150, 10), (500, 3), (1500, 1)])
+def test_estimate_shows_values_that_share_a_code(district_count, district_size, tmp_path):
+    districts = np.random.default_rng(5).choice(9000, district_count, replace=False)
+    codes = (10_000 + 10 * districts[:, None] + np.arange(district_size)).ravel()
     classifier, fetched, expected = fit_postal_codes(codes, "hist", tmp_path)
     try:
         model = Model.from_estimator(classifier, fetched)
     except FidelityError as error:
         assert "splits separate values that have one code" in str(error)
+        assert "validation" in str(error) and district_size > 1
     else:
         actual = model.predict(fetched)
         assert 10 * (actual != expected).sum() <= (actual | expected).sum()
+        assert (actual != expected).sum() <= 1.5 * model.report["changed_row_count"] + 10
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only labels show it in ONNX")
 def test_rare_sentinel_requires_the_missing_value_of_an_onnx_booster(tmp_path):
     ages = np.append(np.arange(1000) % 60 + 18.0, [-999] * 100)
     rows = pd.DataFrame({"age": ages, "fraud": ((ages > 70) | (ages < 0)).astype(int)})

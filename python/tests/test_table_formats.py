@@ -27,7 +27,33 @@ def test_category_like_a_grouped_number_matches_its_own_text(category, schema_na
     classifier = clone(BOOSTERS["lightgbm"]).fit(*split_labels(rows))
     assert (Model.from_estimator(classifier, benchmark).predict(benchmark) == rows["fraud"]).all()
     assert Benchmark.from_rows(rows, schema_from=benchmark).digest == benchmark.digest
+    assert (
+        Benchmark.from_rows(rows, "fraud", categorical_columns=["rule"]).digest == benchmark.digest
+    )
     assert schema_name in benchmark.categories["rule"]
+
+
+def write_decimal_comma_rows(categories, directory):
+    """Returns the rows with text `categories`, and the benchmark of their CSV file."""
+    rows = pd.DataFrame({"tier": pd.Categorical(categories * 200), "fee": 0.5})
+    rows["fraud"] = rows["tier"].isin(categories[1::2]).astype(int)
+    rows.to_csv(directory / "rows.csv", sep=";", decimal=",", index=False)
+    return rows, Benchmark.from_rows(directory / "rows.csv", "fraud", categorical_columns=["tier"])
+
+
+@pytest.mark.parametrize("categories", [["500", "1.000", "2.500"], ["0,750", "1,500", "3,125"]])
+def test_text_of_a_decimal_comma_file_matches_its_number(categories, tmp_path):
+    rows, benchmark = write_decimal_comma_rows(categories, tmp_path)
+    classifier = clone(BOOSTERS["lightgbm"]).fit(*split_labels(rows))
+    assert (Model.from_estimator(classifier, benchmark).predict(benchmark) == rows["fraud"]).all()
+
+
+def test_hashes_of_one_number_with_and_without_a_decimal_comma_are_refused(tmp_path):
+    rows, benchmark = write_decimal_comma_rows(["1", "2", "3", "10", "10,0", "5"], tmp_path)
+    options = {"cat_features": ["tier"], "one_hot_max_size": 255}
+    classifier = clone(BOOSTERS["catboost"]).set_params(**options).fit(*split_labels(rows))
+    with pytest.raises(InputError, match="one category in the benchmark"):
+        Model.from_estimator(classifier, benchmark)
 
 
 def test_parts_with_hexadecimal_numbers_keep_their_order(tmp_path):
@@ -38,7 +64,6 @@ def test_parts_with_hexadecimal_numbers_keep_their_order(tmp_path):
     assert Benchmark.from_rows(tmp_path, "fraud").digest == expected
 
 
-@pytest.mark.xfail(strict=True, reason="one grouped amount makes 48.137 read as 48137")
 def test_mixed_decimal_marks_are_refused_beside_a_grouped_amount(tmp_path):
     (tmp_path / "rows.csv").write_text("amount;latitude;fraud\n1.234,5;48.137;1\n0,25;52.520;0\n")
     with pytest.raises(InputError, match="ambiguous"):

@@ -33,13 +33,14 @@ def compare_with_estimator(
 ) -> dict[str, dict[str, int]]:
     """Returns the counts for each of `row_sets`, or raises `FidelityError`."""
     outputs, predictions, accepted_counts = {}, {}, {}
+    missing_value = feature_format.missing_value
     for name, rows in row_sets.items():
         try:
             with warnings.catch_warnings():
                 warnings.simplefilter("ignore")
                 estimator_rows = EstimatorRows(estimator, rows, feature_format, model)
                 row_indexes, outputs[name] = estimator_rows.predict(
-                    lambda features: compute_outputs(estimator, features, rule)
+                    lambda features: compute_outputs(estimator, features, rule, missing_value)
                 )
         except Exception as error:
             raise FidelityError(
@@ -118,7 +119,9 @@ def fit_min_score(scores: Any, predictions: Any) -> float:
     return float(np.append(values, np.inf)[np.argmax(np.append(0, np.cumsum(gains)))])
 
 
-def compute_outputs(estimator: Any, features: Any, rule: DecisionRule) -> Any:
+def compute_outputs(
+    estimator: Any, features: Any, rule: DecisionRule, missing_value: float | None
+) -> Any:
     """Returns whether each row is positive if `predict` decides that, and otherwise its scores."""
     classes = get_classes(estimator)
     if classes and rule.threshold is None and rule.metric is None:
@@ -131,18 +134,24 @@ def compute_outputs(estimator: Any, features: Any, rule: DecisionRule) -> Any:
             )
         if labels.dtype.kind != "f" and None in class_indexes:
             raise ValueError(f"predict returns other labels than the classes {classes}")
-    scores = np.asarray(compute_scores(estimator, features, bool(classes)), np.float64)
+    scores = np.asarray(
+        compute_scores(estimator, features, bool(classes), missing_value), np.float64
+    )
     return scores.reshape(len(features), -1)
 
 
-def compute_scores(estimator: Any, features: Any, is_classifier: bool) -> Any:
+def compute_scores(
+    estimator: Any, features: Any, is_classifier: bool, missing_value: float | None
+) -> Any:
     """Returns one score per class, or only that of the second class."""
     if is_instance(estimator, "torch.nn", "Module"):
         return run_torch(estimator, features)
     if is_instance(estimator, "xgboost", "Booster"):
         import xgboost
 
-        return estimator.predict(xgboost.DMatrix(features, enable_categorical=True))
+        return estimator.predict(
+            xgboost.DMatrix(features, missing=missing_value, enable_categorical=True)
+        )
     if is_classifier:
         if hasattr(estimator, "predict_proba"):
             return estimator.predict_proba(features)

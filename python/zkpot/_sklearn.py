@@ -14,7 +14,6 @@ from skl2onnx.common.shape_calculator import calculate_linear_classifier_output_
 from skl2onnx.operator_converters.imputer_op import convert_sklearn_imputer
 from sklearn.compose import ColumnTransformer
 from sklearn.impute import SimpleImputer
-from sklearn.linear_model._stochastic_gradient import BaseSGDClassifier
 from sklearn.pipeline import FeatureUnion, Pipeline
 from sklearn.preprocessing import FunctionTransformer, KBinsDiscretizer, OneHotEncoder
 from sklearn.utils.validation import check_is_fitted
@@ -53,7 +52,6 @@ def export_sklearn(
     float_type = "float64" if is_widened else float_type
     check_is_fitted(estimator)
     estimator = copy.deepcopy(estimator)
-    halve_sgd_score(estimator)
     parts = list_parts(estimator)
     for part in parts:
         if hasattr(part, "_predictors"):
@@ -114,16 +112,6 @@ def export_sklearn(
         model.graph.input.remove(unused)
     dropped_indexes = {index for index, (name, _) in enumerate(inputs) if name not in used_names}
     return model.SerializeToString(), dropped_indexes
-
-
-def halve_sgd_score(estimator: Any) -> None:
-    """Halves a final SGD classifier's raw score s, which is exported as the logits -s and s."""
-    if isinstance(estimator, Pipeline):
-        halve_sgd_score(estimator[-1])
-    elif hasattr(estimator, "best_estimator_"):
-        halve_sgd_score(estimator.best_estimator_)
-    elif isinstance(estimator, BaseSGDClassifier) and not hasattr(estimator, "predict_proba"):
-        estimator.coef_, estimator.intercept_ = estimator.coef_ / 2, estimator.intercept_ / 2
 
 
 def select_by_index(transformer: Any) -> None:

@@ -17,6 +17,9 @@ use crate::{Evaluation, OriginalValues, SourceModel, SourceNetwork};
 /// [`FLAGGED_ROWS_PER_CHANGE`] of the rows that either model predicts positive.
 pub(crate) const TOLERATED_CHANGE_COUNT: usize = 5;
 const FLAGGED_ROWS_PER_CHANGE: usize = 10;
+/// The limit for a forest on estimated values. All rows of a value change together, so its actual
+/// count can exceed the estimate by half.
+const FLAGGED_ROWS_PER_ESTIMATED_CHANGE: usize = 15;
 /// An export may only change what its floating-point arithmetic does.
 const FLAGGED_ROWS_PER_EXPORT_CHANGE: usize = 100;
 /// A network is worth the cost of 16-bit weights if it changes over one in this many flagged rows,
@@ -34,6 +37,7 @@ const MAX_NAMED_COLUMN_COUNT: usize = 5;
 pub struct FidelityError {
     changed_row_count: usize,
     flagged_row_count: usize,
+    flagged_rows_per_change: usize,
     is_estimated: bool,
     is_format_1: bool,
     losses: Vec<ColumnLoss>,
@@ -67,7 +71,11 @@ pub fn check_fidelity(
 ) -> Result<(), FidelityError> {
     let Evaluation { ref changed_row_indexes, flagged_row_count, .. } = *evaluation;
     let changed_row_count = changed_row_indexes.len();
-    if !exceeds_tolerance(changed_row_count, flagged_row_count) {
+    let flagged_rows_per_change = match (source, original_values) {
+        (SourceModel::Forest(_), None) => FLAGGED_ROWS_PER_ESTIMATED_CHANGE,
+        _ => FLAGGED_ROWS_PER_CHANGE,
+    };
+    if !exceeds_share(changed_row_count, flagged_row_count, flagged_rows_per_change) {
         return Ok(());
     }
     let stride = changed_row_count.div_ceil(SAMPLE_ROW_COUNT);
@@ -90,6 +98,7 @@ pub fn check_fidelity(
     Err(FidelityError {
         changed_row_count,
         flagged_row_count,
+        flagged_rows_per_change,
         is_estimated: original_values.is_none(),
         is_format_1: benchmark.get_schema().get_format_version() == 1,
         losses,
@@ -167,8 +176,11 @@ impl Evaluation {
 }
 
 fn exceeds_tolerance(changed_row_count: usize, flagged_row_count: usize) -> bool {
-    changed_row_count > TOLERATED_CHANGE_COUNT
-        && changed_row_count * FLAGGED_ROWS_PER_CHANGE > flagged_row_count
+    exceeds_share(changed_row_count, flagged_row_count, FLAGGED_ROWS_PER_CHANGE)
+}
+
+fn exceeds_share(changed_row_count: usize, row_count: usize, rows_per_change: usize) -> bool {
+    changed_row_count > TOLERATED_CHANGE_COUNT && changed_row_count * rows_per_change > row_count
 }
 
 /// Sums the `effects` of quantizing the cells with `values`, by column and cause.
@@ -316,12 +328,19 @@ fn compute_rounding_errors(mut weights: Array2<f64>, bits: u32) -> Array2<f64> {
 
 impl fmt::Display for FidelityError {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let Self { changed_row_count, flagged_row_count, is_estimated, is_format_1, losses } = self;
+        let Self {
+            changed_row_count,
+            flagged_row_count,
+            flagged_rows_per_change,
+            is_estimated,
+            is_format_1,
+            losses,
+        } = self;
         let qualifier = if *is_estimated { "an estimated " } else { "" };
         writeln!(
             formatter,
             "the integer model differs from the source model on {qualifier}{changed_row_count} of \
-             the {flagged_row_count} rows that either flags; the limit is 1 in {FLAGGED_ROWS_PER_CHANGE}"
+             the {flagged_row_count} rows that either flags; the limit is 1 in {flagged_rows_per_change}"
         )?;
         losses.iter().try_for_each(|loss| writeln!(formatter, "  {loss}"))?;
         if *is_format_1 {

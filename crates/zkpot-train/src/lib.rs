@@ -18,6 +18,7 @@ pub mod onnx;
 mod original_values;
 mod quantizer;
 mod schema_fitting;
+mod shared_codes;
 mod source_model;
 mod source_network;
 mod synthetic;

@@ -14,6 +14,7 @@ use zkpot_model::{
 };
 
 use crate::forest::KnownValues;
+use crate::shared_codes::SharedCodes;
 use crate::{SourceForest, SourceModel, SourceNetwork, view_features};
 
 /// The codes on each side of a code whose numbers of rows show whether its own rows share a value.
@@ -117,7 +118,7 @@ impl<'a> OriginalRows<'a> {
         Self { benchmark, source }
     }
 
-    /// Makes an estimate use the values that `forest` shows to occur.
+    /// Makes an estimate use the values that `forest` shows to occur, and vary those that share a code.
     pub fn with_forest(mut self, forest: &SourceForest) -> Self {
         if let RowSource::Estimated(estimators) = &mut self.source {
             // Quantizing the forest reports the error.
@@ -184,6 +185,7 @@ struct ColumnEstimator<'a> {
     /// In format 1, the share of the features 0 that are filled missing values.
     missing_share: f64,
     known_values: KnownValues,
+    shared_codes: Option<SharedCodes<'a>>,
 }
 
 impl<'a> ColumnEstimator<'a> {
@@ -197,6 +199,7 @@ impl<'a> ColumnEstimator<'a> {
             is_integer: false,
             missing_share: 0.0,
             known_values: KnownValues::new(),
+            shared_codes: None,
         };
         if column.encoding != ColumnEncoding::Linear {
             return estimator;
@@ -220,7 +223,7 @@ impl<'a> ColumnEstimator<'a> {
     /// Keeps the `values` of the codes that have far more `features` than their neighbours. The rows
     /// of other codes vary continuously, and lie on both sides of a threshold.
     fn set_known_values(&mut self, mut values: KnownValues, features: ArrayView1<i16>) {
-        if !values.is_empty() && !self.column.has_fractions() {
+        if self.column.get_categories().is_none() && !self.column.has_fractions() {
             let mut counts = vec![0; usize::from(MISSING_CODE) + 1];
             features.iter().for_each(|&feature| counts[usize::from(to_code(feature))] += 1);
             values.retain(|&code, _| {
@@ -230,6 +233,9 @@ impl<'a> ColumnEstimator<'a> {
                 window.sort_unstable();
                 counts[index] > REPETITION_RATIO * window[window.len() / 2] + 1
             });
+            if let ColumnEncoding::Numeric { knots, .. } = &self.column.encoding {
+                self.shared_codes = Some(SharedCodes::new(knots, &counts));
+            }
         }
         self.known_values = values;
     }
@@ -259,7 +265,12 @@ impl<'a> ColumnEstimator<'a> {
 
     fn draw_value(&self, feature: i16, fraction: Option<i16>, rng: &mut ChaCha8Rng) -> f64 {
         let code = to_code(feature);
-        if let Some(value) = self.draw_known_value(code, fraction, rng) {
+        // The quantizer also takes the known value or the decimal, so neither shows a changed row.
+        let shared_codes = self.shared_codes.as_ref();
+        let value = (shared_codes.and_then(|codes| codes.draw_value(code, rng)))
+            .or_else(|| self.draw_known_value(code, fraction, rng))
+            .or_else(|| shared_codes?.draw_main_value(code, rng));
+        if let Some(value) = value {
             return value;
         }
         let knots = match &self.column.encoding {

@@ -8,6 +8,7 @@ use zkpot_model::{
 };
 use zkpot_train::table::{
     DecimalMark, TableError, TableOptions, TableSummary, read_dataset, read_quantized_dataset,
+    read_schema_dataset,
 };
 use zkpot_train::{Dataset, SyntheticPopulation};
 
@@ -387,13 +388,34 @@ fn quoted_category_matches_a_schema_that_names_it_without_quotes() {
 fn column_that_may_have_the_other_decimal_mark_is_ambiguous() {
     let (text, options) = ("a;b;label\n1234,5;48.137;1\n0,25;52.520;0\n", TableOptions::default());
     assert_fails_with(text, &options, &["line 2, column \"b\"", "--decimal-mark"]);
+    let grouped_text = text.replace("1234", "1.234");
+    assert_fails_with(&grouped_text, &options, &["line 2, column \"b\"", "--decimal-mark"]);
+    assert_fails_with(text.replace("52.520", "-999"), &options, &["--decimal-mark"]);
     let stated = TableOptions { decimal_mark: Some(DecimalMark::Comma), ..options.clone() };
-    for (text, options) in [
-        (text.into(), &stated),
-        (text.replace("1234", "1.234"), &options),
-        (text.replace("52.520", "520"), &options),
-    ] {
+    for (text, options) in [(text.into(), &stated), (text.replace("52.520", "520"), &options)] {
         assert_eq!(read_bytes(text, options).unwrap().0.features[(0, 1)], 48137.0);
+    }
+    let file = write_file(grouped_text.as_bytes());
+    for (value, expected) in [("50000", Some(48137.0)), ("50", None)] {
+        let rows = read_bytes(format!("a,b,label\n1,{value},1\n"), &options).unwrap().0;
+        let result =
+            read_schema_dataset(file.path(), &rows.fit_schema().unwrap(), "label", &options);
+        assert_eq!(result.ok().map(|(rows, _)| rows.features[(0, 1)]), expected);
+    }
+}
+
+#[test]
+fn title_with_the_label_name_is_not_the_header_of_numbered_columns() {
+    for (title, [positive, negative]) in [
+        ("Report,label", ["1", "0"]),
+        ("Report,of,label", ["1", "0"]),
+        ("label,by year,", ["bad", "good"]),
+    ] {
+        let options = TableOptions { positive_label: Some(positive.into()), ..Default::default() };
+        let text = format!("{title}\n2021,2022,label,2023\n1,2,{positive},3\n4,5,{negative},6\n");
+        let (dataset, summary) = read_bytes(text, &options).unwrap();
+        assert_eq!(dataset.feature_names, ["2021", "2022", "2023"], "{title}");
+        assert_eq!(summary.title_line_count, 1);
     }
 }
 

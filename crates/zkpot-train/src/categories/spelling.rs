@@ -5,7 +5,7 @@ use std::collections::HashMap;
 use unicode_normalization::UnicodeNormalization;
 use zkpot_model::{MAX_NAME_LENGTH, normalize_category};
 
-use crate::table::parse_formatted_numeral;
+use crate::table::{list_formatted_numerals, parse_formatted_numeral};
 
 /// What programs write for a missing cell. No new schema names one of these.
 pub(crate) const MISSING_MARKERS: [&str; 7] = ["", "NaN", "nan", "NULL", "null", "#N/A", "<NA>"];
@@ -50,12 +50,16 @@ pub(crate) fn to_canonical(text: &str) -> String {
 /// Equals [`to_canonical`], but also identifies a Boolean with its number, and ignores enclosing
 /// quotes, which the schemas of release 0.3 lack.
 pub(super) fn to_key(text: &str) -> String {
-    let unquoted = text.trim().strip_prefix('"').and_then(|text| text.strip_suffix('"'));
-    match to_canonical(unquoted.unwrap_or(text)) {
+    match to_canonical(remove_quotes(text)) {
         word if word == "false" => "0".into(),
         word if word == "true" => "1".into(),
         canonical => canonical,
     }
+}
+
+fn remove_quotes(text: &str) -> &str {
+    let text = text.trim();
+    text.strip_prefix('"').and_then(|text| text.strip_suffix('"')).map_or(text, str::trim)
 }
 
 /// Finds a text in a list of categories: as it is written, or else as the only other spelling of
@@ -65,21 +69,34 @@ pub struct CategoryMatcher {
     indexes_by_key: HashMap<String, Vec<usize>>,
     /// The categories such as `5,411`, by the plain numeral that a schema from CSV has for them.
     indexes_by_numeral: HashMap<String, Vec<usize>>,
+    /// Returns the plain numerals that a text may stand for, the likeliest first.
+    list_numerals: fn(&str) -> Vec<String>,
 }
 
 impl CategoryMatcher {
-    /// Indexes `categories`.
+    /// Indexes `categories`. A model's texts are from a file whose decimal mark is not known.
     pub fn new(categories: &[String]) -> Self {
+        Self::index_categories(categories, |text| list_formatted_numerals(remove_quotes(text)))
+    }
+
+    /// Equals [`Self::new`] for cells whose reader has applied the file's decimal mark.
+    pub(crate) fn new_for_cells(categories: &[String]) -> Self {
+        Self::index_categories(categories, |text| {
+            Vec::from_iter(parse_formatted_numeral(&to_key(text)))
+        })
+    }
+
+    fn index_categories(categories: &[String], list_numerals: fn(&str) -> Vec<String>) -> Self {
         let (mut exact_indexes, mut indexes_by_key) = (HashMap::new(), HashMap::<_, Vec<_>>::new());
         let mut indexes_by_numeral = HashMap::<_, Vec<_>>::new();
         for (index, text) in categories.iter().enumerate() {
             exact_indexes.entry(normalize_category(text).into()).or_insert(index);
             indexes_by_key.entry(to_key(text)).or_default().push(index);
-            if let Some(numeral) = parse_formatted_numeral(&to_key(text)) {
+            for numeral in list_numerals(text) {
                 indexes_by_numeral.entry(numeral).or_default().push(index);
             }
         }
-        Self { exact_indexes, indexes_by_key, indexes_by_numeral }
+        Self { exact_indexes, indexes_by_key, indexes_by_numeral, list_numerals }
     }
 
     /// Returns the index of the one category that `text` stands for.
@@ -95,7 +112,11 @@ impl CategoryMatcher {
         self.indexes_by_key
             .get(&key)
             .or_else(|| self.indexes_by_numeral.get(&key))
-            .or_else(|| self.indexes_by_key.get(&parse_formatted_numeral(&key)?))
+            .or_else(|| {
+                (self.list_numerals)(text)
+                    .iter()
+                    .find_map(|numeral| self.indexes_by_key.get(numeral))
+            })
             .map_or(&[], Vec::as_slice)
     }
 }

@@ -3,6 +3,7 @@
 use unicode_normalization::UnicodeNormalization;
 
 use crate::categories::{format_numeral, to_canonical};
+use crate::table::GROUP_SEPARATORS;
 
 /// The most zeros that are tried before or after a number, as in SQL's `DECIMAL(38, 18)`.
 const MAX_PADDING_LENGTH: usize = 18;
@@ -43,10 +44,29 @@ fn list_trimmed_spellings(category: &str) -> Vec<String> {
         for zeros in (1..=MAX_PADDING_LENGTH).map(|length| "0".repeat(length)) {
             spellings.extend([format!("{zeros}{canonical}"), format!("{canonical}{point}{zeros}")]);
         }
+        // With three decimals, the text may be a grouped integer, and so another category.
+        let comma_spellings = spellings.iter().filter_map(|text| text.split_once('.'));
+        let comma_spellings = comma_spellings.filter(|(_, fraction)| fraction.len() != 3);
+        spellings.extend(Vec::from_iter(
+            comma_spellings.map(|(integer, fraction)| format!("{integer},{fraction}")),
+        ));
         spellings.push(format!("+{canonical}"));
         spellings.extend(format_as_python(&canonical));
+        spellings.extend(list_grouped_spellings(&canonical));
     }
     spellings
+}
+
+/// Returns `numeral` with each thousands separator, if it has over three digits before the point.
+fn list_grouped_spellings(numeral: &str) -> impl Iterator<Item = String> {
+    let start = usize::from(numeral.starts_with('-'));
+    let end = numeral.find('.').unwrap_or(numeral.len());
+    let separators = GROUP_SEPARATORS.into_iter().chain([',']).filter(move |_| end > start + 3);
+    separators.map(move |separator| {
+        let mut text = numeral.to_owned();
+        (start + 1..end - 2).rev().step_by(3).for_each(|index| text.insert(index, separator));
+        text
+    })
 }
 
 /// Returns Python's text of a float, which has an exponent outside of 0.0001 to 10^16.

@@ -15,7 +15,7 @@ const UNKNOWN_ID: f64 = -1.0;
 /// The id of a missing cell.
 pub(crate) const MISSING_ID: f64 = -2.0;
 /// The number of a category that has none. No library has it in a set of categories.
-const UNNAMED_NUMBER: f64 = (1 << 30) as f64;
+pub(super) const UNNAMED_NUMBER: f64 = (1 << 30) as f64;
 
 /// The content of one cell of a table.
 #[derive(Clone, Copy, Debug, PartialEq)]

@@ -22,6 +22,10 @@ use crate::InputType;
 const THRESHOLDS_PER_KNOT: usize = 8;
 /// Thresholds of `x < t` are midpoints if one in this many has more decimals than the knots explain.
 const THRESHOLDS_PER_LONG_DECIMAL: usize = 4;
+/// A threshold is no value of a benchmark if under one knot in this many has at least its decimals,
+const KNOTS_PER_LONG_DECIMAL: usize = 4;
+/// and under one in this many has exactly those. A schema's computed knots have up to 17 digits.
+const KNOTS_PER_RARE_DECIMAL: usize = 32;
 /// The halvings that narrow the interval between two codes to far below the precision of float32.
 const BISECTION_STEP_COUNT: usize = 48;
 /// The significant digits that identify a float64.
@@ -116,39 +120,34 @@ impl ValueSearch<'_> {
             }
         }
         let mut values = self.invert_operands(strict_thresholds)?;
-        if self.are_midpoints(&values) {
-            values.clear();
-        }
+        self.retain_values(&mut values);
         values.extend(self.invert_operands(operands)?);
         values.extend(self.list_quantiles(inclusive_thresholds)?);
         Ok(values)
     }
 
-    /// Returns whether `thresholds`, in the column's unit, lie between values, as those of XGBoost's
-    /// exact method do. About half of such numbers have more decimals than the values.
-    fn are_midpoints(&self, thresholds: &[f64]) -> bool {
-        let ColumnEncoding::Numeric { knots, .. } = &self.column.encoding else { return false };
-        let list_exponents = |mut values: Vec<f64>| {
-            sort_distinct(&mut values);
-            let mut exponents =
-                Vec::from_iter(values.into_iter().filter_map(find_last_digit_exponent));
-            exponents.sort_unstable();
-            exponents
-        };
-        let exponents = list_exponents(thresholds.to_vec());
-        if exponents.is_empty() {
-            return false;
+    /// Keeps those of the strict `thresholds`, in the column's unit, that can be values of a benchmark.
+    /// The training rows may have values with more decimals.
+    fn retain_values(&self, thresholds: &mut Vec<f64>) {
+        let ColumnEncoding::Numeric { knots, .. } = &self.column.encoding else { return };
+        if thresholds.is_empty() {
+            return;
         }
         let knot_values =
             self.decoded_values.iter().copied().filter(|&value| knots.has_value(value));
-        let knot_exponents = list_exponents(knot_values.collect());
-        exponents.iter().zip(1usize..).any(|(exponent, actual_count)| {
-            let knot_count = knot_exponents.partition_point(|other| other <= exponent);
-            let expected_count =
-                (knot_count * exponents.len()).div_ceil(knot_exponents.len().max(1));
-            actual_count > 2 * expected_count
-                && (actual_count - expected_count) * THRESHOLDS_PER_LONG_DECIMAL > exponents.len()
-        })
+        let knot_exponents = list_exponents(knot_values);
+        let count_knots = |max: i32| knot_exponents.partition_point(|&other| other <= max);
+        let is_too_long = |exponent: i32| {
+            let equal_count = count_knots(exponent) - count_knots(exponent - 1);
+            count_knots(exponent) * KNOTS_PER_LONG_DECIMAL < knot_exponents.len()
+                && equal_count * KNOTS_PER_RARE_DECIMAL < knot_exponents.len()
+        };
+        if are_midpoints(thresholds, &knot_exponents) {
+            thresholds.clear();
+        }
+        thresholds.retain(|&value| {
+            knots.has_value(value) || !find_last_digit_exponent(value).is_some_and(is_too_long)
+        });
     }
 
     /// Returns the numbers of those `thresholds` of `x <= t` that are not midpoints. Histogram
@@ -279,8 +278,32 @@ impl ValueSearch<'_> {
     }
 }
 
+/// Returns whether `thresholds` lie between values, as those of XGBoost's exact method do. About half
+/// of such numbers have one more decimal than the values, which is 5.
+fn are_midpoints(thresholds: &[f64], knot_exponents: &[i32]) -> bool {
+    let threshold_count = list_exponents(thresholds.iter().copied()).len();
+    let exponents = list_exponents(
+        thresholds.iter().copied().filter(|value| format!("{value:e}").contains("5e")),
+    );
+    exponents.iter().zip(1usize..).any(|(exponent, actual_count)| {
+        let knot_count = knot_exponents.partition_point(|other| other <= exponent);
+        let expected_count = (knot_count * threshold_count).div_ceil(knot_exponents.len().max(1));
+        actual_count > 2 * expected_count
+            && (actual_count - expected_count) * THRESHOLDS_PER_LONG_DECIMAL > threshold_count
+    })
+}
+
+/// Returns [`find_last_digit_exponent`] of the distinct `values`, in ascending order.
+fn list_exponents(values: impl Iterator<Item = f64>) -> Vec<i32> {
+    let mut values = Vec::from_iter(values);
+    sort_distinct(&mut values);
+    let mut exponents = Vec::from_iter(values.into_iter().filter_map(find_last_digit_exponent));
+    exponents.sort_unstable();
+    exponents
+}
+
 /// Returns the power of 10 of the last significant digit of `value`, or `None` if it is 0.
-fn find_last_digit_exponent(value: f64) -> Option<i32> {
+pub(crate) fn find_last_digit_exponent(value: f64) -> Option<i32> {
     let text = format!("{value:e}");
     let (mantissa, exponent) = text.split_once('e').filter(|_| value != 0.0)?;
     Some(exponent.parse::<i32>().ok()? - mantissa.split('.').nth(1).map_or(0, str::len) as i32)

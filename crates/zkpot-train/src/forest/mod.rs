@@ -17,19 +17,21 @@ use std::{fmt, io};
 use borsh::{BorshDeserialize, BorshSerialize};
 use ndarray::Array2;
 use rayon::prelude::*;
-use zkpot_model::{Benchmark, Forest, Tree, to_code};
+use zkpot_model::{Benchmark, FeatureSchema, Forest, Tree, to_code};
 
 pub use self::boosting::{ForestSize, train_forest};
 pub(crate) use self::builder::{ForestBuilder, find_text_category};
 pub(crate) use self::input::Cell;
-use self::input::{CategoryIds, ForestInput, Operation};
-pub(crate) use self::known_values::KnownValues;
+use self::input::{CategoryIds, ForestInput, Operation, UNNAMED_NUMBER};
+pub(crate) use self::known_values::{KnownValues, find_last_digit_exponent};
 pub use self::quantizer::SourceForestError;
 use crate::OriginalValues;
 use crate::original_values::OriginalRows;
 
 /// The most input values that a thread holds. One-hot encoders can give thousands per row.
 const MAX_BLOCK_VALUE_COUNT: usize = 1 << 20;
+/// Without missing values, rounding gives fewer than one in this many splits the other direction.
+const SPLITS_PER_LEARNED_DIRECTION: usize = 50;
 
 /// A tree with its library's thresholds and leaf values.
 pub(crate) type SourceTree = Tree<SourceSplit, f64>;
@@ -108,6 +110,27 @@ impl SourceForest {
         self
     }
 
+    /// Equals [`Self::with_missing_value`] for the model's own `value`. A categorical column that does
+    /// not name it gives it the code of all other categories. That code becomes missing too, if the
+    /// thresholds show that the column had missing values in training.
+    pub(crate) fn with_stated_missing_value(mut self, value: f64, schema: &FeatureSchema) -> Self {
+        for (index, column) in schema.get_columns().iter().enumerate() {
+            let is_value = |name: &String| {
+                Cell::Category(name).to_number().is_some_and(|number| number as f32 == value as f32)
+            };
+            if column.get_categories().is_some_and(|names| !names.iter().any(is_value))
+                && self.iter_number_splits(index).next().is_some()
+                && self.has_many_missing_directions(index)
+            {
+                let replacement = Operation::new_replacement(UNNAMED_NUMBER, f64::NAN);
+                for input in self.inputs.iter_mut().filter(|input| input.column_index == index) {
+                    input.operations.push(replacement.clone());
+                }
+            }
+        }
+        self.with_missing_value(value)
+    }
+
     /// Returns the CatBoost forest that gives `hash` to each cell of a column that has none.
     pub(crate) fn with_default_hash(mut self, column_index: usize, hash: i32) -> Self {
         for input in self.inputs.iter_mut().filter(|input| input.column_index == column_index) {
@@ -142,8 +165,14 @@ impl SourceForest {
         !self.count_missing_directions(column_index).contains(&0)
     }
 
+    /// Equals [`Self::has_learned_missing_values`], but disregards the directions that rounding gives.
+    pub(crate) fn has_many_missing_directions(&self, column_index: usize) -> bool {
+        let [right_count, left_count] = self.count_missing_directions(column_index);
+        right_count.min(left_count) * SPLITS_PER_LEARNED_DIRECTION > right_count + left_count
+    }
+
     /// Returns how many thresholds on a column send a missing value right, and how many left.
-    pub(crate) fn count_missing_directions(&self, column_index: usize) -> [usize; 2] {
+    fn count_missing_directions(&self, column_index: usize) -> [usize; 2] {
         [false, true].map(|is_left| {
             let splits = self.iter_splits().filter(|split| {
                 self.inputs[split.input_index].column_index == column_index

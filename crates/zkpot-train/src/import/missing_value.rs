@@ -16,8 +16,6 @@ use crate::{OriginalValues, SourceForest};
 const SENTINEL_DISTANCE_RATIO: f64 = 10.0;
 /// The number of sentinels that are tried, most frequent first.
 const MAX_SENTINEL_COUNT: usize = 8;
-/// Without missing values, rounding gives fewer than one in this many splits the other direction.
-const SPLITS_PER_LEARNED_DIRECTION: usize = 50;
 /// The numbers that tables commonly have for a missing value.
 const USUAL_SENTINELS: [f64; 17] = [
     -1.0,
@@ -44,7 +42,7 @@ const USUAL_SENTINELS: [f64; 17] = [
 pub(crate) enum MissingValueRecord {
     /// The format or the user states it.
     Complete,
-    /// The file is XGBoost's, which omits it.
+    /// The file is XGBoost's or the export of its booster, which omit it.
     Omitted,
     /// The file may have lost it, so only the labels can show one.
     Doubtful,
@@ -109,10 +107,8 @@ fn check_omitted_value(
             return Err(UnstatedFact::Sentinel { name: column.name.clone(), value });
         }
     }
-    let indexes = Vec::from_iter(indexes.filter(|&index| {
-        let [right_count, left_count] = forest.count_missing_directions(index);
-        right_count.min(left_count) * SPLITS_PER_LEARNED_DIRECTION > right_count + left_count
-    }));
+    let indexes =
+        Vec::from_iter(indexes.filter(|&index| forest.has_many_missing_directions(index)));
     match indexes.first() {
         Some(&index) if indexes.iter().all(|&index| !samples[index].has_missing_cells) => {
             Err(UnstatedFact::MissingInTraining { name: columns[index].name.clone() })

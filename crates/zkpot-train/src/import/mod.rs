@@ -180,9 +180,10 @@ fn import_content(
         [b'C', b'B', b'M', b'1', ..] => Err(unsupported::CATBOOST_BINARY),
         [0x80, 2..=5, ..] | [b'P', b'K', 3, 4, ..] => Err(unsupported::PICKLE),
         _ => {
-            let graph = onnx::decode_graph(bytes)?.ok_or(ImportError::UnknownFormat)?;
+            let (graph, producer_name) =
+                onnx::decode_graph(bytes)?.ok_or(ImportError::UnknownFormat)?;
             options.refuse_iteration_count()?;
-            let model = onnx::import_graph(&graph, directory, schema, options)?;
+            let model = onnx::import_graph(&graph, &producer_name, directory, schema, options)?;
             if matches!(model.source, SourceModel::Network(_))
                 && options.categories.values().any(Option::is_some)
             {
@@ -196,7 +197,7 @@ fn import_content(
         model.missing_value_record = MissingValueRecord::Complete;
         model.source = match model.source {
             source if value.is_nan() => source,
-            SourceModel::Forest(forest) => forest.with_missing_value(value).into(),
+            SourceModel::Forest(forest) => forest.with_stated_missing_value(value, schema).into(),
             SourceModel::Network(_) => return Err(unsupported::MISSING_VALUE_OPTION),
         };
     }

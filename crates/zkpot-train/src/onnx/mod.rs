@@ -43,10 +43,12 @@ const MAX_NODE_COUNT: usize = 2_000;
 const MAX_OPSET: i64 = 29;
 const MAX_ML_OPSET: i64 = 5;
 
-/// Returns `None` if `bytes` are not an ONNX model.
-pub(crate) fn decode_graph(bytes: &[u8]) -> Result<Option<GraphProto>, OnnxError> {
+/// Returns the graph and the name of its exporter, or `None` if `bytes` are not an ONNX model.
+pub(crate) fn decode_graph(bytes: &[u8]) -> Result<Option<(GraphProto, String)>, OnnxError> {
     proto::check_field_count(bytes)?;
-    let Ok(ModelProto { graph: Some(graph), operator_sets }) = ModelProto::decode(bytes) else {
+    let Ok(ModelProto { producer_name, graph: Some(graph), operator_sets }) =
+        ModelProto::decode(bytes)
+    else {
         return Ok(None);
     };
     for OperatorSetProto { domain, version: actual } in operator_sets {
@@ -60,12 +62,13 @@ pub(crate) fn decode_graph(bytes: &[u8]) -> Result<Option<GraphProto>, OnnxError
             return Err(OnnxError::OperatorSet { domain, actual, max });
         }
     }
-    Ok(Some(graph))
+    Ok(Some((graph, producer_name)))
 }
 
 /// `directory` is the canonical path of the model's directory, if the model is a file.
 pub(crate) fn import_graph(
     graph: &GraphProto,
+    producer_name: &str,
     directory: Option<&Path>,
     schema: &FeatureSchema,
     options: &ImportOptions,
@@ -87,7 +90,7 @@ pub(crate) fn import_graph(
         return Ok(ImportedModel {
             is_column_order_assumed,
             is_class_order_assumed,
-            missing_value_record: infer_missing_value_record(graph),
+            missing_value_record: infer_missing_value_record(graph, producer_name),
             unstated_column_indexes: column_indexes
                 .filter(|index| !stated_categories.contains_key(index))
                 .collect(),
@@ -108,15 +111,23 @@ pub(crate) fn import_graph(
 }
 
 /// Only XGBoost, whose thresholds are all strict, and LightGBM can read a number as missing.
-fn infer_missing_value_record(graph: &GraphProto) -> MissingValueRecord {
-    let is_booster = graph.nodes.iter().any(|node| {
+/// skl2onnx converts only an `XGBClassifier`, and refuses one with such a number. onnxmltools also
+/// converts a `Booster`, which has lost it.
+fn infer_missing_value_record(graph: &GraphProto, producer_name: &str) -> MissingValueRecord {
+    let is_xgboost = graph.nodes.iter().any(|node| {
         let has_mode = |mode: &[u8]| {
             node.attributes.iter().flat_map(|attribute| &attribute.strings).any(|text| text == mode)
         };
-        node.name.to_lowercase().contains("gbm")
-            || has_mode(b"BRANCH_LT") && !has_mode(b"BRANCH_LEQ")
+        has_mode(b"BRANCH_LT") && !has_mode(b"BRANCH_LEQ")
     });
-    if is_booster { MissingValueRecord::Doubtful } else { MissingValueRecord::Complete }
+    if is_xgboost && producer_name != "skl2onnx" {
+        MissingValueRecord::Omitted
+    } else if is_xgboost || graph.nodes.iter().any(|node| node.name.to_lowercase().contains("gbm"))
+    {
+        MissingValueRecord::Doubtful
+    } else {
+        MissingValueRecord::Complete
+    }
 }
 
 fn build_network(condition: Condition, variables: Variables) -> Result<SourceNetwork, OnnxError> {

@@ -65,10 +65,12 @@ pub(super) fn find_positive_condition(
     let preferred_kind = scores.iter().map(|output| output.kind).min();
     scores.retain(|output| Some(output.kind) == preferred_kind);
     let classes = interpreter.classes.clone().unwrap_or([false, true].map(Element::from));
+    // Only the converters of scikit-learn and the boosting libraries use this domain.
+    let may_mirror_score = graph.nodes.iter().any(|node| node.domain == "ai.onnx.ml");
     let condition = find_common_condition(&scores, |output| {
         let index = label_condition.as_ref().and_then(|label| output.infer_positive_index(label));
         let positive_index = index.map_or_else(|| find_positive_index(&classes, options), Ok)?;
-        let condition = output.apply_threshold(positive_index, options.threshold);
+        let condition = output.apply_threshold(positive_index, options.threshold, may_mirror_score);
         condition.map_err(|cause| output.describe_failure(cause))
     })?;
     condition.ok_or(if labels.is_empty() { OnnxError::NoOutput } else { OnnxError::LabelOnly })
@@ -127,6 +129,13 @@ fn get_choice(element: &Element) -> Result<&Choice, NodeError> {
     }
 }
 
+/// Returns whether `scores` are an affine form and its negation.
+fn are_opposite(scores: &[Element]) -> bool {
+    let [first, second] = scores else { return false };
+    let forms = first.as_affine_form().zip(second.as_affine_form());
+    forms.and_then(|(first, second)| first.find_affine_map(second)) == Some((-1.0, 0.0))
+}
+
 /// Returns the condition under which `choice` has the value at `index`.
 fn get_condition(choice: &Choice, index: usize) -> Condition {
     if index == 1 { choice.condition.clone() } else { choice.condition.to_negation() }
@@ -155,10 +164,12 @@ impl Output<'_> {
     }
 
     /// A single score is that of class index 1. Without `threshold`, the larger of two scores wins.
+    /// With `may_mirror_score`, the logits -s and s stand for the log-odds s, and not for 2s.
     fn apply_threshold(
         &self,
         positive_index: usize,
         threshold: Option<Threshold>,
+        may_mirror_score: bool,
     ) -> Result<Condition, NodeError> {
         let tensor = match (self.kind, self.tensor.get_element_count()) {
             (_, actual @ 3..) => return Err(NodeError::ClassCount { actual }),
@@ -176,11 +187,14 @@ impl Output<'_> {
         {
             scores = logits.into();
         }
+        let is_mirrored = may_mirror_score && are_opposite(&scores);
         let (score, bound) = match (&scores[..], positive_index) {
             ([score], 1) => (score.clone(), &bound),
             ([score], _) => (score.apply_affine_map(-1.0, (!is_logit).into())?, &bound),
             (_, index) if threshold.is_none() => (scores[index].clone(), &scores[1 - index]),
-            (_, index) if is_logit => (scores[index].subtract_element(&scores[1 - index])?, &bound),
+            (_, index) if is_logit && !is_mirrored => {
+                (scores[index].subtract_element(&scores[1 - index])?, &bound)
+            }
             (_, index) => (scores[index].clone(), &bound),
         };
         let is_positive = score.compare_with(bound, f64::ge, tensor.data_type)?;

@@ -38,6 +38,8 @@ fn count_fields(mut message: &[u8], path: &[u32], count: &mut usize) -> Option<(
 
 #[derive(Clone, PartialEq, Message)]
 pub(crate) struct ModelProto {
+    #[prost(string, tag = "2")]
+    pub producer_name: String,
     #[prost(message, optional, tag = "7")]
     pub graph: Option<GraphProto>,
     #[prost(message, repeated, tag = "8")]

@@ -50,7 +50,7 @@ fn fold_nodes(
     let declare = |name: &str| vec![ValueInfoProto { name: name.into(), value_type: None }];
     let outputs = declare(&nodes.last().unwrap().outputs[0]);
     let graph = GraphProto { nodes, initializers, inputs: declare("x"), outputs };
-    match import_graph(&graph, None, &create_schema(), &ImportOptions::default())?.source {
+    match import_graph(&graph, "", None, &create_schema(), &ImportOptions::default())?.source {
         SourceModel::Network(network) => Ok(network),
         forest => panic!("expected a network, found {forest:?}"),
     }

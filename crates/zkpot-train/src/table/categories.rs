@@ -30,7 +30,7 @@ pub(super) struct CategoryIndex {
     schema: Option<(CategoryMatcher, usize)>,
     /// Two texts that were read as one category.
     merged_spellings: Option<[String; 2]>,
-    /// The decimal marks that the column's numbers may have. There are none outside of CSV.
+    /// The decimal marks that the column's numbers may have.
     pub decimal_marks: Vec<DecimalMark>,
 }
 
@@ -54,7 +54,8 @@ impl CategoryIndex {
             categories: Vec::new(),
             indexes_by_name: HashMap::new(),
             indexes_by_text: HashMap::new(),
-            schema: named_categories.map(|names| (CategoryMatcher::new(names), names.len())),
+            schema: named_categories
+                .map(|names| (CategoryMatcher::new_for_cells(names), names.len())),
             merged_spellings: None,
             decimal_marks: Vec::new(),
         };

@@ -5,7 +5,8 @@ use crate::categories::format_numeral;
 
 const MAX_MAGNITUDE: f64 = f32::MAX as f64;
 const MISSING_VALUES: [&str; 8] = ["", "na", "n/a", "#n/a", "nan", "null", "none", "<na>"];
-const GROUP_SEPARATORS: [char; 6] = [' ', '\u{a0}', '\u{202f}', '\u{2009}', '\'', '\u{2019}'];
+pub(crate) const GROUP_SEPARATORS: [char; 6] =
+    [' ', '\u{a0}', '\u{202f}', '\u{2009}', '\'', '\u{2019}'];
 
 /// The character between the integer and fractional parts of a number.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -46,6 +47,14 @@ pub(super) fn list_numerals(cell: &str, decimal_marks: &[DecimalMark]) -> Vec<St
 pub(crate) fn parse_formatted_numeral(text: &str) -> Option<String> {
     let is_formatted = format_numeral(text).is_none() && !text.ends_with([')', '-']);
     is_formatted.then(|| list_numerals(text, &DecimalMark::ALL).into_iter().next())?
+}
+
+/// Returns the numerals that the category `text` spells with either decimal mark, other than the one
+/// that it is as a plain numeral. `1.000` is 1000, and `1,500` is 1500 or 1.5.
+pub(crate) fn list_formatted_numerals(text: &str) -> Vec<String> {
+    let (mut numerals, plain) = (list_numerals(text, &DecimalMark::ALL), format_numeral(text));
+    numerals.retain(|numeral| Some(numeral) != plain.as_ref() && !text.ends_with([')', '-']));
+    numerals
 }
 
 /// Returns whether `cell` has a thousands separator that cannot be a decimal mark, as `1.234,5` has.

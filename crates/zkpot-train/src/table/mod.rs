@@ -15,9 +15,10 @@ use std::path::Path;
 
 use zkpot_model::{FeatureSchema, to_feature};
 
-pub(crate) use self::cell::is_same_label;
-pub(crate) use self::cell::parse_formatted_numeral;
 pub use self::cell::{DecimalMark, parse_binary_label};
+pub(crate) use self::cell::{
+    GROUP_SEPARATORS, is_same_label, list_formatted_numerals, parse_formatted_numeral,
+};
 use self::columns::ColumnSelection;
 pub use self::error::{CellError, RowLocation, TableError, TableErrorKind};
 use self::rows::Rows;

@@ -3,6 +3,8 @@
 use std::cmp::Reverse;
 use std::io::Read;
 
+use zkpot_model::{FeatureColumn, FeatureSchema};
+
 use crate::names::match_names;
 use crate::table::cell::{
     DecimalMark, has_certain_grouping, infer_decimal_mark, is_missing, list_numerals,
@@ -14,6 +16,8 @@ use crate::table::{CellError, TableErrorKind};
 const DELIMITERS: [u8; 4] = *b",;\t|";
 /// The header must be among this many records at the top of the file.
 const SAMPLE_RECORD_COUNT: usize = 200;
+/// The least number that has a thousands separator.
+const MIN_GROUPED_NUMBER: f64 = 1000.0;
 
 pub(super) fn create_parser<R: Read>(text: R, delimiter: u8) -> csv::Reader<R> {
     csv::ReaderBuilder::new()
@@ -51,13 +55,24 @@ impl Sample {
             records[index + 1..].iter().any(|other| other.get(column) == Some(&cells[column]))
         });
         let is_number = |cell: &String| !list_numerals(cell, &DecimalMark::ALL).is_empty();
-        // An unnamed index column makes a data row wider than its header.
-        let earlier_index = records[..index]
-            .iter()
-            .position(|other| {
-                has_label(other) && count_filled(other) > 1 && other.len() + 1 >= cells.len()
-            })
-            .filter(|_| is_name_repeated || cells.iter().any(is_number));
+        let label_columns = match_names(cells, label_name);
+        // In a data row, the name is one of two words that the column has as labels.
+        let has_binary_labels = label_columns.iter().any(|&column| {
+            let next = records[index + 1..].iter().find(|other| count_filled(other) > 0);
+            next.and_then(|other| parse_binary_label(other.get(column)?)).is_some()
+        });
+        let may_be_data = is_name_repeated || !has_binary_labels && cells.iter().any(is_number);
+        // A data row may have an index column that its header does not name, or lacks.
+        let is_its_header = |other: &Vec<String>| {
+            let offset = usize::from(other.len() + 1 == cells.len());
+            let is_aligned = |column: &usize| {
+                [*column, column + offset].iter().any(|c| label_columns.contains(c))
+            };
+            count_filled(other) > 1
+                && other.len() + 1 >= cells.len()
+                && match_names(other, label_name).iter().any(is_aligned)
+        };
+        let earlier_index = records[..index].iter().position(is_its_header).filter(|_| may_be_data);
         let is_data =
             is_name_repeated && cells.iter().any(|cell| infer_decimal_mark(cell).is_some());
         let is_header = cells.len() > 1 && has_label(cells) && !is_data;
@@ -105,24 +120,39 @@ impl Sample {
     }
 
     /// Returns the decimal mark of each feature. It is the file's, or `None` for a column that has
-    /// only numbers such as `48.137`, if no other number shows that the file groups thousands.
-    pub fn infer_feature_marks(&self, columns: &Columns) -> Vec<Option<DecimalMark>> {
+    /// only numbers such as `48.137`, unless both the file and `schema` show them to be thousands.
+    pub fn infer_feature_marks(
+        &self,
+        columns: &Columns,
+        schema: Option<&FeatureSchema>,
+    ) -> Vec<Option<DecimalMark>> {
         let mark = self.infer_decimal_mark(columns);
         let separator = if mark == Some(DecimalMark::Comma) { b'.' } else { b',' };
         let mut numbers =
             columns.iter_features(false).flat_map(|(_, column)| self.iter_cells(column));
-        let has_grouping =
-            separator == self.delimiter || numbers.any(|cell| has_certain_grouping(cell));
+        let has_grouping = numbers.any(|cell| has_certain_grouping(cell));
+        // Another column's grouping is no proof: coordinates and rates are often text with a point.
+        let is_grouped = |index: usize| {
+            let is_large = |column: &FeatureColumn| match column.get_categories() {
+                Some(names) => !names.iter().any(|name| name.contains('.')),
+                None => column.centre.abs() >= MIN_GROUPED_NUMBER,
+            };
+            separator == self.delimiter
+                || has_grouping
+                    && schema.is_some_and(|schema| is_large(&schema.get_columns()[index]))
+        };
         let is_ambiguous = |column: usize| {
-            let mut cells = self.iter_cells(column).filter(|cell| *cell != "0").peekable();
+            let mut cells = self.iter_cells(column).filter(|cell| !is_sentinel(cell)).peekable();
             cells.peek().is_some()
                 && cells.all(|cell| {
                     cell.contains(char::from(separator))
                         && parse_feature(cell, None) == Err(CellError::AmbiguousNumber)
                 })
         };
-        let choose_mark = |&column: &usize| mark.filter(|_| has_grouping || !is_ambiguous(column));
-        columns.features.iter().map(choose_mark).collect()
+        let choose_mark = |(index, &column): (usize, &usize)| {
+            mark.filter(|_| is_grouped(index) || !is_ambiguous(column))
+        };
+        columns.features.iter().enumerate().map(choose_mark).collect()
     }
 
     /// Returns the mark that most unambiguous feature cells use. If there are none, a comma as the
@@ -139,6 +169,11 @@ impl Sample {
             (!points.is_empty() || self.delimiter == b',').then_some(DecimalMark::Point)
         }
     }
+}
+
+/// Returns whether `cell` is 0, -1 or minus some nines, which a column has in any number format.
+fn is_sentinel(cell: &str) -> bool {
+    ["0", "-1"].contains(&cell) || cell.trim_end_matches('9') == "-"
 }
 
 fn split_records(prefix: &[u8], delimiter: u8) -> Vec<Vec<String>> {

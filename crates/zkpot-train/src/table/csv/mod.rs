@@ -36,7 +36,7 @@ pub(super) fn read_rows<T: Clone + Default + Send>(
     let mut reader = RecordReader::new(create_parser(Cursor::new(prefix).chain(text), delimiter));
     let title_line_count = reader.skip_header(&sample, columns)?;
     let decimal_marks = match options.decimal_mark {
-        None => sample.infer_feature_marks(columns),
+        None => sample.infer_feature_marks(columns, selection.schema),
         stated_mark => vec![stated_mark; columns.features.len()],
     };
     let mut rows = Rows::new(header, columns, selection);

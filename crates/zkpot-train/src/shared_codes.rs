@@ -1,0 +1,128 @@
+//! Estimates which codes of a numeric column hold several values.
+//!
+//! A knot is a typical value with a code of its own, so the codes beside it count the rows whose
+//! values lie close to a typical one. Any other value shares its code with about as many rows.
+
+use rand::RngExt;
+use rand_chacha::ChaCha8Rng;
+use zkpot_model::{Knots, MISSING_CODE};
+
+use crate::forest::find_last_digit_exponent;
+
+/// The number of knots on each side of a code that its estimate is based on.
+const WINDOW_KNOT_COUNT: usize = 24;
+/// Libraries put thresholds between frequent values, so the codes that matter are shared more often.
+const PROBABILITY_FACTOR: f64 = 1.5;
+/// About half of the draws lie in the code.
+const MAX_DRAW_COUNT: usize = 16;
+/// The distance between the fractions at which the end of a code is searched: 1/16 of a step.
+const FRACTION_STRIDE: usize = 1 << 11;
+
+/// The numbers of rows at one knot and around it.
+struct KnotSample {
+    /// Without the row from which the schema may have taken the knot.
+    equal_count: f64,
+    /// In the two adjacent codes, which span three steps.
+    adjacent_count: f64,
+    /// In the two codes beyond those, which span two steps.
+    outer_count: f64,
+    /// The power of 10 of the knot's last digit, if a row has that value.
+    exponent: Option<i32>,
+}
+
+#[derive(Clone, Copy, Default)]
+struct CodeEstimate {
+    /// The probability that a row does not have the value that stands for its code.
+    probability: f64,
+    /// The power of 10 of which the values are multiples, if there is one.
+    exponent: Option<i32>,
+}
+
+pub(crate) struct SharedCodes<'a> {
+    knots: &'a Knots,
+    /// By code.
+    estimates: Vec<CodeEstimate>,
+}
+
+impl<'a> SharedCodes<'a> {
+    /// `row_counts` has the number of rows of each code.
+    pub fn new(knots: &'a Knots, row_counts: &[usize]) -> Self {
+        let is_knot = |code: u16| knots.get_step(code) == 0.0;
+        let count_rows = |code: u16, distance: i16| {
+            let codes = [-distance, distance].map(|offset| code.checked_add_signed(offset));
+            let codes = codes.into_iter().flatten().filter(|&code| code < MISSING_CODE);
+            codes.filter(|&code| !is_knot(code)).map(|code| row_counts[usize::from(code)]).sum()
+        };
+        let knot_codes = Vec::from_iter((0..MISSING_CODE).filter(|&code| is_knot(code)));
+        let samples = Vec::from_iter(knot_codes.iter().map(|&code| {
+            let row_count = row_counts[usize::from(code)];
+            let [adjacent_count, outer_count]: [usize; 2] =
+                [1, 2].map(|distance| count_rows(code, distance));
+            KnotSample {
+                equal_count: row_count.saturating_sub(1) as f64,
+                adjacent_count: adjacent_count as f64,
+                outer_count: outer_count as f64,
+                exponent: find_last_digit_exponent(knots.interpolate_value(code, 0))
+                    .filter(|_| row_count > 0),
+            }
+        }));
+        let mut estimates = vec![CodeEstimate::default(); usize::from(MISSING_CODE)];
+        for (index, &[lower, upper]) in knot_codes.array_windows().enumerate() {
+            let end = (index + 1 + WINDOW_KNOT_COUNT).min(samples.len());
+            let window = &samples[(index + 1).saturating_sub(WINDOW_KNOT_COUNT)..end];
+            let exponent = window.iter().filter_map(|sample| sample.exponent).min();
+            for code in (usize::from(lower) + 1..upper.into()).filter(|&code| row_counts[code] > 0)
+            {
+                let probability = estimate_probability(window, row_counts[code] as f64);
+                estimates[code] = CodeEstimate { probability, exponent };
+            }
+        }
+        Self { knots, estimates }
+    }
+
+    /// Returns the least or the greatest value of `code`, or `None` for a row that has its main value.
+    /// A threshold within the code then has half of the other rows on each side, wherever they cluster.
+    pub fn draw_value(&self, code: u16, rng: &mut ChaCha8Rng) -> Option<f64> {
+        if !rng.random_bool(self.estimates.get(usize::from(code))?.probability) {
+            return None;
+        }
+        let sign = if rng.random() { 1 } else { -1 };
+        let fractions = (0..=i16::MAX).rev().step_by(FRACTION_STRIDE);
+        self.find_value(code, fractions.map(|fraction| sign * fraction))
+    }
+
+    /// Returns a random value of `code`, for a main value that is not known.
+    pub fn draw_main_value(&self, code: u16, rng: &mut ChaCha8Rng) -> Option<f64> {
+        self.find_value(code, (0..MAX_DRAW_COUNT).map(|_| rng.random()))
+    }
+
+    /// Returns the first value at one of `fractions` that still has `code` at the column's resolution.
+    /// Beside a knot, a code reaches a whole step from its midpoint.
+    fn find_value(&self, code: u16, fractions: impl Iterator<Item = i16>) -> Option<f64> {
+        let exponent = self.estimates.get(usize::from(code))?.exponent;
+        let values = fractions.map(|fraction| self.knots.interpolate_value(code, fraction));
+        let mut values = values.map(|value| exponent.map_or(value, |e| round_value(value, e)));
+        values.find(|&value| value.is_finite() && self.knots.encode_value(value).0 == code)
+    }
+}
+
+/// Returns the share of other values than the main one in a code with `row_count` rows.
+fn estimate_probability(window: &[KnotSample], row_count: f64) -> f64 {
+    let compute_sum = |count: &dyn Fn(&KnotSample) -> f64| window.iter().map(count).sum::<f64>();
+    let adjacent_count = compute_sum(&|sample| sample.adjacent_count);
+    let outer_count = compute_sum(&|sample| sample.outer_count);
+    // The difference is one step's rows of evenly spread values, and all rows of a narrow cluster.
+    let other_count = (adjacent_count - outer_count).max(outer_count / 2.0);
+    // A few frequent values say nothing about a code with fewer rows.
+    let equal_count = compute_sum(&|sample| sample.equal_count.min(row_count));
+    // More rows than any knot has around it are those of one frequent value.
+    let max_count = window.iter().map(|sample| sample.adjacent_count).fold(0.0, f64::max);
+    let share = (other_count / (other_count + equal_count).max(1.0)).min(max_count / row_count);
+    (PROBABILITY_FACTOR * share).min(1.0)
+}
+
+/// Rounds `value` to a multiple of 10 to the power of `exponent`.
+fn round_value(value: f64, exponent: i32) -> f64 {
+    let scale = 10f64.powi(exponent.abs());
+    if exponent < 0 { (value * scale).round() / scale } else { (value / scale).round() * scale }
+}
