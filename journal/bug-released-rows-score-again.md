@@ -28,15 +28,25 @@ scheduled a used digest.
 A test of the second fix found that new frauds were refused for matching known rows of the other label, and that a second restore released the first chain's holdout. Rows now match only within a label,
 and each copy in `released/` has its chain id.
 
+A test of the third fix released known frauds, because the public benchmark had each of them twice and so seemed to explain any match by chance. Reading found two more gaps in the sum over several benchmarks.
+
+- Rows that a benchmark has all equally often count once, if at least 16 are distinct.
+- The holdout's rarest distinct rows of the minority label are checked separately. For them, a benchmark's duplicates count as chance only up to the largest of 5%, the majority label's duplicates,
+  and the chance that independent columns would give. Frauds that follow a few patterns repeat within the holdout too, so they are not among those rows.
+- The sum was compared with a sample as small as the holdout's frauds, so nine or fewer were never significant. It now has the benchmarks' mean sample size.
+- A benchmark with few shared columns matched every row, and saturated the sum. There are now three sums, over the benchmarks whose majority label has at most 1%, 10% and any share of duplicates.
+
 A rule in the validators was rejected: it would put 8 bytes for every row ever used into the replicated state.
 
 **Tests.** Those of `curator::released_rows` in `client_commands` fail against the binary of 642c637.
 `recognizes_rows_without_a_dropped_column_unless_the_other_columns_identify_no_row` fails without the projection. `tests/scheduled.rs` and
 `a_holdout_without_a_copy_of_its_file_is_compared_under_its_own_schema` repeat the cases whose scripts failed on the first fix; they were not run against it.
+Three more tests of `tests/scheduled.rs`, of oversampling, of one fraud from each of four benchmarks and of unshared columns, fail on the third fix.
 
 **Cost.** A new or upgraded state directory downloads every benchmark of the ledger once, and again after a schema drops a column. It announces nothing meanwhile. That time was not measured
 on an old ledger. Each round needs a few more reads of a quorum, and a holdout's hashes are now written before its upload. Each `benchmark release` of a holdout downloads
 every benchmark, and keeps a copy in `released/` of a writable state directory. `history/` gains `scan-progress`.
 
-**What remains.** Rows that were edited are recognized only statistically. A scheduled holdout can have as many known rows as chance could explain, and oversampled frauds count as chance.
+**What remains.** Rows that were edited are recognized only statistically. A scheduled holdout can have as many known rows as chance could explain, which is 11% of the frauds of an unevenly oversampled benchmark.
+New frauds are refused if many of them equal an old fraud in every column of many values, and no other row of the holdout.
 After `genesis restore`, only the state directory knows the old chain's rows.

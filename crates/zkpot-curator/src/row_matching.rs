@@ -9,11 +9,18 @@ use zkpot_model::{
     Benchmark, FeatureColumn, FeatureSchema, MISSING_CODE, OTHER_CATEGORY_CODE, to_code,
 };
 
+use crate::share::Share;
+
+/// The counts of this many distinct rows have a common divisor only if the rows were copied.
+const MIN_COPIED_ROW_COUNT: usize = 16;
+
 /// The rows of a known benchmark that have one label, indexed for the rows of one schema.
 pub(crate) struct RowIndex<'a> {
     columns: Vec<SharedColumn<'a>>,
-    /// In order of their codes in `columns`.
+    /// In order of their codes in `columns`. If all rows were copied equally often, only the originals.
     sorted_rows: Vec<&'a [i16]>,
+    /// Those that differ in `columns`.
+    distinct_rows: Vec<&'a [i16]>,
 }
 
 struct SharedColumn<'a> {
@@ -45,7 +52,33 @@ impl<'a> RowIndex<'a> {
         let mut sorted_rows =
             Vec::from_iter(rows.filter(|(_, actual)| **actual == label).map(|(row, _)| row));
         sorted_rows.sort_unstable_by(|left, right| get_codes(left).cmp(get_codes(right)));
-        Self { columns, sorted_rows }
+        let groups = Vec::from_iter(sorted_rows.chunk_by(|a, b| get_codes(a).eq(get_codes(b))));
+        let distinct_rows = Vec::from_iter(groups.iter().map(|group| group[0]));
+        let copy_count = groups.iter().map(|group| group.len()).fold(0, compute_gcd);
+        if groups.len() >= MIN_COPIED_ROW_COUNT {
+            sorted_rows = sorted_rows.into_iter().step_by(copy_count).collect();
+        }
+        Self { columns, sorted_rows, distinct_rows }
+    }
+
+    /// Returns the share of the known rows that another one matches.
+    pub fn count_duplicates(&self) -> Share {
+        let count = self.sorted_rows.iter().filter(|row| self.contains_duplicate(row)).count();
+        Share { count, total: self.sorted_rows.len() }
+    }
+
+    /// Returns the probability that a new row matches a known one if the columns are independent.
+    /// It does not depend on how often a known row is repeated.
+    pub fn estimate_independent_chance(&self) -> f64 {
+        let row_count = self.distinct_rows.len() as f64;
+        let compute_collision_probability = |column: &SharedColumn| {
+            let mut codes =
+                Vec::from_iter(self.distinct_rows.iter().map(|row| column.get_query_code(row)));
+            codes.sort_unstable();
+            let fractions = codes.chunk_by(u16::eq).map(|group| group.len() as f64 / row_count);
+            fractions.map(|fraction| fraction * fraction).sum::<f64>()
+        };
+        row_count * self.columns.iter().map(compute_collision_probability).product::<f64>()
     }
 
     /// Returns whether a known row matches `row`, which has the query schema.
@@ -56,17 +89,13 @@ impl<'a> RowIndex<'a> {
 
     /// Returns whether another known row would match the known `row`, if that had the query schema.
     /// An unrelated row matches with the same probability.
-    pub fn contains_duplicate(&self, row: &[i16]) -> bool {
-        let get_code = |column: &SharedColumn| {
-            let code = to_code(row[column.known_index]);
-            if column.has_same_codes {
-                code
-            } else {
-                convert_code(column.known, column.query, code)
-            }
-        };
-        has_match(&self.columns, &self.sorted_rows, &get_code, row)
+    fn contains_duplicate(&self, row: &[i16]) -> bool {
+        has_match(&self.columns, &self.sorted_rows, &|column| column.get_query_code(row), row)
     }
+}
+
+fn compute_gcd(left: usize, right: usize) -> usize {
+    if right == 0 { left } else { compute_gcd(right, left % right) }
 }
 
 /// Returns whether one of `sorted_rows` other than `own_row` matches the codes of `get_code`.
@@ -95,6 +124,12 @@ fn has_match(
 }
 
 impl SharedColumn<'_> {
+    /// Returns the code that the value of `known_row` has in the query schema.
+    fn get_query_code(&self, known_row: &[i16]) -> u16 {
+        let code = to_code(known_row[self.known_index]);
+        if self.has_same_codes { code } else { convert_code(self.known, self.query, code) }
+    }
+
     /// Returns the codes that a value with `query_code` can have in the known benchmark.
     fn get_known_codes(&self, query_code: u16) -> RangeInclusive<u16> {
         let Self { known, query, has_same_codes, .. } = *self;

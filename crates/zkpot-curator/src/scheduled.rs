@@ -3,7 +3,7 @@
 //! Its digest is fixed, so no row can be left out, and distinct transactions can have equal features.
 //! So each known benchmark's own duplicates measure how many matches are chance.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeSet, HashMap};
 use std::path::PathBuf;
 
 use zkpot_client::Session;
@@ -18,6 +18,11 @@ use crate::share::Share;
 
 /// The share of a label's rows that may be known, beyond twice what chance explains.
 const MAX_KNOWN_FRACTION: f64 = 0.01;
+/// The share of the minority label's duplicates that counts as chance without other evidence.
+const MAX_UNEXPLAINED_CHANCE: f64 = 0.05;
+/// Matches are summed over the benchmarks whose majority label has at most each of these shares of
+/// duplicates. In a single sum, a benchmark with few shared columns would explain every match.
+const CHANCE_TIERS: [f64; 3] = [0.01, 0.1, 1.0];
 /// A copy of each holdout that this state directory has released. A restored chain lacks them.
 const RELEASED_DIRECTORY: &str = "released";
 
@@ -85,66 +90,113 @@ impl<'a> ReleaseCheck<'a> {
 /// The rows of a holdout that other benchmarks have.
 pub(crate) struct KnownRows<'a> {
     holdout: &'a Benchmark,
-    known_flags: Vec<bool>,
-    /// For each label, the fraction of rows that those benchmarks match by chance.
-    chance_fractions: [f64; 2],
+    /// The label with fewer distinct rows, which a benchmark may have oversampled.
+    minority_label: bool,
+    /// The negative rows, the positive rows, and the rarest distinct rows of `minority_label`.
+    groups: [RowGroup; 3],
+}
+
+/// Some rows of the holdout that have one label.
+struct RowGroup {
+    label: bool,
+    row_indexes: Vec<usize>,
+    /// One for each of [`CHANCE_TIERS`].
+    totals: [MatchTotal; CHANCE_TIERS.len()],
+}
+
+/// The matches of a [`RowGroup`] in several benchmarks.
+#[derive(Default)]
+struct MatchTotal {
+    known_indexes: BTreeSet<usize>,
+    /// The fraction of rows that those benchmarks match by chance.
+    chance_fraction: f64,
+    /// The sum of the rows from which each benchmark's chance was estimated.
+    sample_size: usize,
+    benchmark_count: usize,
 }
 
 impl<'a> KnownRows<'a> {
     pub fn new(holdout: &'a Benchmark) -> Self {
-        let known_flags = vec![false; holdout.get_row_count()];
-        Self { holdout, known_flags, chance_fractions: [0.0; 2] }
+        let mut indexes_by_row = [(); 2].map(|()| HashMap::<_, Vec<_>>::new());
+        for (index, (row, label)) in holdout.iter_rows().zip(holdout.get_labels()).enumerate() {
+            indexes_by_row[usize::from(*label)].entry(row).or_default().push(index);
+        }
+        let minority_label = indexes_by_row[1].len() <= indexes_by_row[0].len();
+        let list_copies = |label: bool| indexes_by_row[usize::from(label)].values();
+        let min_count = list_copies(minority_label).map(Vec::len).min();
+        let rarest = list_copies(minority_label).filter(|copies| Some(copies.len()) == min_count);
+        let groups = [
+            (false, list_copies(false).flatten().copied().collect()),
+            (true, list_copies(true).flatten().copied().collect()),
+            (minority_label, rarest.map(|copies| copies[0]).collect()),
+        ];
+        let groups = groups.map(|(label, row_indexes)| RowGroup {
+            label,
+            row_indexes,
+            totals: Default::default(),
+        });
+        Self { holdout, minority_label, groups }
     }
 
     /// Fails if `benchmark` has too many rows of one label, alone or with the earlier ones.
     pub fn add_benchmark(&mut self, benchmark: &Benchmark) -> Result<(), CuratorError> {
         let indexes =
             [false, true].map(|label| RowIndex::new(benchmark, self.holdout.get_schema(), label));
-        let get_index = |label: &bool| &indexes[usize::from(*label)];
         let rows = self.holdout.iter_rows().zip(self.holdout.get_labels());
-        let flags = Vec::from_iter(rows.map(|(row, label)| get_index(label).contains_row(row)));
-        let rows = benchmark.iter_rows().zip(benchmark.get_labels());
-        let duplicate_flags =
-            Vec::from_iter(rows.map(|(row, label)| get_index(label).contains_duplicate(row)));
-        self.known_flags.iter_mut().zip(&flags).for_each(|(known, flag)| *known |= flag);
-        let duplicates = [false, true].map(|label| count_flags(benchmark, &duplicate_flags, label));
-        for label in [false, true] {
-            let mut chance = duplicates[usize::from(label)];
-            // A few frauds without a duplicate would be too small a sample to show any difference.
-            if chance.count == 0 {
-                let count = duplicates[usize::from(!label)].count;
-                chance = Share { count, total: benchmark.get_row_count() };
+        let flags =
+            Vec::from_iter(rows.map(|(row, label)| indexes[usize::from(*label)].contains_row(row)));
+        let duplicates = indexes.each_ref().map(RowIndex::count_duplicates);
+        let total = duplicates[0].total + duplicates[1].total;
+        // A few frauds without a duplicate would be too small a sample to show any difference.
+        let chances = [0, 1].map(|index| match duplicates[index].count {
+            0 => Share { count: duplicates[1 - index].count, total },
+            _ => duplicates[index],
+        });
+        // Oversampling adds duplicates that neither the other label nor the columns' values explain.
+        let minority_index = usize::from(self.minority_label);
+        let majority_fraction = duplicates[1 - minority_index].get_fraction();
+        let explained_fraction = (indexes[minority_index].estimate_independent_chance())
+            .max(majority_fraction)
+            .max(MAX_UNEXPLAINED_CHANCE);
+        let rarest_chance = match chances[minority_index] {
+            chance if chance.get_fraction() <= explained_fraction => chance,
+            _ => Share::from_fraction(explained_fraction, total),
+        };
+        let origin = format!("benchmark {}", BenchmarkDigest::from(benchmark.get_digest()));
+        for (group, chance) in self.groups.iter_mut().zip([chances[0], chances[1], rarest_chance]) {
+            let RowGroup { label, row_indexes, totals } = group;
+            let known_indexes = row_indexes.iter().copied().filter(|index| flags[*index]);
+            let count_known = |count| Share { count, total: row_indexes.len() };
+            check_share(count_known(known_indexes.clone().count()), chance, *label, &origin)?;
+            for (total, max_fraction) in totals.iter_mut().zip(CHANCE_TIERS) {
+                if majority_fraction <= max_fraction {
+                    total.known_indexes.extend(known_indexes.clone());
+                    let chance = total.add_chance(chance, row_indexes.len());
+                    let known = count_known(total.known_indexes.len());
+                    check_share(known, chance, *label, "earlier benchmarks")?;
+                }
             }
-            let digest = BenchmarkDigest::from(benchmark.get_digest());
-            let known = count_flags(self.holdout, &flags, label);
-            check_share(known, chance, label, format!("benchmark {digest}"))?;
-
-            let fraction = &mut self.chance_fractions[usize::from(label)];
-            *fraction = (*fraction + chance.get_fraction()).min(1.0);
-            let known @ Share { total, .. } = count_flags(self.holdout, &self.known_flags, label);
-            let chance = Share { count: (*fraction * total as f64) as usize, total };
-            check_share(known, chance, label, "earlier benchmarks".to_owned())?;
         }
         Ok(())
     }
 }
 
-/// Returns the share of set `flags` among the rows of `benchmark` with `label`.
-fn count_flags(benchmark: &Benchmark, flags: &[bool], label: bool) -> Share {
-    let rows = benchmark.get_labels().iter().zip(flags).filter(|(actual, _)| **actual == label);
-    Share { count: rows.clone().filter(|(_, flag)| **flag).count(), total: rows.count() }
+impl MatchTotal {
+    /// Returns the new sum, as a share of the mean sample size or of at least `min_sample_size`.
+    fn add_chance(&mut self, chance: Share, min_sample_size: usize) -> Share {
+        self.chance_fraction = (self.chance_fraction + chance.get_fraction()).min(1.0);
+        self.sample_size += chance.total;
+        self.benchmark_count += 1;
+        let mean_sample_size = self.sample_size / self.benchmark_count;
+        Share::from_fraction(self.chance_fraction, mean_sample_size.max(min_sample_size))
+    }
 }
 
-fn check_share(
-    known: Share,
-    chance: Share,
-    label: bool,
-    origin: String,
-) -> Result<(), CuratorError> {
+fn check_share(known: Share, chance: Share, label: bool, origin: &str) -> Result<(), CuratorError> {
     let max_fraction = MAX_KNOWN_FRACTION + 2.0 * chance.get_fraction();
     if known.get_fraction() <= max_fraction || !known.differs_from(chance) {
         return Ok(());
     }
-    let label = if label { "positive" } else { "negative" };
+    let (label, origin) = (if label { "positive" } else { "negative" }, origin.to_owned());
     Err(CuratorError::KnownRows { known_count: known.count, row_count: known.total, label, origin })
 }

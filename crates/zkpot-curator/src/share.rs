@@ -12,6 +12,10 @@ pub(crate) struct Share {
 }
 
 impl Share {
+    pub fn from_fraction(fraction: f64, total: usize) -> Self {
+        Self { count: (fraction * total as f64).round() as usize, total }
+    }
+
     pub fn get_fraction(self) -> f64 {
         self.count as f64 / self.total.max(1) as f64
     }

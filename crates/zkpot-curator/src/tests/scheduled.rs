@@ -83,3 +83,83 @@ fn accepts_frauds_that_resemble_known_rows_of_the_other_label() {
     let [holdout, benchmark] = [rows, known].map(|rows| build_benchmark(&rows, 6, 1.0));
     assert_eq!(find_refusal(&holdout, &[benchmark]), None);
 }
+
+/// Returns a benchmark of `frauds` and `negatives`, with codes equal to the values.
+fn build_labelled_benchmark(frauds: &[[u32; 6]], negatives: &[[u32; 6]]) -> Benchmark {
+    let rows = build_benchmark(&[frauds, negatives].concat(), 6, 1.0);
+    let labels = (0..rows.get_row_count()).map(|index| index < frauds.len()).collect();
+    let (schema, features) = (rows.get_schema().clone(), rows.get_features().to_vec());
+    Benchmark::new(schema, Benchmark::PUBLIC_SALT, features, labels).unwrap()
+}
+
+#[test]
+fn refuses_known_frauds_however_they_were_oversampled() {
+    let [frauds, new_frauds] = [0, 1].map(|seed| generate_rows(seed, 18, 8000));
+    let [negatives, new_negatives] = [2, 3].map(|seed| generate_rows(seed, 2000, 8000));
+    let mut rng = StdRng::seed_from_u64(4);
+    let drawn = Vec::from_iter((0..500).map(|_| frauds[rng.random_range(0..18)]));
+    for (name, benchmark) in [
+        ("each twice", build_labelled_benchmark(&frauds.repeat(2), &negatives)),
+        ("some twice", build_labelled_benchmark(&frauds.repeat(2)[..22], &negatives)),
+        ("at random", build_labelled_benchmark(&drawn, &negatives)),
+        ("whole file", build_labelled_benchmark(&frauds.repeat(2), &negatives.repeat(2))),
+    ] {
+        for (rows, is_known) in [
+            (frauds.clone(), true),
+            (frauds[..6].repeat(3), true),
+            ([&frauds[..10], &new_frauds[..8]].concat(), true),
+            (new_frauds.clone(), false),
+        ] {
+            let holdout = build_labelled_benchmark(&rows, &new_negatives);
+            let refusal = find_refusal(&holdout, std::slice::from_ref(&benchmark));
+            assert_eq!(refusal.is_some(), is_known, "{name}: {refusal:?}");
+        }
+    }
+}
+
+#[test]
+fn accepts_new_frauds_that_follow_a_few_patterns() {
+    for seed in 0..20 {
+        let generate_frauds = |offset| {
+            // The patterns either differ in two columns, or in all of them.
+            let grid = generate_rows(seed + offset, 60, 6).into_iter();
+            let fixed = generate_rows(seed, 5, 8000).repeat(6);
+            [
+                Vec::from_iter(grid.map(|[x, y, ..]| [x, y, 1, 1, 1, 1])),
+                [fixed, generate_rows(seed + offset, 30, 8000)].concat(),
+            ]
+        };
+        let [negatives, new_negatives] = [300, 400].map(|seed| generate_rows(seed, 2000, 8000));
+        for (known, new) in generate_frauds(100).iter().zip(&generate_frauds(200)) {
+            let holdout = build_labelled_benchmark(new, &new_negatives);
+            let refusal = find_refusal(&holdout, &[build_labelled_benchmark(known, &negatives)]);
+            assert_eq!(refusal, None, "seed {seed}");
+        }
+    }
+}
+
+#[test]
+fn refuses_one_fraud_of_each_of_a_few_benchmarks() {
+    let tables = Vec::from_iter((0..4).map(|seed| generate_rows(seed, 2000, 8000)));
+    let frauds = Vec::from_iter(tables.iter().map(|rows| rows[0]));
+    let benchmarks = Vec::from_iter(tables.iter().map(|rows| build_benchmark(rows, 6, 1.0)));
+    let holdout = build_labelled_benchmark(&frauds, &generate_rows(9, 400, 8000));
+    let refusal = find_refusal(&holdout, &benchmarks).unwrap();
+    assert!(refusal.contains("positive rows are in earlier benchmarks"), "{refusal}");
+}
+
+#[test]
+fn a_benchmark_with_few_or_no_shared_columns_hides_no_known_rows_of_the_others() {
+    let tables = Vec::from_iter((0..100).map(|seed| generate_rows(seed, 200, 8000)));
+    let rows = Vec::from_iter(tables.iter().map(|rows| rows[1]));
+    let column = FeatureColumn::new_numeric("other", 0.0, 1.0);
+    let schema = FeatureSchema::new(vec![column], "fraud".into()).unwrap();
+    let labels = (0..200).map(|index| index < 9).collect();
+    let unrelated = Benchmark::new(schema, Benchmark::PUBLIC_SALT, vec![0; 200], labels).unwrap();
+    for first in [unrelated, build_benchmark(&generate_rows(200, 9000, 8000), 1, 1.0)] {
+        let mut benchmarks = vec![first];
+        benchmarks.extend(tables.iter().map(|rows| build_benchmark(rows, 6, 1.0)));
+        let refusal = find_refusal(&build_benchmark(&rows, 6, 1.0), &benchmarks).unwrap();
+        assert!(refusal.contains("in earlier benchmarks"), "{refusal}");
+    }
+}
