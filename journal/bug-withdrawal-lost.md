@@ -10,11 +10,18 @@ the curator then accepted.
 **Fix.** A marker now stays until the file is durably in `withdrawn/`, whether or not the database has the holdout. Every move syncs both directories, so a power loss cannot undo it.
 A holdout whose file is in `withdrawn/` is withdrawn, which covers a restored backup. Rows enter the history when they are uploaded, so withdrawn fingerprints can be ignored.
 
-An independent, model-run test of that fix found that a state directory from before a release let `withdraw` succeed. The command now asks the ledger first. If no quorum answers within 5 s, it withdraws
-with a warning, because the curator would otherwise release the holdout after the outage. A second test withdrew while the release's round was still open, so an upload that the
-state directory does not know now counts as a release. A backup can still give a false success during an outage, or in that round if it was made between the upload and the release.
+An independent, model-run test of that fix found that a state directory from before a release let `withdraw` succeed. The command now asks the ledger first. A second test withdrew while the release's round was still open,
+so an upload that the state directory does not know counts as a release.
+
+A backup still gave a false success during an outage, and in the release's round if it was made between the upload and the release. Success now always needs the ledger's answer:
+
+- If no quorum answers within 5 s, the withdrawal is stored, because the curator would otherwise release the holdout after the outage, and the command fails.
+- If the rows are uploaded and a release could be in a round that is not final, the withdrawal is stored, and the command waits for that round's record.
+
+Recognizing a backup by its inodes was rejected. That misses a disk snapshot, and an original directory whose copy has run elsewhere.
 
 **Tests.** The test of a restored curator in `curator::released_rows` has that withdrawal. `a_withdrawal_holds_after_a_kill_before_the_commit`, `a_withdrawal_holds_for_a_state_directory_from_before_it` and
 `the_rows_of_a_withdrawn_holdout_are_new_before_the_curator_has_removed_it` fail with their part of the fix removed. No test cuts the power.
+`a_backup_from_before_the_release_cannot_withdraw_in_its_round_or_during_an_outage` and `an_unconfirmed_withdrawal_prevents_the_release_and_succeeds_after_the_outage` fail on the second fix.
 
-**Cost.** Two directory syncs for each move of a file.
+**Cost.** Two directory syncs for each move of a file. Without a quorum the command fails even on a current state directory, and for an uploaded holdout it can wait a round.

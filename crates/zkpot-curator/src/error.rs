@@ -2,7 +2,7 @@
 
 use zkpot_client::{ReadError, ReleaseError, SessionError};
 use zkpot_files::FileError;
-use zkpot_ledger::{Digest, HeaderError, MAX_PENDING_HOLDOUT_COUNT};
+use zkpot_ledger::{BenchmarkDigest, Digest, HeaderError, MAX_PENDING_HOLDOUT_COUNT};
 
 /// Why the curator cannot start, or must repeat a step.
 #[derive(Debug, thiserror::Error)]
@@ -28,6 +28,12 @@ pub enum CuratorError {
     AmbiguousHoldout { name: String, match_count: usize },
     #[error("{0:?} cannot be withdrawn, because its release may have been sent")]
     AlreadyReleased(String),
+    #[error(
+        "this state directory will never release holdout {digest}, but the withdrawal is not \
+         confirmed: {cause}. If the directory is from a backup, the holdout may have been released \
+         since"
+    )]
+    UnconfirmedWithdrawal { digest: BenchmarkDigest, cause: String },
     #[error("new holdouts wait until {0} more benchmarks of the ledger have been downloaded")]
     UnreadBenchmarks(usize),
     #[error(

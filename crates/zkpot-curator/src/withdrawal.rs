@@ -3,43 +3,98 @@
 use std::time::Duration;
 
 use tokio::time::timeout;
-use zkpot_client::{Client, ReadError, Session};
-use zkpot_ledger::BenchmarkDigest;
+use zkpot_client::{Client, ReadError, Session, get_time_ms};
+use zkpot_ledger::{ACTIVATION_DELAY, AnnouncedHoldout, BenchmarkDigest, Round};
 
 use crate::{CuratorError, Event, open_history};
 
-/// A withdrawal must also work during an outage, after which the curator would release the holdout.
+/// A running curator may release the holdout while the ledger is asked.
 const LEDGER_TIMEOUT: Duration = Duration::from_secs(5);
+/// How long a round gets to become final, after its settlement interval.
+const FINALITY_TIMEOUT: Duration = Duration::from_secs(30);
 
-/// Ensures that the holdout `name` is never released. Also returns whether a quorum confirmed that it
-/// is unreleased, which a state directory from a backup cannot know.
+/// What the ledger shows about a holdout's release.
+enum ReleaseState {
+    Unreleased,
+    Released,
+    /// The record of this round, or of an earlier one that is not final, could have it.
+    Undecided(Round),
+}
+
+/// Ensures that the holdout `name` scores no round. `report_wait` is called with a round that must be
+/// final first.
+///
+/// A state directory from a backup cannot know of a release, so success needs a quorum's answers.
+/// Without them, the withdrawal is stored nevertheless.
 pub async fn withdraw_holdout(
     session: &Session,
     name: &str,
-) -> Result<(Event, bool), CuratorError> {
-    let state_directory = session.get_state_path("");
+    report_wait: impl FnOnce(Round),
+) -> Result<Event, CuratorError> {
+    let (client, state_directory) = (session.get_client(), session.get_state_path(""));
     let history = open_history(&state_directory)?;
     let (digest, _) = history.find_pending(name)?;
     let is_exposed = history.is_exposed(digest)?;
     drop(history);
-    let is_released =
-        timeout(LEDGER_TIMEOUT, is_released(session.get_client(), digest, is_exposed)).await;
-    let is_released = is_released.ok().and_then(Result::ok);
-    if is_released == Some(true) {
+    let mut state =
+        run_with_timeout(LEDGER_TIMEOUT, fetch_release_state(client, digest, is_exposed)).await;
+    if let Ok(ReleaseState::Released) = state {
         return Err(CuratorError::AlreadyReleased(name.to_owned()));
     }
-    Ok((open_history(&state_directory)?.withdraw_holdout(name)?, is_released.is_some()))
+    let event = open_history(&state_directory)?.withdraw_holdout(name)?;
+    if let Ok(ReleaseState::Undecided(round)) = state {
+        report_wait(round);
+        let configuration = client.get_configuration(round);
+        let end_time_ms = configuration.timing.get_deadline_ms(round)
+            + configuration.get_settlement_interval_ms();
+        let delay = Duration::from_millis(end_time_ms.saturating_sub(get_time_ms()));
+        let wait = wait_for_release_state(client, digest, round);
+        state = run_with_timeout(delay + FINALITY_TIMEOUT, wait).await;
+    }
+    match state {
+        Ok(ReleaseState::Unreleased) => Ok(event),
+        Ok(_) => Err(CuratorError::AlreadyReleased(name.to_owned())),
+        Err(cause) => Err(CuratorError::UnconfirmedWithdrawal { digest, cause }),
+    }
 }
 
-async fn is_released(
+async fn run_with_timeout(
+    duration: Duration,
+    read: impl Future<Output = Result<ReleaseState, ReadError>>,
+) -> Result<ReleaseState, String> {
+    let result = timeout(duration, Box::pin(read)).await;
+    let result = result.map_err(|_| format!("no answer within {} s", duration.as_secs()))?;
+    result.map_err(|error| error.to_string())
+}
+
+async fn fetch_release_state(
     client: &Client,
     digest: BenchmarkDigest,
     is_exposed: bool,
-) -> Result<bool, ReadError> {
-    match client.fetch_holdout_queue().await?.find_holdout(digest) {
-        Some(holdout) if holdout.first_round.is_some() => Ok(true),
-        Some(_) if is_exposed => Ok(false),
+) -> Result<ReleaseState, ReadError> {
+    let holdout = client.fetch_holdout_queue().await?.find_holdout(digest);
+    let round = client.get_open_round();
+    Ok(match holdout {
+        Some(AnnouncedHoldout { first_round: Some(_), .. }) => ReleaseState::Released,
+        Some(holdout) if is_exposed && round < holdout.cutoff_round + ACTIVATION_DELAY => {
+            ReleaseState::Unreleased
+        }
+        Some(_) if is_exposed => ReleaseState::Undecided(round),
         // Whoever has uploaded the rows may also have sent a release that is not final yet.
-        _ => client.is_benchmark_stored(digest).await,
-    }
+        _ if client.is_benchmark_stored(digest).await? => ReleaseState::Released,
+        _ => ReleaseState::Unreleased,
+    })
+}
+
+/// Returns the state once `round` is final. A holdout that has left the queue counts as released.
+async fn wait_for_release_state(
+    client: &Client,
+    digest: BenchmarkDigest,
+    round: Round,
+) -> Result<ReleaseState, ReadError> {
+    let upcoming = client.wait_for_round(round).await?.into_inner().header.upcoming;
+    Ok(match upcoming.and_then(|upcoming| upcoming.holdouts.find_holdout(digest)) {
+        Some(AnnouncedHoldout { first_round: None, .. }) => ReleaseState::Unreleased,
+        _ => ReleaseState::Released,
+    })
 }

@@ -57,7 +57,8 @@ enum Command {
         #[command(flatten)]
         inspection: InspectionArguments,
     },
-    /// Ensure that an accepted file scores no round. It fails once the release has been signed.
+    /// Ensure that an accepted file scores no round. It fails once the release has been signed, and
+    /// unless a quorum confirms that there is none.
     Withdraw {
         /// The file's name, its path in accepted/, or the holdout's digest.
         holdout: PathBuf,
@@ -147,15 +148,12 @@ impl Command {
             }
             Self::Withdraw { holdout, config } => {
                 let name = holdout.file_name().unwrap_or_default().to_string_lossy();
-                let (event, is_confirmed) = block_on(async {
-                    Ok(withdraw_holdout(&config.open_session()?, &name).await?)
+                let report_wait = |round| {
+                    eprintln!("Waiting until round {round} is final, which could have a release");
+                };
+                let event = block_on(async {
+                    Ok(withdraw_holdout(&config.open_session()?, &name, report_wait).await?)
                 })?;
-                if !is_confirmed {
-                    eprintln!(
-                        "warning: no quorum answered; if the state directory is from a backup, the \
-                         holdout may have been released since"
-                    );
-                }
                 output.print_report(&event)
             }
         }

@@ -222,10 +222,11 @@ fn assert_accepted_rows_are_known(workspace: &Workspace) {
     }
 }
 
+/// No validator runs, so the withdrawal is stored, but not confirmed.
 fn assert_withdrawal(workspace: &Workspace, name: &str, digest_prefix: &str) {
-    let command = format!("curator withdraw {name} --config curator.toml");
-    let withdrawn = workspace.run_command(command).unwrap();
-    assert!(withdrawn["digest"].as_str().unwrap().starts_with(digest_prefix), "{withdrawn}");
+    let failure = workspace.get_failure(format!("curator withdraw {name} --config curator.toml"));
+    let expected = format!("will never release holdout {digest_prefix}");
+    assert!(failure.contains(&expected), "{failure}");
 }
 
 /// Release 0.2 has released the files 100 and 101, uploaded 102, and only announced 103.

@@ -187,3 +187,44 @@ fn a_backup_cannot_withdraw_a_holdout_that_was_uploaded_after_it() {
     let failure = cluster.get_failure(format!("curator withdraw rows-0000.csv {config}"));
     assert!(failure.contains("cannot be withdrawn"), "{failure}");
 }
+
+#[test]
+fn a_backup_from_before_the_release_cannot_withdraw_in_its_round_or_during_an_outage() {
+    let mut cluster = start_cluster(1, 4000, 1);
+    let (_agent, curator) = (spawn_agent(&cluster), spawn_curator(&cluster, ""));
+    let digest = wait_for_event(&curator, "announced", "")["digest"].take();
+    let digest = digest.as_str().unwrap();
+    let marker_path = format!("history/releasing/{digest}");
+    let path = cluster.get_path("curator/state").join(&marker_path);
+    wait_until("the release is signed", || path.exists());
+    // Only this marker tells the state directory from one between the upload and the release.
+    for name in ["first", "second"] {
+        create_backup(&cluster, "curator/state");
+        fs::remove_file(cluster.get_path("backup").join(&marker_path)).unwrap();
+        fs::rename(cluster.get_path("backup"), cluster.get_path(name)).unwrap();
+    }
+    let withdraw = |cluster: &Cluster, name| {
+        let config = select_state_directory(cluster, name);
+        cluster.get_failure(format!("curator withdraw {digest} {config}"))
+    };
+    let failure = withdraw(&cluster, "first");
+    assert!(failure.contains("cannot be withdrawn"), "{failure}");
+    cluster.devnet.supervisor.kill_validators(&[0]).unwrap();
+    let failure = withdraw(&cluster, "second");
+    assert!(failure.contains("is not confirmed"), "{failure}");
+}
+
+#[test]
+fn an_unconfirmed_withdrawal_prevents_the_release_and_succeeds_after_the_outage() {
+    let mut cluster = start_cluster(1, 2000, 1);
+    wait_for_event(&spawn_curator(&cluster, ""), "accepted", "");
+    cluster.devnet.supervisor.kill_validators(&[0]).unwrap();
+    let command = format!("curator withdraw rows-0000.csv {CURATOR}");
+    let failure = cluster.get_failure(&command);
+    assert!(failure.contains("is not confirmed"), "{failure}");
+    create_backup(&cluster, "curator/state");
+    cluster.start_validators();
+    let config = select_state_directory(&cluster, "backup");
+    cluster.run_command(format!("curator withdraw rows-0000.csv {config}")).unwrap();
+    wait_for_event(&spawn_curator(&cluster, ""), "withdrawn", "rows-0000.csv");
+}
