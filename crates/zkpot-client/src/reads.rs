@@ -6,6 +6,7 @@
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
+use tokio::time::{Instant, sleep};
 use zkpot_api::{BalancesResponse, ErrorCode};
 use zkpot_ledger::{
     ACTIVATION_DELAY, BankId, BodyKind, Commitment, Ed25519, FinalHeader, FinalRecord, Header,
@@ -25,6 +26,8 @@ pub(crate) const HEDGE_DELAY: Duration = Duration::from_millis(50);
 pub(crate) const BULK_HEDGE_DELAY: Duration = Duration::from_secs(1);
 /// Validators report a round at slightly different times.
 pub(crate) const REPORT_WAIT: Duration = Duration::from_secs(2);
+/// The balances have no long poll.
+const BALANCES_RETRY_DELAY: Duration = Duration::from_millis(200);
 /// A record with fewer entries has under 250 KB, and is read in one request.
 const MIN_CHUNKED_ENTRY_COUNT: u32 = 1_000;
 
@@ -249,7 +252,19 @@ impl Client {
     pub async fn fetch_balances(&self, min_round: Round) -> Result<BalancesResponse, ReadError> {
         self.fetch_record_hash(min_round).await?;
         let fetch = |endpoint: Arc<Endpoint>| async move {
-            let response = endpoint.fetch_balances().await?;
+            // A faulty validator may have been the first to report `min_round`.
+            let end_time = Instant::now() + REPORT_WAIT;
+            let response = loop {
+                let result = endpoint.fetch_balances().await;
+                let is_behind = match &result {
+                    Ok(response) => response.final_header.header.round < min_round,
+                    Err(error) => is_absence(error),
+                };
+                if !is_behind || Instant::now() >= end_time {
+                    break result?;
+                }
+                sleep(BALANCES_RETRY_DELAY).await;
+            };
             let header = &response.final_header;
             check_answer(header.header.round >= min_round, "the balances of an earlier round")?;
             let is_committed = response.balances.compute_hash() == header.header.balances_hash;

@@ -175,3 +175,17 @@ async fn waits_for_a_slow_benchmark_download_before_it_starts_another() {
     assert_eq!(result.unwrap().get_digest(), digest.0);
     assert!(cluster.lock_ledger().stalled_download_count <= 1);
 }
+
+#[tokio::test]
+async fn waits_for_the_balances_of_a_round_that_only_a_faulty_validator_has_reported() {
+    let cluster = start_cluster().await;
+    let client = cluster.create_client();
+    assert_eq!(client.fetch_final_round().await.unwrap().value, 3);
+    cluster.set_behaviours(&[Failing, Stale(2), Stale(2), Stale(2), Stale(2), Stale(2), Stale(2)]);
+    let report_round = async {
+        tokio::time::sleep(Duration::from_millis(300)).await;
+        cluster.set_behaviours(&[Failing]);
+    };
+    let (response, ()) = tokio::join!(client.fetch_balances(3), report_round);
+    assert_eq!(response.unwrap().final_header.header.round, 3);
+}
