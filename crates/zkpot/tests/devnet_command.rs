@@ -153,3 +153,29 @@ fn resumes_after_a_signal_during_the_creation() {
     stop_devnet(process);
     assert!(line.starts_with("ready: 1 validators, 200 banks"), "{line}");
 }
+
+#[test]
+fn resumes_after_the_removal_of_a_validator() {
+    let directory = tempfile::tempdir().unwrap();
+    let population = SyntheticPopulation::new(1, 4).unwrap();
+    let benchmark = population.generate_benchmark(0, 64, Benchmark::PUBLIC_SALT).unwrap();
+    benchmark.write_file(&directory.path().join("public"), IfExists::Fail).unwrap();
+    let options = "--benchmark public --validators 2 --banks 1 --round-seconds 2";
+    let (process, _) = start_devnet(directory.path(), options);
+    let script = r#"config='--config net/operator-1/operator.toml'
+        echo 'edits = [{ remove_validator.name = "validator-0" }]' >edits.toml
+        "$0" change propose edits.toml $config --output draft
+        "$0" change sign draft --key net/operator-0/operator.key --output signed
+        "$0" change sign signed --key net/operator-1/operator.key --output approved
+        round=$("$0" change submit approved $config --wait | sed -n 's/.*active from round //p')
+        "$0" ledger show $config --round $round --wait"#;
+    let mut command = Command::new("sh");
+    command.args(["-ec", script, env!("CARGO_BIN_EXE_zkpot")]).current_dir(directory.path());
+    let output = command.output().unwrap();
+    stop_devnet(process);
+    assert!(output.status.success(), "{output:?}");
+
+    let (process, line) = start_devnet(directory.path(), options);
+    stop_devnet(process);
+    assert!(line.starts_with("ready"), "{line}");
+}

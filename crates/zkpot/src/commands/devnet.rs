@@ -10,7 +10,7 @@ use std::time::Duration;
 use anyhow::{Context, ensure};
 use clap::{Args, value_parser};
 use serde::Serialize;
-use zkpot_client::{Endpoint, get_time_ms};
+use zkpot_client::{Client, Endpoint, get_time_ms};
 use zkpot_devnet::{ApiScheme, Consortium, Devnet, KeySource, Launcher, Layout};
 use zkpot_files::FileFormat;
 use zkpot_ledger::{
@@ -181,11 +181,7 @@ impl Arguments {
 /// restarted, so that a user can try out a failure.
 async fn supervise_validators(devnet: &mut Devnet, output: Output) -> anyhow::Result<ExitCode> {
     devnet.start_validators()?;
-    let genesis = Arc::clone(devnet.get_genesis());
-    tokio::select! {
-        result = devnet.wait_until_ready(0..genesis.validators.len(), READINESS_TIMEOUT) => result?,
-        () = report_stall_reasons(Endpoint::new(genesis.validators[0].clone(), None)) => {}
-    }
+    wait_for_members(devnet).await?;
     let report = Report::new(devnet);
     output.print_report(&report)?;
     if output.is_json() {
@@ -196,6 +192,32 @@ async fn supervise_validators(devnet: &mut Devnet, output: Output) -> anyhow::Re
         tokio::time::sleep(PROCESS_CHECK_INTERVAL).await;
         while let Err(error) = devnet.supervisor.check_processes() {
             eprintln!("warning: {error}");
+        }
+    }
+}
+
+/// Waits until the devnet's validators that are members of the newest configuration are ready.
+async fn wait_for_members(devnet: &mut Devnet) -> anyhow::Result<()> {
+    let client = Client::new(Arc::clone(devnet.get_genesis()), None);
+    loop {
+        let configuration = Arc::clone(client.get_chain().get_newest());
+        let validators = devnet.get_validators().to_vec();
+        let is_member = |index: &usize| {
+            configuration.find_validator_index(&validators[*index].public_key).is_some()
+        };
+        let indexes = Vec::from_iter((0..validators.len()).filter(is_member));
+        let endpoint = Endpoint::new(validators[*indexes.first().unwrap_or(&0)].clone(), None);
+        let wait_for_change = async {
+            while client.get_chain().get_newest().get_hash() == configuration.get_hash() {
+                tokio::time::sleep(PROCESS_CHECK_INTERVAL).await;
+                // It fails while the validators start.
+                let _ = client.synchronize().await;
+            }
+        };
+        tokio::select! {
+            result = devnet.wait_until_ready(indexes, READINESS_TIMEOUT) => return Ok(result?),
+            () = wait_for_change => {}
+            () = report_stall_reasons(endpoint) => {}
         }
     }
 }
