@@ -17,5 +17,8 @@ step of `pruned_rounds_pass_an_audit_after_lies_lost_disks_and_changes_of_the_co
 
 **Cost.** Rotating all validators' keys takes at least two changes.
 
-**Not fixed.** A retired validator serves only the members that it knows. If operators bypass the commands twice, and replace every member again before the history is handed over, the shards stay
-on the retired validators' disks, but the new members cannot fetch them. This follows from reading the code.
+**A second bypass stranded the shards.** Reading showed that a retired validator served only the members that its own ledger names. After two such changes, the new members could not fetch its shards.
+Members now [introduce](bug-later-validator-is-refused.md) themselves to the retired validators of rule H9 too, and a validator answers the archive's requests of a configuration that was proven to it.
+A retired validator thus learns the later configurations while it is needed. It must run this release. `a_retired_validator_serves_its_shards_to_a_member_that_joined_after_it_had_left` fails without the fix.
+
+**Release 0.3 counted as complete.** Its status has no `missing_round_count`, so the commands now read its metric `zkpot_backfilled_round`.

@@ -5,6 +5,8 @@
 //! authenticated. The listener sends the activation round of the newest configuration that it knows.
 //! The dialer sends a `u32` length and the [`CommitteeChange`] that follows that configuration, and
 //! the listener confirms it with one byte.
+//!
+//! A retired validator learns in the same way to whom it must serve its shards (rule H9).
 
 use std::io;
 use std::sync::Arc;
@@ -33,6 +35,14 @@ pub(super) const ALPN_PROTOCOL: &[u8] = b"zkpot-introduction/1";
 const RETRY_INTERVAL: Duration = Duration::from_secs(2);
 /// The limit on an encoded change, which includes a whole configuration.
 const MAX_CHANGE_LENGTH: usize = 8 << 20;
+
+impl super::Transport {
+    /// Returns whether `key` is a validator of the newest configuration that is stored or proven.
+    pub fn is_known_member(&self, key: &zkpot_ledger::PublicKey) -> bool {
+        (self.context.committee_changes.iter())
+            .any(|changes| changes.get_known_configuration().find_validator_index(key).is_some())
+    }
+}
 
 /// Accepts introductions, which anyone can send.
 pub(super) struct IntroductionAcceptor {
@@ -97,7 +107,7 @@ pub(super) async fn repeat_introductions(context: Arc<Context>, peer: Arc<Peer>)
     let lane = &peer.inbound_lanes[TrafficClass::Control as usize];
     loop {
         tokio::time::sleep(RETRY_INTERVAL).await;
-        while peer.get_roles().is_active && !lane.is_open() && changes.has_changes() {
+        while peer.get_roles().has_archive_access() && !lane.is_open() && changes.has_changes() {
             let introduction = send_introduction(&context, &peer, &connector, Arc::clone(changes));
             if let Err(error) =
                 run_with_timeout("introduction", HANDSHAKE_TIMEOUT, introduction).await

@@ -356,3 +356,40 @@ fn the_minimum_of_26_holders_survives_10_liars_and_5_lost_disks() {
     (15..25).for_each(|index| fixture.wipe_node(index));
     fixture.assert_reads_unchanged(10);
 }
+
+/// The commands refuse such changes, but the ledger's rules admit them.
+#[test]
+fn a_retired_validator_serves_its_shards_to_a_member_that_joined_after_it_had_left() {
+    let mut fixture = ArchiveCluster::start_pruned(2);
+    let remove_validator = |index| Edit::RemoveValidator { name: format!("validator-{index}") };
+    let wait_until_backfilled = |fixture: &ArchiveCluster, index, round: Round| {
+        fixture.pass_deadline(round);
+        let expected = format!("zkpot_backfilled_round {round}\n");
+        wait_until(|| {
+            let metrics = fixture.fetch_body(index, "/metrics").unwrap();
+            String::from_utf8(metrics).unwrap().contains(&expected)
+        });
+    };
+    let genesis = fixture.consortium.build_genesis();
+    let parent = fixture.record_change(&genesis, EXPIRY_ROUND + 1, vec![remove_validator(0)]);
+    fixture.consortium.validator_keys.remove(0);
+    // The remaining member loses its shards, so only the retired one holds the old proofs.
+    (0..2).for_each(|index| fixture.stop_node(index));
+    for entry in fs::read_dir(fixture.get_path("data-1/packs")).unwrap().map(Result::unwrap) {
+        if entry.file_name().to_string_lossy().contains(".shard-") {
+            fs::remove_file(entry.path()).unwrap();
+        }
+    }
+    fixture.start_nodes([1]);
+    let edits = vec![Edit::AddValidator(fixture.validators[2].clone()), remove_validator(1)];
+    fixture.record_change(&parent, EXPIRY_ROUND + 3, edits);
+    fixture.start_nodes([2]);
+    // By this round, rule V3 has dropped both retired validators.
+    wait_until_backfilled(&fixture, 2, EXPIRY_ROUND + 8);
+
+    fixture.stop_node(1);
+    fixture.start_node(0);
+    fixture.wait_for_only_shard(2, "0-of-1");
+    fixture.stop_node(0);
+    fixture.assert_reads_unchanged(2);
+}
