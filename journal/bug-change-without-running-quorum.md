@@ -12,9 +12,17 @@ A failed connection there counts only if a quorum of the current peer ports can 
 
 The first fix only connected to the peer port, and an independent, model-run test stopped the ledger with two swapped addresses. The port now answers the ALPN entry `zkpot-key-probe` with its half of a handshake.
 
-**Test.** `governance::refuses_a_committee_without_a_running_quorum` fails against the binary of 642c637.
+Reading found that a validator which kept its key could get any address, that a key rotation was refused while another validator was down, and that `--except` used the fault limit from before a removal.
 
-**Cost.** A refusal takes 5 s, in which validators that are still starting are asked again. At most f keys can be replaced in place by one change, because the old process still holds the address.
+- A new host of a kept key is probed like a new validator's. If it fails while the validator runs at its old address, the entry is *unverified*. So is a new key at the addresses of a running validator.
+- An unverified entry counts in place of a kept validator that is down. A quorum then runs if the entries are right, and returns with those validators if they are all wrong.
+- The exceptions must fit the fault limit of both configurations.
 
-**What remains.** The new address of a validator that keeps its key cannot be checked, because it listens there only after the change.
-Nor can a peer port that the operator cannot reach. A new validator that runs release 0.3 does not count: a second test showed that its closed connection looks like a dead forwarder.
+**Tests.** `governance::refuses_a_committee_without_a_running_quorum` fails against the binary of 642c637. `at_most_f_new_hosts_and_keys_may_be_unverified_even_while_a_validator_is_down` and
+`activates_rules_version_2_once_every_validator_supports_it_or_is_an_exception` fail on the second fix.
+
+**Cost.** A refusal takes 5 s, in which validators that are still starting are asked again. One change can give at most f validators a key or a host at which they do not answer yet.
+
+**What remains.** A new port on the same host is not checked. All validators may change their ports at once, and until they restart, a right port is as closed as a mistyped one. Rounds then stop until the
+operators listen on the recorded ports, or list the actual peer ports in `bootstrap_peers`. A peer port that the operator cannot reach is not checked either.
+A new validator that runs release 0.3 does not count: a second test showed that its closed connection looks like a dead forwarder.

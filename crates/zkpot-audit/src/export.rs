@@ -5,9 +5,11 @@
 //! export.incomplete        written first, locked, and removed last; lets another run continue
 //! state.zks                the state before the range, unless the export starts at the genesis
 //! round-R.zkr              each later round, with its registrations; in the range, all transactions
-//! benchmark-DIGEST.zkb     each benchmark that a proof in the range is about
+//! benchmark-DIGEST.zkb     each benchmark that a proof in the range is about, and the released public
+//!                          ones of later rounds, with which a restored chain continues
 //! ```
 
+use std::collections::BTreeSet;
 use std::fs::{self, File, TryLockError};
 use std::io::{Read, Seek, Write};
 use std::ops::RangeInclusive;
@@ -16,13 +18,15 @@ use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use futures::StreamExt;
-use zkpot_client::Client;
 use zkpot_client::tasks::spawn_blocking_task;
+use zkpot_client::{Client, ReadError};
 use zkpot_files::{
     Access, FileError, FileErrorKind, FileFormat, IfExists, create_directory, describe_io,
     list_directory,
 };
-use zkpot_ledger::{BenchmarkDigest, Configuration, ConfigurationHash, Round};
+use zkpot_ledger::{
+    ACTIVATION_DELAY, BenchmarkDigest, Configuration, ConfigurationHash, Evaluation, Round,
+};
 
 use crate::source::RoundData;
 use crate::start::{ExportedState, Start};
@@ -119,8 +123,32 @@ impl Export {
         self.directory.join(format!("round-{round}.zkr"))
     }
 
-    pub(crate) fn get_benchmark_path(&self, digest: BenchmarkDigest) -> PathBuf {
+    /// Returns the path of a benchmark's file, which exists only if the export has it.
+    pub fn get_benchmark_path(&self, digest: BenchmarkDigest) -> PathBuf {
         self.directory.join(format!("benchmark-{digest}.zkb"))
+    }
+
+    /// Writes each public benchmark that the rounds after the export's are scheduled to use, unless no
+    /// validator has it.
+    async fn write_later_benchmarks(&self, client: &Client) -> Result<(), AuditErrorKind> {
+        let last_round = self.manifest.last_round;
+        let mut digests = BTreeSet::new();
+        for round in last_round + 1..=last_round + ACTIVATION_DELAY {
+            let configuration = client.get_configuration(round);
+            let entries = configuration.get_benchmarks_from(round).iter();
+            let public_entries = entries.filter(|entry| entry.evaluation == Evaluation::Public);
+            digests.extend(public_entries.map(|entry| entry.digest));
+        }
+        for digest in digests {
+            let path = self.get_benchmark_path(digest);
+            if !path.exists() {
+                match client.fetch_whole_benchmark(digest).await {
+                    Err(ReadError::Absent { .. }) => {}
+                    result => result?.write_file(&path, IfExists::Fail)?,
+                }
+            }
+        }
+        Ok(())
     }
 
     /// Writes the round's benchmark if it is new, and starts to write the round on another thread.
@@ -249,6 +277,8 @@ pub async fn export_rounds(
         report_progress(round);
     }
     drop(writes);
+    let result = export.write_later_benchmarks(client).await;
+    result.map_err(|kind| AuditError { round: last_round, kind })?;
     manifest.write_file(&directory.join(MANIFEST_FILE), IfExists::Fail)?;
     let marker_path = directory.join(MARKER_FILE);
     fs::remove_file(&marker_path).map_err(describe_io(&marker_path))?;

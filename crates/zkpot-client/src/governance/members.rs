@@ -127,7 +127,7 @@ fn parse_ip_address(url: &Url) -> Option<IpAddr> {
 }
 
 /// Returns the canonical host and port of `peer_address` and of `api_url`, if they are connectable.
-fn parse_endpoints(validator: &Validator) -> [Option<(String, u16)>; 2] {
+pub(super) fn parse_endpoints(validator: &Validator) -> [Option<(String, u16)>; 2] {
     let is_connectable = |address: IpAddr| {
         !address.is_unspecified()
             && !address.is_multicast()

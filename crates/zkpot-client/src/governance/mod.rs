@@ -40,10 +40,11 @@ pub enum GovernanceError {
     #[error("the start time {actual} is before {min}, the deadline of the last restored round")]
     OverlappingStartTime { min: String, actual: String },
     #[error(
-        "holdouts are not restored, so the new chain would have no benchmark; pass --change with a \
-         [[benchmarks]] entry or a curator"
+        "holdouts are not restored, so the new chain would have no benchmark{}; pass --change with \
+         a [[benchmarks]] entry or a curator",
+        first_round.map(|round| format!(" until round {round}")).unwrap_or_default()
     )]
-    NoRestoredBenchmark,
+    NoRestoredBenchmark { first_round: Option<Round> },
     #[error("the benchmark with first_round {first_round}: {cause}")]
     InvalidBenchmark { first_round: Round, cause: &'static str },
     #[error(
@@ -99,10 +100,13 @@ pub enum GovernanceError {
     ReleasedHoldout(BenchmarkDigest),
     #[error(
         "after the change {actual} validators would run, but rounds finalize only while {expected} \
-         do: {}; start the new validators first, and check their keys and addresses",
+         do: {}; start the new validators first, check their keys and addresses, and give \
+         fewer of the others a new key or host at a time",
         causes.join(", and ")
     )]
     NoRunningQuorum { actual: usize, expected: usize, causes: Vec<String> },
+    #[error("{actual} of the current validators take part in rounds, expected at least {expected}")]
+    NoCurrentQuorum { actual: usize, expected: usize },
     #[error(
         "after the change, pruned proofs would survive {actual} faulty validators, expected at least \
          {expected}; add the new validators first, remove fewer at a time, and wait after each \
@@ -330,6 +334,11 @@ fn parse_start_time(value: toml::Value) -> Result<u64, GovernanceError> {
     let value = value.as_str().map_or_else(|| value.to_string(), str::to_owned);
     let time: jiff::Timestamp =
         value.parse().map_err(|_| GovernanceError::InvalidStartTime { value })?;
+    check_start_time(time)
+}
+
+/// Returns `time` in Unix milliseconds, unless it is older than [`MAX_START_AGE`].
+fn check_start_time(time: jiff::Timestamp) -> Result<u64, GovernanceError> {
     u64::try_from(time.as_millisecond())
         .ok()
         .filter(|time_ms| {

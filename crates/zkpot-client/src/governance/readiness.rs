@@ -48,7 +48,7 @@ pub async fn review_change(
         check_secret_holdouts(client, change).await?;
         check_history_margin(client, parent, child).await?;
     }
-    check_rules_support(client, change, exceptions).await?;
+    check_rules_support(client, change, child.as_ref(), exceptions).await?;
     let Some(child) = child else { return Ok(()) };
     check_running_quorum(client, parent, &child).await
 }
@@ -101,11 +101,11 @@ async fn check_secret_holdouts(client: &Client, change: &Change) -> Result<(), G
 async fn check_rules_support(
     client: &Client,
     change: &Change,
+    child: Option<&Configuration>,
     exceptions: &[String],
 ) -> Result<(), GovernanceError> {
     let chain = client.get_chain();
     let (mut validators, mut required_version) = (chain.get_newest().validators.clone(), None);
-    let fault_limit = get_fault_limit(validators.len());
     for edit in change.edits.iter() {
         match edit {
             Edit::SetRulesVersion(version) => required_version = Some(version),
@@ -118,17 +118,24 @@ async fn check_rules_support(
     }
     let Some(rules_version) = required_version else { return Ok(()) };
     let queries = validators.iter().map(|validator| async move {
-        Some((&validator.name, find_obstacle(client, validator, rules_version).await?))
+        Some((validator, find_obstacle(client, validator, rules_version).await?))
     });
     let obstacles: Vec<_> = join_all(queries).await.into_iter().flatten().collect();
-    let causes: Vec<_> = (obstacles.iter().filter(|(name, _)| !exceptions.contains(name)))
-        .map(|(name, cause)| format!("{name:?} {cause}"))
+    let causes: Vec<_> = (obstacles.iter().filter(|(entry, _)| !exceptions.contains(&entry.name)))
+        .map(|(entry, cause)| format!("{:?} {cause}", entry.name))
         .collect();
     if !causes.is_empty() {
         return Err(GovernanceError::RulesUnsupported { rules_version, causes });
     }
-    if obstacles.len() > fault_limit {
-        return Err(GovernanceError::TooManyExceptions { actual: obstacles.len(), fault_limit });
+    for configuration in [&**chain.get_newest()].into_iter().chain(child) {
+        let validators = &configuration.validators;
+        let actual = (validators.iter())
+            .filter(|validator| obstacles.iter().any(|(entry, _)| entry == validator))
+            .count();
+        let fault_limit = get_fault_limit(validators.len());
+        if actual > fault_limit {
+            return Err(GovernanceError::TooManyExceptions { actual, fault_limit });
+        }
     }
     Ok(())
 }

@@ -3,9 +3,12 @@
 use std::collections::BTreeSet;
 use std::path::Path;
 
-use zkpot_ledger::{BenchmarkDigest, Configuration, Domain, LedgerState, Settings, compute_hash};
+use zkpot_ledger::{
+    ACTIVATION_DELAY, BenchmarkDigest, Configuration, Domain, LedgerState, ScheduledBenchmark,
+    Settings, compute_hash,
+};
 
-use super::{GovernanceError, create_change};
+use super::{GovernanceError, check_start_time, create_change};
 
 use crate::format_time;
 
@@ -16,15 +19,18 @@ use crate::format_time;
 pub fn restore_genesis(
     state: &LedgerState,
     mut used_digests: BTreeSet<BenchmarkDigest>,
-    start_time_ms: u64,
+    start_time: jiff::Timestamp,
     change_path: Option<&Path>,
 ) -> Result<Configuration, GovernanceError> {
+    let start_time_ms = start_time.as_millisecond().try_into().unwrap_or(0);
     let deadline_ms = state.get_configuration().timing.get_deadline_ms(state.get_round());
     if start_time_ms < deadline_ms {
         let (min, actual) = (format_time(deadline_ms), format_time(start_time_ms));
         return Err(GovernanceError::OverlappingStartTime { min, actual });
     }
+    check_start_time(start_time)?;
     let mut genesis = Configuration::try_from(state.derive_successor(start_time_ms))?;
+    let carried_entries = genesis.schedule.clone();
     if let Some(path) = change_path {
         genesis = create_change(path, &genesis, 1)?.apply_to(&genesis, 1)?;
     }
@@ -37,8 +43,13 @@ pub fn restore_genesis(
     if let Some(entry) = holdouts.find(|entry| used_digests.contains(&entry.digest)) {
         return Err(GovernanceError::ReleasedHoldout(entry.digest));
     }
-    if genesis.schedule.is_empty() && !genesis.has_curators() {
-        return Err(GovernanceError::NoRestoredBenchmark);
+    // No holdout could begin earlier, and the operators have chosen the round of a new entry.
+    let is_timely = |entry: &ScheduledBenchmark| {
+        entry.first_round <= 1 + ACTIVATION_DELAY || !carried_entries.contains(entry)
+    };
+    if !genesis.schedule.first().is_some_and(is_timely) && !genesis.has_curators() {
+        let first_round = genesis.schedule.first().map(|entry| entry.first_round);
+        return Err(GovernanceError::NoRestoredBenchmark { first_round });
     }
     let mut settings = Settings { parent_hash: None, ..genesis.into() };
     settings.chain_id = compute_hash(Domain::Configuration, &settings);

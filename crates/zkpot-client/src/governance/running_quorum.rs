@@ -9,10 +9,12 @@ use futures::stream::FuturesUnordered;
 use futures::{StreamExt, TryFutureExt};
 use tokio::time::{Instant, sleep, timeout};
 use tokio_rustls::TlsConnector;
+use zkpot_api::{Availability, GatewayStatus};
 use zkpot_ledger::{Configuration, Validator, get_quorum_size};
 use zkpot_tls::{KEY_PROBE_PROTOCOL, create_client_config, derive_server_name};
 
 use super::GovernanceError;
+use super::members::parse_endpoints;
 use crate::{ByteStream, Client, RequestError};
 
 /// How long validators that have just been started get to open their ports.
@@ -20,43 +22,72 @@ const START_TIMEOUT: Duration = Duration::from_secs(5);
 const RETRY_DELAY: Duration = Duration::from_millis(100);
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(5);
 
-/// If `child` has other validator keys than `parent`, checks that a quorum of them runs.
+/// Why a validator does not count as running after a change.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Obstacle {
+    /// It keeps its key and its hosts, so it counts again once it has restarted.
+    Down,
+    /// It runs, and can take its new key or host only when the change takes effect.
+    Unverified,
+    /// Its entry is new, and nothing shows that it is right.
+    Unreachable,
+}
+
+/// If `child` has other validator keys or hosts than `parent`, checks that a quorum of it would run.
+///
+/// Unverified entries count only while a quorum would be left if all of them were mistyped.
 pub(super) async fn check_running_quorum(
     client: &Client,
     parent: &Configuration,
     child: &Configuration,
 ) -> Result<(), GovernanceError> {
-    let is_kept = |validator: &Validator| find_entry(parent, validator).is_some();
+    let is_kept = |validator: &Validator| {
+        find_entry(parent, validator).is_some_and(|old| list_hosts(old) == list_hosts(validator))
+    };
     if child.validators.len() == parent.validators.len() && child.validators.iter().all(is_kept) {
         return Ok(());
     }
     let end_time = Instant::now() + START_TIMEOUT;
+    let validator_count = child.validators.len();
+    let expected = get_quorum_size(validator_count);
     loop {
-        match probe_quorum(child, |validator| probe_validator(client, parent, validator)).await {
-            Err(_) if Instant::now() < end_time => sleep(RETRY_DELAY).await,
-            result => return result,
+        let probe = |validator| probe_validator(client, parent, child, validator);
+        let Err(failures) = probe_quorum(child, probe).await else { return Ok(()) };
+        let count = |kind| failures.iter().filter(|(_, (obstacle, _))| *obstacle == kind).count();
+        let actual = validator_count - failures.len();
+        if actual + count(Obstacle::Unverified).min(count(Obstacle::Down)) >= expected {
+            return Ok(());
         }
+        if Instant::now() >= end_time {
+            let causes = failures.iter().map(|(name, (_, cause))| format!("{name:?} {cause}"));
+            return Err(GovernanceError::NoRunningQuorum {
+                actual,
+                expected,
+                causes: causes.collect(),
+            });
+        }
+        sleep(RETRY_DELAY).await;
     }
 }
 
-/// Succeeds as soon as `probe` has succeeded for a quorum of `configuration`.
-async fn probe_quorum<'a, F: Future<Output = Result<(), String>>>(
+/// Succeeds as soon as `probe` has succeeded for a quorum of `configuration`. Otherwise it returns each
+/// failure with the validator's name, in the order of the names.
+async fn probe_quorum<'a, E, F: Future<Output = Result<(), E>>>(
     configuration: &'a Configuration,
     probe: impl Fn(&'a Validator) -> F,
-) -> Result<(), GovernanceError> {
-    let mut probes =
-        FuturesUnordered::from_iter(configuration.validators.iter().map(|validator| {
-            probe(validator).map_err(|cause| format!("{:?} {cause}", validator.name))
-        }));
-    let expected = get_quorum_size(configuration.validators.len());
-    let (mut actual, mut causes) = (0, Vec::new());
-    while actual < expected {
+) -> Result<(), Vec<(&'a str, E)>> {
+    let mut probes = FuturesUnordered::from_iter(
+        (configuration.validators.iter())
+            .map(|validator| probe(validator).map_err(|cause| (validator.name.as_str(), cause))),
+    );
+    let (mut success_count, mut failures) = (0, Vec::new());
+    while success_count < get_quorum_size(configuration.validators.len()) {
         match probes.next().await {
-            Some(Ok(())) => actual += 1,
-            Some(Err(cause)) => causes.push(cause),
+            Some(Ok(())) => success_count += 1,
+            Some(Err(failure)) => failures.push(failure),
             None => {
-                causes.sort();
-                return Err(GovernanceError::NoRunningQuorum { actual, expected, causes });
+                failures.sort_by_key(|(name, _)| *name);
+                return Err(failures);
             }
         }
     }
@@ -67,18 +98,54 @@ fn find_entry<'a>(parent: &'a Configuration, validator: &Validator) -> Option<&'
     parent.validators.iter().find(|entry| entry.public_key == validator.public_key)
 }
 
+/// Returns the hosts of `peer_address` and `api_url`. Its operator can listen on a mistyped port, but
+/// not on a mistyped host.
+fn list_hosts(validator: &Validator) -> [Option<String>; 2] {
+    parse_endpoints(validator).map(|endpoint| endpoint.map(|(host, _)| host))
+}
+
 async fn probe_validator(
+    client: &Client,
+    parent: &Configuration,
+    child: &Configuration,
+    validator: &Validator,
+) -> Result<(), (Obstacle, String)> {
+    let kept_entry = find_entry(parent, validator);
+    let [is_peer_host_new, is_api_host_new] = [0, 1].map(|index| {
+        kept_entry.is_none_or(|old| list_hosts(old)[index] != list_hosts(validator)[index])
+    });
+    let probe_entry = async {
+        // A validator keeps its old port until the change takes effect.
+        let old_entry =
+            kept_entry.filter(|old| !is_api_host_new && old.api_url != validator.api_url);
+        let entries = [validator].into_iter().chain(old_entry);
+        let _ = select_ok(
+            entries.map(|entry| Box::pin(probe_api(client, entry, kept_entry.is_some()))),
+        )
+        .await?;
+        if is_peer_host_new { probe_peer_port(client, parent, validator).await } else { Ok(()) }
+    };
+    let Err(cause) = probe_entry.await else { return Ok(()) };
+    if !is_peer_host_new && !is_api_host_new {
+        return Err((Obstacle::Down, cause));
+    }
+    let is_rotated = |old: &&Validator| {
+        (&old.peer_address, &old.api_url) == (&validator.peer_address, &validator.api_url)
+            && find_entry(child, old).is_none()
+    };
+    match kept_entry.or_else(|| parent.validators.iter().find(is_rotated)) {
+        Some(old_entry) if probe_api(client, old_entry, true).await.is_ok() => {
+            Err((Obstacle::Unverified, cause))
+        }
+        _ => Err((Obstacle::Unreachable, cause)),
+    }
+}
+
+async fn probe_peer_port(
     client: &Client,
     parent: &Configuration,
     validator: &Validator,
 ) -> Result<(), String> {
-    // A validator that moves keeps its old addresses until the change takes effect.
-    if let Some(old_entry) = find_entry(parent, validator) {
-        let moved_entry = Some(validator).filter(|entry| entry.api_url != old_entry.api_url);
-        let entries = moved_entry.into_iter().chain([old_entry]);
-        return select_ok(entries.map(|entry| Box::pin(probe_api(client, entry)))).await.map(drop);
-    }
-    probe_api(client, validator).await?;
     let cause = match connect_peer_port(client, validator).await {
         Ok(stream) => return check_peer_key(stream, validator).await,
         Err(cause) => cause,
@@ -88,12 +155,17 @@ async fn probe_validator(
     if current.is_ok() { Err(cause) } else { Ok(()) }
 }
 
-async fn probe_api(client: &Client, validator: &Validator) -> Result<(), String> {
+/// A validator that `is_member` already must also be connected to its peers.
+async fn probe_api(client: &Client, validator: &Validator, is_member: bool) -> Result<(), String> {
     let describe = |error: RequestError| format!("is unreachable at its api_url ({error})");
     let endpoint = client.get_endpoint(validator);
-    let actual_key = endpoint.fetch_gateway_status().await.map_err(describe)?.public_key;
+    let GatewayStatus { public_key: actual_key, availability, .. } =
+        endpoint.fetch_gateway_status().await.map_err(describe)?;
     if actual_key != validator.public_key {
         return Err(format!("runs with key {actual_key}, expected {}", validator.public_key));
+    }
+    if is_member && matches!(availability, Availability::Recovering | Availability::NoQuorum) {
+        return Err("is recovering, or reaches no quorum of its peers".to_owned());
     }
     // A new validator knows only the members of its genesis, so it may deny this request.
     let expected = client.get_chain().get_newest().chain_id;

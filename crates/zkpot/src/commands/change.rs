@@ -4,13 +4,14 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
 use std::path::PathBuf;
 use std::process::ExitCode;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, ensure};
 use clap::{Args, Subcommand};
 use serde::Serialize;
 use zkpot_bank::{OutcomeName, SendReport};
 use zkpot_client::governance::{GovernanceError, create_change, review_change};
-use zkpot_client::{Session, prepare_output_path};
+use zkpot_client::{ReadError, Session, SessionError, prepare_output_path};
 use zkpot_files::{FileFormat, IfExists};
 use zkpot_ledger::{
     ACTIVATION_DELAY, Approval, Body, Change, ChangeResult, ConfigurationHash, Digest, Ed25519,
@@ -23,6 +24,8 @@ use crate::arguments::{ConfigArgument, SendArguments, get_keyring};
 use crate::format::describe_edit;
 use crate::runtime::block_on;
 use crate::terminal::print_outcome;
+
+const REVIEW_RETRY_DELAY: Duration = Duration::from_millis(200);
 
 #[derive(Subcommand)]
 pub enum Arguments {
@@ -95,8 +98,11 @@ impl Arguments {
                 let signed_change = SignedChange { change, approvals: Vec::new() };
                 let mut readiness = Readiness::new(&signed_change, &session);
                 match review {
-                    // New validators need to run only once the change is submitted.
-                    Err(error @ GovernanceError::NoRunningQuorum { .. }) => {
+                    // Validators need to run only once the change is submitted.
+                    Err(
+                        error @ (GovernanceError::NoRunningQuorum { .. }
+                        | GovernanceError::NoCurrentQuorum { .. }),
+                    ) => {
                         readiness.refusal = Some(error.to_string());
                     }
                     result => result?,
@@ -205,11 +211,19 @@ async fn submit_change(
     wait: bool,
     output: Output,
 ) -> anyhow::Result<ExitCode> {
-    let session = config.connect_session().await?;
+    let session = config.open_session()?;
+    let end_time = Instant::now() + send.to_options().retry_timeout.unwrap_or_default();
+    while let Err(error) =
+        review_submission(&session, &draft.signed_change.change, exceptions).await
+    {
+        if !is_outage(&error) || Instant::now() >= end_time {
+            return Err(error);
+        }
+        tokio::time::sleep(REVIEW_RETRY_DELAY).await;
+    }
     draft.retain_operator_approvals(&session);
     let Draft { signed_change, dropped_keys } = draft;
     dropped_keys.iter().for_each(|key| eprintln!("{}", describe_dropped_key(key)));
-    review_change(session.get_client(), &signed_change.change, &exceptions.names).await?;
     let change = signed_change.change.clone();
     let sent = send.to_options().send_body(&session, Body::Change(signed_change.into())).await?;
     if !wait || sent.outcome != OutcomeName::Saved {
@@ -228,6 +242,34 @@ async fn submit_change(
     let result = if is_applied { ChangeResult::Applied } else { ChangeResult::Superseded };
     output.print_report(&FinalReport { sent, result, activation_round })?;
     Ok(get_exit_code(is_applied))
+}
+
+/// Reviews `change` against the configurations that a quorum confirms. The review skips a change of
+/// another parent, which validators refuse only if that parent is an earlier configuration.
+async fn review_submission(
+    session: &Session,
+    change: &Change,
+    exceptions: &Exceptions,
+) -> anyhow::Result<()> {
+    let result = session.confirm_configuration().await;
+    result.context("the change cannot be checked, so nothing was sent")?;
+    let (client, parent_hash) = (session.get_client(), change.parent_hash);
+    ensure!(
+        client.get_chain().contains_configuration(parent_hash),
+        "the change's parent {parent_hash} is not a known configuration of this ledger; nothing was \
+         sent"
+    );
+    Ok(review_change(client, change, &exceptions.names).await?)
+}
+
+/// Returns whether `error` of [`review_submission`] may end once more validators run.
+fn is_outage(error: &anyhow::Error) -> bool {
+    match (error.downcast_ref(), error.downcast_ref()) {
+        (Some(SessionError::Read(cause)), _) | (_, Some(GovernanceError::Read(cause))) => {
+            !matches!(cause, ReadError::Denied(_))
+        }
+        (_, cause) => matches!(cause, Some(GovernanceError::NoCurrentQuorum { .. })),
+    }
 }
 
 /// Returns the activation round of `change` if what superseded it in `round` is the same change.

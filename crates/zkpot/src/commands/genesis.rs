@@ -6,10 +6,11 @@ use std::process::ExitCode;
 
 use anyhow::Context;
 use clap::{Args, Subcommand};
+use zkpot_audit::Source;
 use zkpot_client::governance::{create_genesis, restore_genesis};
 use zkpot_client::prepare_output_path;
 use zkpot_files::{FileFormat, IfExists};
-use zkpot_ledger::Configuration;
+use zkpot_ledger::{Configuration, ScheduledBenchmark};
 use zkpot_output::Output;
 
 use crate::arguments::{AuditArguments, ConfigArgument};
@@ -59,19 +60,40 @@ impl RestoreArguments {
         prepare_output_path(&self.output)?;
         let session = self.config.open_session()?;
         let mut used_digests = BTreeSet::new();
-        let (_, state) = block_on(async {
+        let (state, source) = block_on(async {
             let audit = self.audit.prepare_audit(&session).await?;
-            let report_progress = track_rounds(&audit.rounds);
+            let (report_progress, source) = (track_rounds(&audit.rounds), audit.source.clone());
             let replay = audit.replay_ledger(|summary, configuration, record| {
                 let benchmarks = configuration.schedule.iter().chain(&record.header.benchmark);
                 used_digests.extend(benchmarks.map(|entry| entry.digest));
                 report_progress(summary.last_round);
             });
-            replay.await.context("the audit did not pass, so nothing was written")
+            let (_, state) =
+                replay.await.context("the audit did not pass, so nothing was written")?;
+            Ok((state, source))
         })?;
-        let start_time_ms = self.start_time.as_millisecond().try_into().unwrap_or(0);
-        let genesis = restore_genesis(&state, used_digests, start_time_ms, self.change.as_deref())?;
+        let genesis =
+            restore_genesis(&state, used_digests, self.start_time, self.change.as_deref())?;
         genesis.write_file(&self.output, IfExists::Fail)?;
+        let is_carried = |digest| {
+            state
+                .get_newest_configuration()
+                .schedule
+                .iter()
+                .chain(&state.get_configuration().schedule)
+                .any(|entry| entry.digest == digest)
+        };
+        for ScheduledBenchmark { first_round, digest, .. } in genesis.schedule.iter().copied() {
+            if let Source::Export(export) = &source
+                && is_carried(digest)
+                && !export.get_benchmark_path(digest).exists()
+            {
+                eprintln!(
+                    "warning: the export lacks benchmark {digest}, which the new chain needs from \
+                     round {first_round}; release it from another copy"
+                );
+            }
+        }
         let (round, newest) = (state.get_round(), session.get_client().get_newest_record());
         if let Some(newest) = newest.filter(|newest| newest.round > round) {
             eprintln!(

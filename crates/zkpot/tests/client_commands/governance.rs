@@ -270,6 +270,14 @@ fn activates_rules_version_2_once_every_validator_supports_it_or_is_an_exception
     for failure in [report["refusal"].as_str().unwrap(), &cluster.get_failure(&command)] {
         assert!(failure.contains(r#""validator-3" is unreachable"#), "{failure}");
     }
+    // Three validators tolerate no fault.
+    let edits =
+        "[[edits]]\nset_rules_version = 2\n[[edits]]\nremove_validator.name = 'validator-0'";
+    cluster.write_text("smaller.toml", edits);
+    let failure = cluster.get_failure(format!(
+        "change propose smaller.toml {OPERATOR} --except validator-3 --output smaller"
+    ));
+    assert!(failure.contains("1 validators would stop"), "{failure}");
     let applied = cluster.run_command(format!("{command} --except validator-3")).unwrap();
     cluster.read_record(&applied["activation_round"]);
     let submitted = cluster.run_command(&submit_command).unwrap();
@@ -370,4 +378,120 @@ fn refuses_a_committee_without_a_running_quorum() {
     }
     let applied = cluster.run_command(format!("change submit right {OPERATOR} --wait")).unwrap();
     cluster.read_record(&applied["activation_round"]);
+}
+
+fn format_replacements(validators: &[Validator]) -> String {
+    let format_edit =
+        |entry| format!("[[edits]]\nreplace_validator = {}\n", format_validator(entry));
+    validators.iter().map(format_edit).collect()
+}
+
+#[test]
+fn at_most_f_new_hosts_and_keys_may_be_unverified_even_while_a_validator_is_down() {
+    let mut cluster = Cluster::start();
+    let validators = cluster.devnet.get_validators().to_vec();
+    let rotate_key = |index: usize| {
+        let public_key = cluster.generate_key(&format!("new-{index}.key")).parse().unwrap();
+        Validator { public_key, ..validators[index].clone() }
+    };
+    let replace_host = |address: &str, host| address.replace("127.0.0.1", host);
+    let move_peer_port = |index: usize, host| Validator {
+        peer_address: replace_host(&validators[index].peer_address, host),
+        ..validators[index].clone()
+    };
+    let move_api = |index: usize, host| Validator {
+        api_url: replace_host(&validators[index].api_url, host),
+        ..validators[index].clone()
+    };
+    // No validator listens on 127.0.0.2, and `localhost` is another name of its address.
+    let (rotated, moved) = (rotate_key(0), move_peer_port(1, "127.0.0.2"));
+    let cases = [
+        ("two-hosts", vec![moved.clone(), move_api(2, "127.0.0.2")], false),
+        ("key-and-host", vec![rotated.clone(), moved.clone()], false),
+        ("aliases", vec![move_peer_port(0, "localhost"), move_api(1, "localhost")], true),
+        ("one-host", vec![moved], true),
+        ("one-key", vec![rotated], true),
+    ];
+    for (name, entries, _) in &cases {
+        cluster.write_text(&format!("{name}.toml"), format_replacements(entries));
+    }
+    cluster.devnet.supervisor.kill_validators(&[3]).unwrap();
+    let commands = cases
+        .each_ref()
+        .map(|(name, ..)| format!("change propose {name}.toml {OPERATOR} --output {name}"));
+    for (result, (name, _, is_allowed)) in run_concurrently(&cluster, commands).iter().zip(cases) {
+        let (Ok(report) | Err(report)) = result;
+        // The change has no approvals, which is the only obstacle to an allowed one.
+        let is_quorum_missing = report.to_string().contains("validators would run");
+        assert_eq!((result.is_ok(), is_quorum_missing), (true, !is_allowed), "{name}: {report}");
+    }
+}
+
+#[test]
+fn a_restart_before_a_change_takes_effect_does_not_wait_for_the_added_validator() {
+    let mut cluster = Cluster::start_with(Workspace::with_generated_data(), 4, |consortium| {
+        consortium.settings.timing.round_duration_ms = 15_000;
+    });
+    let index = cluster.devnet.add_validator(&KeySource::Random.create_validator_keys(4)).unwrap();
+    cluster.start_validators();
+    let entry = format_validator(&cluster.devnet.get_validators()[index]);
+    approve_change(&cluster, "change", &format!("[[edits]]\nadd_validator = {entry}"), 3);
+    let saved = cluster.run_command(format!("change submit change {OPERATOR}")).unwrap();
+    let round = saved["round"].as_u64().unwrap();
+    cluster.devnet.supervisor.kill_validators(&[3]).unwrap();
+    cluster.devnet.supervisor.pause_validator(index).unwrap();
+    cluster.read_record(round);
+
+    // Three validators are a quorum of the open round, but not of the next one.
+    cluster.devnet.supervisor.kill_validators(&[2]).unwrap();
+    cluster.devnet.supervisor.start_validator(2).unwrap();
+    let command = format!("submit {} --model model-0", select_bank(0));
+    wait_until("a submission is saved", || cluster.run_command(&command).is_ok());
+    assert_eq!(cluster.read_record(round + 1)["entries"].as_array().unwrap().len(), 1);
+}
+
+#[test]
+fn submit_checks_a_change_although_it_starts_during_an_outage() {
+    let mut cluster = Cluster::start_with(Workspace::with_generated_data(), 1, |_| {});
+    approve_change(&cluster, "first", "[[edits]]\nset_max_hidden_units = 33", 1);
+    let applied = cluster.run_command(format!("change submit first {OPERATOR} --wait")).unwrap();
+    let index = cluster.devnet.add_validator(&KeySource::Random.create_validator_keys(1)).unwrap();
+    let entry = format_validator(&cluster.devnet.get_validators()[index]);
+    approve_change(&cluster, "second", &format!("[[edits]]\nadd_validator = {entry}"), 1);
+    cluster.wait_until_open(applied["activation_round"].as_u64().unwrap());
+
+    // This state directory does not know the parent of the second change.
+    cluster.write_text("new.toml", "genesis = 'genesis.zkc'\nkey = 'operator-0/operator.key'");
+    cluster.devnet.supervisor.kill_validators(&[0]).unwrap();
+    let address = cluster.devnet.get_validators()[0].api_url.replace("https://", "");
+    let listener = std::net::TcpListener::bind(address).unwrap();
+    let mut submit =
+        cluster.spawn_command("change submit second --config new.toml --retry-seconds 90");
+    drop((listener.accept().unwrap(), listener));
+    cluster.devnet.supervisor.start_validator(0).unwrap();
+    let failure = submit.wait_for_result().unwrap_err().to_string();
+    assert!(failure.contains("validators would run"), "{failure}");
+}
+
+#[test]
+fn a_validator_without_peers_does_not_count_as_running() {
+    let mut cluster = Cluster::start();
+    approve_change(&cluster, "change", "[[edits]]\nremove_validator.name = 'validator-0'", 3);
+    cluster.devnet.supervisor.kill_validators(&[3]).unwrap();
+    let (path, lease) = (
+        cluster.devnet.get_layout().get_validator_config_path(3),
+        PortLease::acquire_any().unwrap(),
+    );
+    let text = fs::read_to_string(&path).unwrap().replace(
+        &cluster.devnet.get_validators()[3].peer_address,
+        &format!("127.0.0.1:{}", lease.get_port()),
+    );
+    fs::write(path, text).unwrap();
+    cluster.devnet.supervisor.start_validator(3).unwrap();
+    wait_until("its API answers", || {
+        let (Ok(status) | Err(status)) = cluster.run_command(format!("status {AUDITOR}"));
+        status["validators"][3]["availability"] == "recovering"
+    });
+    let failure = cluster.get_failure(format!("change submit change {OPERATOR}"));
+    assert!(failure.contains(r#""validator-3" is recovering"#), "{failure}");
 }

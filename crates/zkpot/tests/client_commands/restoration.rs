@@ -4,11 +4,13 @@ use std::fs;
 
 use serde_json::Value;
 use zkpot_client::{format_time, get_time_ms};
-use zkpot_files::FileFormat;
-use zkpot_ledger::Configuration;
+use zkpot_files::{FileFormat, IfExists};
+use zkpot_ledger::{Configuration, ScheduledBenchmark};
+use zkpot_model::Benchmark;
+use zkpot_train::SyntheticPopulation;
 
 use crate::agent::wait_for_event;
-use crate::cluster::{AUDITOR, Cluster, select_bank, wait_until};
+use crate::cluster::{AUDITOR, Cluster, Workspace, select_bank, wait_until};
 use crate::rolling::{list_events, spawn_curator, start_cluster, write_files};
 
 const OLD_AUDITOR: &str = "--config old-auditor.toml";
@@ -177,4 +179,64 @@ fn a_curator_and_an_agent_continue_with_their_state_and_no_known_rows_return() {
     assert_eq!(list_events(&curator, "announced").len(), 1);
     let result = wait_for_event(&agent, "result", 1);
     assert_eq!(result["status"], "included");
+}
+
+#[test]
+fn an_export_has_the_later_public_benchmarks_and_a_restore_needs_one_from_the_start() {
+    let workspace = Workspace::with_generated_data();
+    let population = SyntheticPopulation::new(3, 8).unwrap();
+    let later = population.generate_benchmark(2, 1000, Benchmark::PUBLIC_SALT).unwrap();
+    later.write_file(&workspace.get_path("later"), IfExists::Fail).unwrap();
+    let holdout = workspace.read_benchmark("holdout");
+    let cluster = Cluster::start_with(workspace, 1, |consortium| {
+        consortium.settings.timing.round_duration_ms = 1000;
+        consortium.schedule_holdout(&holdout, 3, 1);
+        let schedule = &mut consortium.settings.schedule;
+        // Nobody releases the last one.
+        for (first_round, digest) in [(9000, later.get_digest()), (9001, [7; 32])] {
+            schedule.push(ScheduledBenchmark { first_round, digest: digest.into(), ..schedule[0] });
+        }
+    });
+    cluster.run_command(format!("benchmark release later {AUDITOR}")).unwrap();
+    cluster.read_record(2);
+    let restore = |last_round: u64| {
+        let export = format!("export-{last_round}");
+        let range = format!("--last-round {last_round} --output {export}");
+        cluster.run_command(format!("ledger export {AUDITOR} {range}")).unwrap();
+        format!(
+            "genesis restore {AUDITOR} --export {export} --output {export}.zkc \
+             --start-time 2099-01-01T00:00:00Z"
+        )
+    };
+    let genesis = cluster.run_command(restore(1)).unwrap();
+    for (index, name) in ["public", "later"].into_iter().enumerate() {
+        let digest = genesis["schedule"][index]["digest"].as_str().unwrap();
+        let exported = cluster.read_benchmark(&format!("export-1/benchmark-{digest}.zkb"));
+        assert_eq!(exported.get_digest(), cluster.read_benchmark(name).get_digest());
+    }
+
+    let command = restore(2);
+    let failure = cluster.get_failure(&command);
+    assert!(failure.contains("no benchmark until round 8998"), "{failure}");
+    let entry = "[[benchmarks]]\nfirst_round = 10\nevaluation = 'public'\nfile = 'later'";
+    cluster.write_text("edits.toml", entry);
+    cluster.run_command(format!("{command} --change edits.toml")).unwrap();
+}
+
+#[test]
+fn a_restore_refuses_a_start_time_that_is_over_a_day_in_the_past() {
+    const HOUR_MS: u64 = 3_600_000;
+    let cluster = Cluster::start_with(Workspace::with_generated_data(), 1, |consortium| {
+        consortium.settings.timing.round_duration_ms = 10 * HOUR_MS;
+        consortium.settings.timing.start_time_ms -= 45 * HOUR_MS;
+    });
+    cluster.read_record(1);
+    cluster.run_command(format!("ledger export {AUDITOR} --last-round 1 --output export")).unwrap();
+    let [early, recent] = [25, 23].map(|age_hours| {
+        let start_time = format_time(get_time_ms() - age_hours * HOUR_MS);
+        format!("genesis restore {AUDITOR} --export export --start-time {start_time} --output new")
+    });
+    let failure = cluster.get_failure(early);
+    assert!(failure.contains("more than a day in the past"), "{failure}");
+    cluster.run_command(recent).unwrap();
 }
