@@ -36,6 +36,11 @@ A test of the third fix released known frauds, because the public benchmark had 
 - The sum was compared with a sample as small as the holdout's frauds, so nine or fewer were never significant. It now has the benchmarks' mean sample size.
 - A benchmark with few shared columns matched every row, and saturated the sum. There are now three sums, over the benchmarks whose majority label has at most 1%, 10% and any share of duplicates.
 
+The first estimate for independent columns used all distinct rows, and refused new frauds that mix a dense region with a sparse one. It now also uses the repeated rows alone.
+
+A test of the operator's tools released the rows of a public benchmark that had inverted labels. If a quarter of a benchmark's distinct rows have the holdout's minority label, it is now compared a second
+time with its labels swapped. Matches between its own two labels then count as chance too. `refuses_the_rows_of_a_benchmark_with_inverted_labels` fails without that.
+
 A rule in the validators was rejected: it would put 8 bytes for every row ever used into the replicated state.
 
 **Tests.** Those of `curator::released_rows` in `client_commands` fail against the binary of 642c637.

@@ -63,22 +63,40 @@ impl<'a> RowIndex<'a> {
 
     /// Returns the share of the known rows that another one matches.
     pub fn count_duplicates(&self) -> Share {
-        let count = self.sorted_rows.iter().filter(|row| self.contains_duplicate(row)).count();
-        Share { count, total: self.sorted_rows.len() }
+        self.count_matches(self)
     }
 
-    /// Returns the probability that a new row matches a known one if the columns are independent.
-    /// It does not depend on how often a known row is repeated.
+    /// Likewise for the rows of `other`, which indexes the same benchmark.
+    pub fn count_matches(&self, other: &Self) -> Share {
+        let count = other.sorted_rows.iter().filter(|row| self.contains_duplicate(row)).count();
+        Share { count, total: other.sorted_rows.len() }
+    }
+
+    pub fn get_distinct_count(&self) -> usize {
+        self.distinct_rows.len()
+    }
+
+    /// Returns the probability that a new row matches a known one if the columns are independent, among
+    /// all rows or among the repeated ones. It does not depend on how often those are repeated.
     pub fn estimate_independent_chance(&self) -> f64 {
-        let row_count = self.distinct_rows.len() as f64;
-        let compute_collision_probability = |column: &SharedColumn| {
-            let mut codes =
-                Vec::from_iter(self.distinct_rows.iter().map(|row| column.get_query_code(row)));
+        let mut repeated_rows = self.distinct_rows.clone();
+        repeated_rows.retain(|row| self.contains_duplicate(row));
+        let mut probability = self.compute_collision_probability(&self.distinct_rows);
+        if repeated_rows.len() > 1 {
+            probability = probability.max(self.compute_collision_probability(&repeated_rows));
+        }
+        self.distinct_rows.len() as f64 * probability
+    }
+
+    /// Returns the probability that two rows are equal if each cell is drawn from one of `rows`.
+    fn compute_collision_probability(&self, rows: &[&[i16]]) -> f64 {
+        let compute_column_probability = |column: &SharedColumn| {
+            let mut codes = Vec::from_iter(rows.iter().map(|row| column.get_query_code(row)));
             codes.sort_unstable();
-            let fractions = codes.chunk_by(u16::eq).map(|group| group.len() as f64 / row_count);
-            fractions.map(|fraction| fraction * fraction).sum::<f64>()
+            let groups = codes.chunk_by(u16::eq);
+            groups.map(|group| (group.len() as f64 / rows.len() as f64).powi(2)).sum::<f64>()
         };
-        row_count * self.columns.iter().map(compute_collision_probability).product::<f64>()
+        self.columns.iter().map(compute_column_probability).product()
     }
 
     /// Returns whether a known row matches `row`, which has the query schema.

@@ -20,6 +20,8 @@ use crate::share::Share;
 const MAX_KNOWN_FRACTION: f64 = 0.01;
 /// The share of the minority label's duplicates that counts as chance without other evidence.
 const MAX_UNEXPLAINED_CHANCE: f64 = 0.05;
+/// A benchmark's labels may be inverted if this share of its distinct rows has the minority label.
+const MIN_INVERTED_FRACTION: f64 = 0.25;
 /// Matches are summed over the benchmarks whose majority label has at most each of these shares of
 /// duplicates. In a single sum, a benchmark with few shared columns would explain every match.
 const CHANCE_TIERS: [f64; 3] = [0.01, 0.1, 1.0];
@@ -93,10 +95,12 @@ pub(crate) struct KnownRows<'a> {
     /// The label with fewer distinct rows, which a benchmark may have oversampled.
     minority_label: bool,
     /// The negative rows, the positive rows, and the rarest distinct rows of `minority_label`.
-    groups: [RowGroup; 3],
+    /// They are kept once for the benchmarks' own labels, and once for their inverted labels.
+    groups: [[RowGroup; 3]; 2],
 }
 
 /// Some rows of the holdout that have one label.
+#[derive(Clone)]
 struct RowGroup {
     label: bool,
     row_indexes: Vec<usize>,
@@ -105,7 +109,7 @@ struct RowGroup {
 }
 
 /// The matches of a [`RowGroup`] in several benchmarks.
-#[derive(Default)]
+#[derive(Clone, Default)]
 struct MatchTotal {
     known_indexes: BTreeSet<usize>,
     /// The fraction of rows that those benchmarks match by chance.
@@ -135,13 +139,33 @@ impl<'a> KnownRows<'a> {
             row_indexes,
             totals: Default::default(),
         });
-        Self { holdout, minority_label, groups }
+        Self { holdout, minority_label, groups: [groups.clone(), groups] }
     }
 
     /// Fails if `benchmark` has too many rows of one label, alone or with the earlier ones.
     pub fn add_benchmark(&mut self, benchmark: &Benchmark) -> Result<(), CuratorError> {
-        let indexes =
+        let mut indexes =
             [false, true].map(|label| RowIndex::new(benchmark, self.holdout.get_schema(), label));
+        let origin = format!("benchmark {}", BenchmarkDigest::from(benchmark.get_digest()));
+        self.add_indexes(&indexes, false, &origin)?;
+        // A label that is rare in both was not inverted.
+        let counts = indexes.each_ref().map(RowIndex::get_distinct_count);
+        let minority =
+            Share { count: counts[usize::from(self.minority_label)], total: counts[0] + counts[1] };
+        if minority.get_fraction() >= MIN_INVERTED_FRACTION {
+            indexes.reverse();
+            self.add_indexes(&indexes, true, &format!("{origin} with the other label"))?;
+        }
+        Ok(())
+    }
+
+    /// Compares the negative rows with the first of `indexes`, and the positive rows with the second.
+    fn add_indexes(
+        &mut self,
+        indexes: &[RowIndex; 2],
+        is_inverted: bool,
+        origin: &str,
+    ) -> Result<(), CuratorError> {
         let rows = self.holdout.iter_rows().zip(self.holdout.get_labels());
         let flags =
             Vec::from_iter(rows.map(|(row, label)| indexes[usize::from(*label)].contains_row(row)));
@@ -162,12 +186,18 @@ impl<'a> KnownRows<'a> {
             chance if chance.get_fraction() <= explained_fraction => chance,
             _ => Share::from_fraction(explained_fraction, total),
         };
-        let origin = format!("benchmark {}", BenchmarkDigest::from(benchmark.get_digest()));
-        for (group, chance) in self.groups.iter_mut().zip([chances[0], chances[1], rarest_chance]) {
+        // If the labels are right after all, the benchmark shows how often one label matches the other.
+        let cross_chances = [0, 1]
+            .map(|index| is_inverted.then(|| indexes[index].count_matches(&indexes[1 - index])));
+        let groups = self.groups[usize::from(is_inverted)].iter_mut();
+        for (group, chance) in groups.zip([chances[0], chances[1], rarest_chance]) {
             let RowGroup { label, row_indexes, totals } = group;
+            let chance = cross_chances[usize::from(*label)]
+                .filter(|cross| cross.get_fraction() > chance.get_fraction())
+                .unwrap_or(chance);
             let known_indexes = row_indexes.iter().copied().filter(|index| flags[*index]);
             let count_known = |count| Share { count, total: row_indexes.len() };
-            check_share(count_known(known_indexes.clone().count()), chance, *label, &origin)?;
+            check_share(count_known(known_indexes.clone().count()), chance, *label, origin)?;
             for (total, max_fraction) in totals.iter_mut().zip(CHANCE_TIERS) {
                 if majority_fraction <= max_fraction {
                     total.known_indexes.extend(known_indexes.clone());

@@ -163,3 +163,31 @@ fn a_benchmark_with_few_or_no_shared_columns_hides_no_known_rows_of_the_others()
         assert!(refusal.contains("in earlier benchmarks"), "{refusal}");
     }
 }
+
+#[test]
+fn refuses_the_rows_of_a_benchmark_with_inverted_labels() {
+    for fraud_count in [18, 1000] {
+        let [frauds, new_frauds] = [0, 1].map(|seed| generate_rows(seed, fraud_count, 8000));
+        let [negatives, new_negatives] = [2, 3].map(|seed| generate_rows(seed, 1000, 8000));
+        let benchmarks = [build_labelled_benchmark(&negatives, &frauds)];
+        for (frauds, negatives, is_known) in [
+            (&frauds, &new_negatives, true),
+            (&new_frauds, &negatives, true),
+            (&new_frauds, &new_negatives, false),
+        ] {
+            let refusal = find_refusal(&build_labelled_benchmark(frauds, negatives), &benchmarks);
+            assert_eq!(refusal.is_some(), is_known, "{fraud_count} frauds: {refusal:?}");
+        }
+    }
+}
+
+#[test]
+fn accepts_balanced_labels_if_the_frauds_match_a_few_negative_rows_by_chance() {
+    let [holdout, benchmark] = [0, 10].map(|seed| {
+        let negatives = [generate_rows(seed, 500, 3), generate_rows(seed + 1, 2000, 8000)].concat();
+        let frauds =
+            [generate_rows(seed + 2, 1500, 3), generate_rows(seed + 3, 500, 8000)].concat();
+        build_labelled_benchmark(&frauds, &negatives)
+    });
+    assert_eq!(find_refusal(&holdout, &[benchmark]), None);
+}
