@@ -128,6 +128,33 @@ impl Export {
         self.directory.join(format!("benchmark-{digest}.zkb"))
     }
 
+    /// Returns the last round that an interrupted export has written without a gap, and removes the
+    /// later ones. It removes all of them if the members have abandoned their history since.
+    async fn remove_unlinked_rounds(&self, client: &Client) -> Result<Round, ExportError> {
+        let ExportManifest { state_round, last_round, .. } = self.manifest;
+        // A file appears atomically, and a round's file after its benchmark's.
+        let rounds =
+            (state_round + 1..=last_round).take_while(|r| self.get_round_path(*r).exists());
+        let mut kept_round = state_round;
+        if let Some(round) = rounds.last() {
+            let expected = client.fetch_record_hash(round).await;
+            let expected = expected.map_err(|error| AuditError::new(round, error))?;
+            let data = RoundData::read_file(&self.get_round_path(round));
+            if data.is_ok_and(|data| data.final_record.record.header.compute_hash() == expected) {
+                kept_round = round;
+            }
+        }
+        for path in (kept_round + 1..=last_round).rev().map(|round| self.get_round_path(round)) {
+            if path.exists() {
+                fs::remove_file(&path).map_err(describe_io(&path))?;
+            }
+        }
+        File::open(&self.directory)
+            .and_then(|file| file.sync_all())
+            .map_err(describe_io(&self.directory))?;
+        Ok(kept_round)
+    }
+
     /// Writes each public benchmark that the rounds after the export's are scheduled to use, unless no
     /// validator has it.
     async fn write_later_benchmarks(&self, client: &Client) -> Result<(), AuditErrorKind> {
@@ -259,13 +286,11 @@ pub async fn export_rounds(
         exported.write_file(&directory.join(STATE_FILE), IfExists::Replace)?;
     }
     let export = Export { directory: directory.to_owned(), manifest };
-    // A file appears atomically, and a round's file after its benchmark's.
-    let written_rounds = (state_round + 1..=last_round).map(|round| export.get_round_path(round));
-    let written_count = written_rounds.take_while(|path| path.exists()).count() as Round;
+    let kept_round = export.remove_unlinked_rounds(client).await?;
     let round_count = compute_concurrent_round_count(client.get_chain().get_newest());
     let source = Source::Network(client.clone());
     let writes = source
-        .load_rounds(state_round + written_count + 1..=last_round, first_round, round_count)
+        .load_rounds(kept_round + 1..=last_round, first_round, round_count)
         .then(async |(round, data)| {
             (round, async { export.start_round_write(&source, data?).await }.await)
         })

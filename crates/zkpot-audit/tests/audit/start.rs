@@ -396,3 +396,18 @@ async fn an_export_that_is_killed_after_its_manifest_resumes() {
     run_audit(create_offline_audit(&cluster, directory.path(), 45..=47).await).await.unwrap();
     assert!(!marker_path.exists());
 }
+
+#[tokio::test]
+async fn an_interrupted_export_keeps_no_round_of_an_abandoned_history() {
+    let (cluster, directory) = (start_cluster().await, tempfile::tempdir().unwrap());
+    let (client, path) = (cluster.create_client(), directory.path());
+    let (marker_path, marker) = (path.join("export.incomplete"), std::sync::OnceLock::new());
+    let read_marker = |_| _ = marker.set(fs::read(&marker_path).unwrap());
+    export_rounds(&client, path, 1..=8, StartPoint::State, read_marker).await.unwrap();
+    fs::write(&marker_path, marker.get().unwrap()).unwrap();
+    for name in ["manifest.zkm", "round-6.zkr"] {
+        fs::remove_file(path.join(name)).unwrap();
+    }
+    write_history(&cluster, 1, 5);
+    run_audit(create_offline_audit(&cluster, path, 1..=9).await).await.unwrap();
+}
