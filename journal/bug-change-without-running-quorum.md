@@ -18,10 +18,19 @@ Reading found that a validator which kept its key could get any address, that a 
 - An unverified entry counts in place of a kept validator that is down. A quorum then runs if the entries are right, and returns with those validators if they are all wrong.
 - The exceptions must fit the fault limit of both configurations.
 
-**Tests.** `governance::refuses_a_committee_without_a_running_quorum` fails against the binary of 642c637. `at_most_f_new_hosts_and_keys_may_be_unverified_even_while_a_validator_is_down` and
+Independent, model-run tests of the operator's tools and of the core found four checks that took a failed read for an answer.
+
+| Gap | Fix | Test in `governance` |
+| --- | --- | --- |
+| After a failed synchronization the parent was unknown, so `submit` skipped every check, and its retries recorded the change. | It needs a quorum's confirmation of the parent, and retries that for `--retry-seconds`. | `submit_checks_a_change_although_it_starts_during_an_outage` |
+| Without any status, no removal lowered the history's margin. | That check needs a quorum of participating validators. | `the_history_of_a_removal_is_not_checked_without_a_quorum` |
+| A kept validator without peer links counted as running. | One that is recovering or has no quorum is down. | `a_validator_without_peers_does_not_count_as_running` |
+| A validator of another chain counted if it denied its status. | Its public configuration hash must be known, or else its status must name this chain. | `a_new_validator_of_another_chain_does_not_count_although_it_denies_its_status` |
+
+**Tests.** Those of the table fail without their fix. `governance::refuses_a_committee_without_a_running_quorum` fails against the binary of 642c637. `at_most_f_new_hosts_and_keys_may_be_unverified_even_while_a_validator_is_down` and
 `activates_rules_version_2_once_every_validator_supports_it_or_is_an_exception` fail on the second fix.
 
-**Cost.** A refusal takes 5 s, in which validators that are still starting are asked again. One change can give at most f validators a key or a host at which they do not answer yet.
+**Cost.** During an outage, `submit` ends with an error instead of an outcome. A refusal takes 5 s, in which validators that are still starting are asked again. One change can give at most f validators a key or a host at which they do not answer yet.
 
 **What remains.** A new port on the same host is not checked. All validators may change their ports at once, and until they restart, a right port is as closed as a mistyped one. Rounds then stop until the
 operators listen on the recorded ports, or list the actual peer ports in `bootstrap_peers`. A peer port that the operator cannot reach is not checked either.

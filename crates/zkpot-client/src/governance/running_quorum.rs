@@ -159,7 +159,7 @@ async fn probe_peer_port(
 async fn probe_api(client: &Client, validator: &Validator, is_member: bool) -> Result<(), String> {
     let describe = |error: RequestError| format!("is unreachable at its api_url ({error})");
     let endpoint = client.get_endpoint(validator);
-    let GatewayStatus { public_key: actual_key, availability, .. } =
+    let GatewayStatus { public_key: actual_key, availability, newest_configuration_hash, .. } =
         endpoint.fetch_gateway_status().await.map_err(describe)?;
     if actual_key != validator.public_key {
         return Err(format!("runs with key {actual_key}, expected {}", validator.public_key));
@@ -167,13 +167,19 @@ async fn probe_api(client: &Client, validator: &Validator, is_member: bool) -> R
     if is_member && matches!(availability, Availability::Recovering | Availability::NoQuorum) {
         return Err("is recovering, or reaches no quorum of its peers".to_owned());
     }
+    let chain = client.get_chain();
+    if chain.contains_configuration(newest_configuration_hash) {
+        return Ok(());
+    }
     // A new validator knows only the members of its genesis, so it may deny this request.
-    let expected = client.get_chain().get_newest().chain_id;
+    let expected = chain.get_newest().chain_id;
     match endpoint.fetch_status().await {
-        Ok(status) if status.chain_id != expected => {
-            Err(format!("runs chain {}, expected {expected}", status.chain_id))
-        }
-        _ => Ok(()),
+        Ok(status) if status.chain_id == expected => Ok(()),
+        Ok(status) => Err(format!("runs chain {}, expected {expected}", status.chain_id)),
+        Err(error) => Err(format!(
+            "runs chain configuration {newest_configuration_hash}, which this client does not know \
+             ({error}); both need the same genesis"
+        )),
     }
 }
 

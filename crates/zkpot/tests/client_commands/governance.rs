@@ -495,3 +495,24 @@ fn a_validator_without_peers_does_not_count_as_running() {
     let failure = cluster.get_failure(format!("change submit change {OPERATOR}"));
     assert!(failure.contains(r#""validator-3" is recovering"#), "{failure}");
 }
+
+#[test]
+fn a_new_validator_of_another_chain_does_not_count_although_it_denies_its_status() {
+    let cluster = Cluster::start_with(Workspace::with_generated_data(), 1, |_| {});
+    let other = Cluster::start_with(Workspace::with_generated_data(), 1, |_| {});
+    let validator = Validator { name: "new".into(), ..other.devnet.get_validators()[0].clone() };
+    let edits = format!("[[edits]]\nadd_validator = {}", format_validator(&validator));
+    cluster.write_text("edits.toml", edits);
+    let command = format!("change propose edits.toml {OPERATOR} --output change");
+    let refusal = cluster.run_command(command).unwrap()["refusal"].to_string();
+    assert!(refusal.contains("runs chain"), "{refusal}");
+}
+
+#[test]
+fn the_history_of_a_removal_is_not_checked_without_a_quorum() {
+    let cluster = Cluster::create_with(Workspace::with_generated_data(), 4, |_| {});
+    cluster.write_text("edits.toml", "[[edits]]\nremove_validator.name = 'validator-0'");
+    let command = format!("change propose edits.toml {OPERATOR} --output change");
+    let refusal = cluster.run_command(command).unwrap()["refusal"].to_string();
+    assert!(refusal.contains("0 of the current validators take part"), "{refusal}");
+}
