@@ -385,6 +385,10 @@ impl Endpoint {
         *self.response_time.lock().expect("the lock is never held across a panic")
     }
 
+    pub(crate) fn set_response_time(&self, duration: Duration) {
+        *self.response_time.lock().expect("the lock is never held across a panic") = Some(duration);
+    }
+
     /// Runs a read, and records how long it took. A read that is cancelled counts as failed.
     pub(crate) async fn measure_read<T>(
         &self,

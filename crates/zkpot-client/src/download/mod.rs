@@ -8,7 +8,7 @@ mod scheduler;
 mod tests;
 
 use std::ops::Range;
-use std::sync::Arc;
+use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use futures::StreamExt;
@@ -159,10 +159,16 @@ impl Client {
         probe: impl Fn(Arc<Endpoint>) -> F,
     ) -> Result<Benchmark, ReadError> {
         let (download_permits, probe) = (&Semaphore::new(1), &probe);
+        // The validators that wait for a permit, with the response time of their probe.
+        let waiting = &Mutex::new(Vec::<(Arc<Endpoint>, Duration)>::new());
+        let lock_waiting = || waiting.lock().expect("the lock is never held across a panic");
         let fetch = |endpoint: Arc<Endpoint>| async move {
             // A silent validator is passed over here, and holds no permit.
+            let start_time = Instant::now();
             probe(Arc::clone(&endpoint)).await?;
+            lock_waiting().push((Arc::clone(&endpoint), start_time.elapsed()));
             let _permit = download_permits.acquire().await.expect("the semaphore stays open");
+            lock_waiting().retain(|(other, _)| !Arc::ptr_eq(other, &endpoint));
             let benchmark = endpoint.fetch_benchmark(digest).await?;
             check_answer(benchmark.get_digest() == digest.0, "another benchmark")?;
             Ok(benchmark)
@@ -171,6 +177,10 @@ impl Client {
         let (mut query, mut delay) = (std::pin::pin!(query), SECOND_DOWNLOAD_DELAY);
         loop {
             if let Ok(result) = timeout(delay, &mut query).await {
+                // Their cancelled reads count as failed, which would leave only the slow validator.
+                for (endpoint, response_time) in lock_waiting().drain(..) {
+                    endpoint.set_response_time(response_time);
+                }
                 return result;
             }
             download_permits.add_permits(1);

@@ -189,3 +189,26 @@ async fn waits_for_the_balances_of_a_round_that_only_a_faulty_validator_has_repo
     let (response, ()) = tokio::join!(client.fetch_balances(3), report_round);
     assert_eq!(response.unwrap().final_header.header.round, 3);
 }
+
+#[tokio::test]
+async fn a_slow_validator_does_not_supply_every_later_benchmark() {
+    let cluster = start_cluster().await;
+    let benchmark = SyntheticPopulation::new(1, 4).unwrap().generate_benchmark(0, 200, [7; 32]);
+    let digest = benchmark.as_ref().unwrap().get_digest().into();
+    cluster.lock_ledger().benchmark = Some(Arc::new(benchmark.unwrap()));
+    let header = cluster.lock_ledger().records[2].record.entries[0].header.clone();
+    // The order of the validators is random, so each try avoids the slow one with probability 1/2.
+    for _ in 0..40 {
+        let client = cluster.create_client();
+        cluster.set_behaviours(&[Honest, Failing, Failing, Failing, Failing, Failing, Failing]);
+        client.fetch_transaction(&header).await.unwrap();
+        cluster.set_behaviours(&[Slow]);
+        client.fetch_whole_benchmark(digest).await.unwrap();
+        cluster.lock_ledger().stalled_download_count = 0;
+        client.fetch_whole_benchmark(digest).await.unwrap();
+        if cluster.lock_ledger().stalled_download_count == 0 {
+            return;
+        }
+    }
+    panic!("the slow validator supplied every second download");
+}
