@@ -18,3 +18,23 @@ Refusing such requests would let a brief wrong reading lose an on-time submissio
 - The simulator allowed `late` only as an immediate answer. It now also allows it later, if the host's clock has jumped, stamped the request after the deadline, and gave it no vote.
 
 **Cost.** A forward jump past a deadline delays a validator's votes by up to 5 s, and one of over 10 minutes also its ballots. There is no new format or message.
+
+## Regression: a short jump lost an on-time submission
+
+**Found by** an independent, model-run test of this fix.
+
+**Symptom.** In rounds of 6 s, two of four clocks were 30 s ahead for 4.6 s, from 1.3 s before the deadline. A submission at that time was refused.
+
+**Cause.** T + S passed while its requests were deferred, so the round was sealed.
+
+**Fix.** A validator that defers a request for a vote does not apply T + S until 7 s after that request's arrival: `clock_jump_delay`, and 2 s for the admission.
+Over f such validators keep the others from sealing, and fewer leave a quorum that votes at once.
+
+**Cost.** If S is under 9 s, a jump can delay the seal until T + 9 s.
+
+**Test.** `a_round_waits_for_such_a_request_beyond_a_short_settlement_interval`.
+
+## A notice during a suspension
+
+A notice does not lapse while its validator is suspended, which was examined and kept. The validator cannot receive the request meanwhile, so the delay is its own.
+The notice was on time and fixes the proof's hash, so the bank gains nothing. Once the jump is adopted, the notice is dated after the suspension like any other stamp.

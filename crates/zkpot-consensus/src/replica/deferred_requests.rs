@@ -3,6 +3,8 @@
 //! The monotonic clock of a suspended machine stands still. A correct wall clock after a suspension
 //! therefore looks like one that is briefly wrong.
 
+use std::time::Duration;
+
 use zkpot_ledger::{PublicKey, TransactionId};
 
 use super::Replica;
@@ -12,6 +14,9 @@ use crate::requests::RequestHeader;
 use crate::rollback::is_resumption_suspected;
 use crate::round::OpenRounds;
 use crate::{Effect, Priority, Refusal, Response, Timestamp};
+
+/// How long after the longest deferral a bank has to turn its votes into an admission.
+const DEFERRED_ADMISSION_TIMEOUT: Duration = Duration::from_secs(2);
 
 pub(super) struct DeferredRequest {
     /// Its `arrival` is the host's reading, with any jump.
@@ -67,6 +72,12 @@ impl Replica {
         if !(self.reporter.is_serving() && entry.is_awaiting_clock(&self.rounds, &self.context)) {
             self.route_request(entry);
         } else if self.has_deferral_capacity(&entry) {
+            if let (Request::Vote(_), Some(round)) =
+                (&entry.request, self.rounds.get_mut(header.round))
+            {
+                let timeout = self.context.parameters.clock_jump_delay + DEFERRED_ADMISSION_TIMEOUT;
+                round.extend_settlement(header.arrival.monotonic + timeout);
+            }
             self.deferred_requests.push(entry);
         } else {
             let response = Response::Refused(Refusal::Overloaded);
@@ -84,8 +95,18 @@ impl Replica {
         entries.into_iter().for_each(|entry| self.route_request(entry));
     }
 
-    fn route_request(&mut self, DeferredRequest { mut header, request }: DeferredRequest) {
+    fn route_request(&mut self, entry: DeferredRequest) {
+        let is_arrival_known = !entry.is_awaiting_clock(&self.rounds, &self.context);
+        let DeferredRequest { mut header, request } = entry;
         header.arrival = self.context.clock.remove_jump(header.arrival);
+        // Rule A1: the bank may repeat the request once the recovery has ended.
+        if !self.reporter.is_serving()
+            && is_arrival_known
+            && let Request::Vote(Ok(vote)) = &request
+            && let Some(round) = self.rounds.get_mut(header.round)
+        {
+            round.record_arrival(vote, header.arrival, &self.context);
+        }
         let rounds = self.reporter.is_serving().then_some(&mut self.rounds);
         self.requests.handle_request(header, request, rounds, &mut self.context);
     }

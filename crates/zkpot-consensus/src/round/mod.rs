@@ -20,6 +20,7 @@ mod window;
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
+use std::time::Duration;
 
 use zkpot_ledger::claims::View;
 use zkpot_ledger::{
@@ -121,6 +122,21 @@ impl OpenRound {
         self.scope.check_member()?;
         let (admitter, mut round) = self.borrow_admitter(context);
         admitter.handle_vote_request(requester, request?, arrival, &mut round)
+    }
+
+    /// Records the `arrival` of a request that is refused because this validator is recovering.
+    pub fn record_arrival(
+        &mut self,
+        request: &CheckedVoteRequest,
+        arrival: Timestamp,
+        context: &Context,
+    ) {
+        self.admitter.record_arrival(request, arrival, &self.sealer, &self.scope, context);
+    }
+
+    /// Moves T + S to the monotonic time `end`, if that is later (rule W3).
+    pub fn extend_settlement(&mut self, end: Duration) {
+        self.sealer.extend_settlement(end);
     }
 
     /// Stores a client's `admission`, and returns the response that may follow its write.

@@ -72,6 +72,8 @@ pub(super) struct Sealer {
     certificate: Option<Certificate<Closed>>,
     /// Since when this validator has followed `certificate`, whatever its own clock says.
     closed_by_peers_at: Option<Duration>,
+    /// The monotonic time before which T + S does not end the wait for deferred requests (rule W3).
+    min_settlement_time: Duration,
     manifests: BTreeMap<ValidatorIndex, Verified<Signed<Manifest>>>,
 }
 
@@ -86,6 +88,11 @@ impl Sealer {
 
     pub fn has_begun(&self) -> bool {
         !self.is_admitting() || self.certificate.is_some()
+    }
+
+    /// Moves T + S to the monotonic time `end`, if that is later.
+    pub fn extend_settlement(&mut self, end: Duration) {
+        self.min_settlement_time = self.min_settlement_time.max(end);
     }
 
     /// Returns whether the own manifest lists the admitted transaction `id`, or will (rule A7).
@@ -235,7 +242,7 @@ impl Sealer {
                     self.state = State::Admitting;
                 }
                 State::Draining { since } => {
-                    let bound = find_bound(since, scope, context);
+                    let bound = find_bound(since, scope, context).max(self.min_settlement_time);
                     let is_drained = self.is_drained(work, scope, context);
                     if !(is_drained || context.clock.is_past(bound)) {
                         context.clock.set_timer(Timer::VoteExpiry, work.last_vote_expiry);
@@ -256,7 +263,7 @@ impl Sealer {
                     // The wait only keeps a validator that is a little slower from becoming a straggler.
                     let wait = context.get_retry_interval().get_duration();
                     let wait_end = exhausted_at.map_or(Duration::MAX, |time| time + wait);
-                    let bound = find_bound(since, scope, context);
+                    let bound = find_bound(since, scope, context).max(self.min_settlement_time);
                     let is_due = context.clock.is_past(bound)
                         || context.clock.is_past(wait_end)
                         || self.have_all_closed(store, scope, context);
@@ -400,7 +407,7 @@ fn find_deadline(limit: ClosingLimit, scope: &RoundScope, context: &Context) -> 
     if is_plausible { deadline } else { deadline.max(clock.get_settling_time()) }
 }
 
-/// Returns the monotonic time of T + S, for a deadline that passed at `since`. Nothing extends it.
+/// Returns the monotonic time of T + S, for a deadline that passed at `since`.
 fn find_bound(since: Duration, scope: &RoundScope, context: &Context) -> Duration {
     let interval_ms = scope.rules.get_configuration().get_settlement_interval_ms();
     let wall_bound =

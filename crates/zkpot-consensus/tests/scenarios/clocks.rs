@@ -3,7 +3,8 @@
 use std::ops::Range;
 use std::time::Duration;
 
-use zkpot_consensus::{Refusal, Response};
+use zkpot_consensus::{Message, Refusal, Response};
+use zkpot_ledger::testing::TestConsortium;
 use zkpot_ledger::{DirectRequest, TransactionId};
 
 use crate::bank::{Bank, count_acks, extract_vote};
@@ -61,6 +62,40 @@ fn a_round_waits_for_a_request_that_arrived_during_a_short_jump_across_its_deadl
         cluster.run_to(ROUND_DURATION - seconds(1));
         let id = save_during_jump(&mut cluster, 0..count, offset_ms, milliseconds(500));
         assert_eq!(cluster.wait_for_report(1, seconds(1)), [id]);
+    }
+}
+
+#[test]
+fn a_round_waits_for_such_a_request_beyond_a_short_settlement_interval() {
+    for (count, offset_ms) in [(2, 30_000), (4, 30_000), (2, HOUR_MS), (4, HOUR_MS)] {
+        let mut consortium = TestConsortium::new(1, 4, 4);
+        consortium.settings.timing.round_duration_ms = 6_000;
+        let mut cluster = Cluster::start_with(consortium, milliseconds(1));
+        cluster.run_to(milliseconds(5_500));
+        let id = save_during_jump(&mut cluster, 0..count, offset_ms, milliseconds(100));
+        assert_eq!(cluster.wait_for_report(1, milliseconds(300)), [id]);
+    }
+}
+
+#[test]
+fn a_request_to_a_recovering_validator_keeps_its_arrival_unless_a_suspension_made_it_late() {
+    for suspension_ms in [0, 11_000] {
+        let mut cluster = Cluster::start(4);
+        cluster.run_to(ROUND_DURATION - seconds(10));
+        cluster.partition([0]);
+        cluster.restart(0);
+        set_offsets(&mut cluster, 0..1, suspension_ms);
+        let transaction = cluster.sign_submission(0, 1);
+        assert_eq!(cluster.request_vote(0, &transaction), Response::Refused(Refusal::Recovering));
+        // The round stays unsealed.
+        cluster.run_for(seconds(9));
+        cluster.drop_messages(|_, _, message| matches!(message, Message::Round(..)));
+        cluster.run_for(seconds(5));
+        match cluster.request_vote(0, &transaction) {
+            Response::Refused(Refusal::Late { .. }) if suspension_ms > 0 => {}
+            response if suspension_ms == 0 && extract_vote(&response).is_some() => {}
+            response => panic!("{response:?} after a suspension of {suspension_ms} ms"),
+        }
     }
 }
 

@@ -109,6 +109,18 @@ impl Admitter {
         ids.all(|id| store.is_admitted(id) || self.is_invalid(id))
     }
 
+    /// Records the `arrival` of `request` for its repetitions, without answering it (rule A1).
+    pub fn record_arrival(
+        &mut self,
+        request: &CheckedVoteRequest,
+        arrival: Timestamp,
+        sealer: &Sealer,
+        scope: &RoundScope,
+        context: &Context,
+    ) {
+        _ = self.senders.check_punctuality(request, arrival, sealer, scope, context);
+    }
+
     /// Votes now or after the verdict, unless it returns a refusal.
     pub fn handle_vote_request(
         &mut self,
