@@ -1,11 +1,25 @@
-# The simulator's exemption for deferred requests is too wide (open)
+# The simulator's exemption for deferred requests was too wide
 
 **Found by** an independent, model-run review of the changed fault tests.
 
-**How it shows.** Under rule W3 a validator can rightly answer `late` after it has waited for a jump of its clock. `may_be_deferred` exempts such answers from the check that no accepted request is refused as late.
-It holds for the rest of a run once a host's clock has jumped, and does not bound the wait. The monitor also counts every request during a forward jump as punctual, so only the scenario tests would detect a late submission after a suspension.
+**Symptom.** Under rule W3 a validator can rightly answer `late` after it has waited for a jump of its clock. `may_be_deferred` exempted such answers for the rest of a run once a host's clock had jumped.
+The monitor also counted every request during a forward jump as punctual, so no random seed could show a late submission after a suspension.
 
-**What was tried.** The exemption was limited to a jump that was pending when the request left the queue, and to a request that is late by the host's clock both then and at the answer. Ten of the first 10,354 seeds failed, among them 782, 1478 and 7921.
-In nine, the request was on time by the clock at the answer. The replica may have adopted the wrong clock before it stepped back, but that was not traced, so a fault of W3 is not ruled out. The narrower exemption was not kept.
+**First attempt.** The exemption was limited to a request that is late by the host's clock at the answer. Ten of the first 10,354 seeds failed. With that condition alone, eight fail again, and their traces show no fault of W3:
 
-**What is left.** The monitor must know which reading the replica has adopted. The same review found the three exemptions of 8989d86 and 0afa993 justified, and each slightly wider than necessary.
+| Seeds | Why `late` was right |
+| --- | --- |
+| 782, 1478 | The replica had adopted a clock that was 2.2 s or 5.2 s ahead. The correction had not lasted 5 s when the round ended. |
+| 3521, 6194, 10353 | The request was late in true time. At the answer, the host's clock had just jumped backward. |
+| 4388, 8478, 9198 | The stamp was late, and at most `max_clock_skew` ahead of the true time. Such an error is no jump, so it is not removed. |
+
+**Cause.** The monitor knew the host's clock, but not which reading the replica had adopted.
+
+**Fix.** `AdoptedClock` models rule W1 from the readings that the replica gets.
+
+- A deferred `late` needs a jump that was pending without interruption from the request to the answer. The request must be late by its stamp, and by the adopted clock or a quorum's `Closed`.
+- A request is punctual only by the adopted clock, and during a jump also by its stamp. The slowest clock that the host ever had no longer counts.
+
+All ten seeds pass. The two others of the first attempt, 3152 and 7921, were not traced.
+
+**Test.** The mutant `w3-deferral`, which removes the wait, fails in random seeds.

@@ -19,9 +19,8 @@ const NOTICE_TIMEOUT_MS: u64 = 2_000;
 pub(super) struct Arrival {
     pub stamp: Timestamp,
     pub time_ms: u64,
-    /// How long after the deadline it was, by the slowest clock that the host can believe in. `None`
-    /// means before the deadline.
-    pub lateness_ms: Option<u64>,
+    /// Whether `stamp` is before the deadline.
+    is_before_deadline: bool,
     /// Whether the host was in a healthy quorum that could admit transactions of the round.
     pub is_host_ready: bool,
     /// Whether it was also well inside the round.
@@ -93,8 +92,7 @@ impl Cluster {
         let arrival =
             notice.filter(|_| matches!(request, DirectRequest::Vote(_))).unwrap_or(own_arrival);
         process.api_queue.unread_requests.insert(request_id, arrival.stamp);
-        let is_decided_by_notice =
-            arrival.lateness_ms.is_none() && own_arrival.lateness_ms.is_some();
+        let is_decided_by_notice = arrival.is_before_deadline && !own_arrival.is_before_deadline;
         self.monitor.coverage.increment_if(Counter::OnTimeByNotice, is_decided_by_notice);
         self.notice_periods_ms.extend(notice.map(|start| start.time_ms..own_arrival.time_ms));
         arrival
@@ -116,14 +114,11 @@ impl Cluster {
 
     fn observe_arrival(&self, host: HostIndex, round: Round) -> Arrival {
         let time_ms = self.get_time_ms();
-        // A stamp that waits during a jump is dated by whatever the clock is set to next.
-        let is_undetermined = time_ms < self.hosts[host].jump_adopted_at_ms;
-        let deadline_ms = self.genesis.timing.get_deadline_ms(round);
-        let lateness_ms = self.hosts[host].read_slowest_clock(time_ms).checked_sub(deadline_ms);
+        let stamp = self.hosts[host].read_clocks(time_ms);
         Arrival {
-            stamp: self.hosts[host].read_clocks(time_ms),
+            stamp,
             time_ms,
-            lateness_ms: lateness_ms.filter(|_| !is_undetermined),
+            is_before_deadline: stamp.wall_ms < self.genesis.timing.get_deadline_ms(round),
             is_host_ready: self.list_ready_hosts(round).contains(host),
             is_host_obliged: self.list_obliged_hosts(round).contains(host),
             was_round_open: self.monitor.get_round(round).is_some_and(|log| {

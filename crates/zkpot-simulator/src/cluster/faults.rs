@@ -1,7 +1,7 @@
 //! The execution of a scenario's actions.
 
 use rand::RngExt;
-use zkpot_consensus::{DataOrigin, Event, MemoryStorage, Parameters};
+use zkpot_consensus::{DataOrigin, Event, MemoryStorage};
 
 use super::{Cluster, Input};
 use crate::consortium::HOLDOUT_DIGEST;
@@ -10,6 +10,12 @@ use crate::{
 };
 
 impl Cluster {
+    /// Has the operator of the stopped host `index` confirm the last reported round (rule R9).
+    pub fn confirm_ledger(&mut self, index: HostIndex) {
+        self.hosts[index].disk_origin = DataOrigin::Confirmed;
+        self.hosts[index].confirmed_round = self.monitor.get_highest_reported_round();
+    }
+
     pub(super) fn execute_action(&mut self, action: Action) -> Result<(), Violation> {
         self.write_trace(format_args!("action {action:?}"));
         let now_ms = self.get_time_ms();
@@ -67,12 +73,6 @@ impl Cluster {
                 for index in list_hosts(hosts) {
                     let jump_ms = self.hosts[index].clock_offset_ms.abs_diff(offset_ms);
                     self.monitor.coverage.increment_if(Counter::ClockJump, jump_ms > 1_000);
-                    let Parameters { max_clock_skew, clock_jump_delay, heartbeat_interval, .. } =
-                        self.setup.parameters;
-                    if u128::from(jump_ms) > max_clock_skew.as_millis() {
-                        self.hosts[index].jump_adopted_at_ms =
-                            now_ms + (clock_jump_delay + 2 * heartbeat_interval).as_millis() as u64;
-                    }
                     self.monitor.observe_clock_offset(index, offset_ms);
                     self.hosts[index].clock_offset_ms = offset_ms;
                     let (min_ms, max_ms) = &mut self.hosts[index].clock_offset_range_ms;

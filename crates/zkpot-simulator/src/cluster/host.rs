@@ -12,6 +12,7 @@ use zkpot_consensus::{
 };
 use zkpot_ledger::{BootId, Configuration, Round, Signer};
 
+use super::adopted_clock::AdoptedClock;
 use super::api_queue::ApiQueue;
 use super::verifier::VerifierQueue;
 use super::{Cluster, Input, Setup, Task};
@@ -39,6 +40,8 @@ pub(super) struct Host {
     pub disk: MemoryStorage,
     pub snapshot: MemoryStorage,
     pub disk_origin: DataOrigin,
+    /// The last round that its operator has confirmed, or 0.
+    pub confirmed_round: Round,
     pub has_holdout_rows: bool,
     /// It has lost its disk, and has not yet made up for that.
     pub is_rebuilding: bool,
@@ -57,8 +60,6 @@ pub(super) struct Host {
     pub clock_offset_ms: i64,
     /// The lowest and the highest `clock_offset_ms` so far.
     pub clock_offset_range_ms: (i64, i64),
-    /// When the replica has adopted the last jump of the clock, at the latest.
-    pub jump_adopted_at_ms: u64,
     pub has_unstable_bank_links: bool,
     /// When it was last paused.
     pub resumed_at_ms: u64,
@@ -68,6 +69,7 @@ pub(super) struct Host {
 
 pub(super) struct Process {
     pub replica: Replica,
+    pub adopted_clock: AdoptedClock,
     pub started_at_ms: u64,
     /// The time of the last input that was not a request.
     stamped_at_ms: u64,
@@ -106,6 +108,7 @@ impl Host {
             snapshot: disk.clone(),
             disk,
             disk_origin: DataOrigin::Original,
+            confirmed_round: 0,
             has_holdout_rows: false,
             is_rebuilding: false,
             max_disk_delay_ms: setup.max_disk_delay_ms,
@@ -118,7 +121,6 @@ impl Host {
             record_times_ms: BTreeMap::from([(0, 0)]),
             clock_offset_ms: 0,
             clock_offset_range_ms: (0, 0),
-            jump_adopted_at_ms: 0,
             has_unstable_bank_links: false,
             resumed_at_ms: 0,
             armed_crash: None,
@@ -137,12 +139,6 @@ impl Host {
     /// Returns whether the replica can have ignored a jump of the wall clock (rule W1).
     pub fn has_clock_jumped(&self) -> bool {
         self.clock_offset_range_ms.1 - self.clock_offset_range_ms.0 > MIN_CLOCK_JUMP_MS
-    }
-
-    /// Returns the earliest wall time that the replica can believe in.
-    pub fn read_slowest_clock(&self, now_ms: u64) -> u64 {
-        let lag_ms = self.clock_offset_ms.abs_diff(self.clock_offset_range_ms.0);
-        self.read_wall_clock(now_ms) - if self.has_clock_jumped() { lag_ms } else { 0 }
     }
 
     pub fn read_clocks(&self, now_ms: u64) -> Timestamp {
@@ -168,8 +164,10 @@ impl Cluster {
         let identity = Identity { signer, scheme: &PlainScheme, boot_id };
         let now = host.read_clocks(now_ms);
         let parameters = self.setup.parameters.clone();
-        let state = DurableState { origin: host.disk_origin, ..host.disk.load_state() };
+        let mut state = DurableState { origin: host.disk_origin, ..host.disk.load_state() };
+        state.max_reported_round = state.max_reported_round.max(host.confirmed_round);
         host.process = Some(Process {
+            adopted_clock: AdoptedClock::new(now, &parameters),
             replica: Replica::new(identity, parameters, state, now),
             started_at_ms: now_ms,
             stamped_at_ms: now_ms,
@@ -276,6 +274,7 @@ impl Cluster {
                 }
             }
         }
+        self.observe_clock_reading(index, now);
         self.monitor.coverage.increment(Counter::Input);
         Ok(())
     }
@@ -303,6 +302,7 @@ impl Cluster {
         let Some((arrival, request_id, event)) = process.requests.pop_front() else { return };
         process.report_request_backlog();
         process.replica.handle_checked_event(arrival, event);
+        self.observe_clock_reading(index, arrival);
         self.record_passed_request(request_id);
         self.monitor.coverage.increment(Counter::Input);
     }

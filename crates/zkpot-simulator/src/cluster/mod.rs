@@ -1,5 +1,6 @@
 //! The event loop of a simulation.
 
+mod adopted_clock;
 mod api_queue;
 mod banks;
 mod connections;

@@ -1,11 +1,12 @@
 //! A client's request, from its arrival at a validator until its final response.
 
-use zkpot_consensus::{Event, Refusal, RequestId, Response};
+use zkpot_consensus::{Event, Refusal, RequestId, Response, Timestamp};
 use zkpot_ledger::{DirectRequest, Progress, TransactionId};
 use zkpot_submission::RequestKind;
 
 use super::api_queue::Arrival;
 use super::connections::Connection;
+use super::host::Process;
 use super::{Cluster, Input};
 use crate::adversary::Interception;
 use crate::consortium::HOLDOUT_DIGEST;
@@ -71,11 +72,7 @@ impl Cluster {
         }
         let (request_id, transaction_id) =
             (self.requests.len() as RequestId, request.get_transaction_id());
-        let is_vote_request = matches!(request, DirectRequest::Vote(_));
         let arrival = self.stamp_request(host, request_id, &request, origin.get_connection());
-        if is_vote_request && origin != Origin::Replay {
-            self.monitor.observe_arrival(host, transaction_id, arrival.lateness_ms);
-        }
         let stream_id = match origin {
             Origin::Bank(Connection { process_index, stream_id, .. }) => {
                 (self.banks[process_index].submission.transport != Transport::Http)
@@ -118,18 +115,38 @@ impl Cluster {
         let has_closed = self.monitor.list_closed_hosts(log.request.get_round()).contains(log.host);
         log.is_accepted = log.arrival.was_round_open || !has_closed;
         log.passed_at_ms = Some(self.queue.get_time_ms());
-        // A clock that was set back while the request waited dates its arrival earlier (rule W1).
-        let host = &self.hosts[log.host];
-        let setback_ms =
-            log.arrival.stamp.wall_ms.saturating_sub(host.read_wall_clock(log.arrival.time_ms));
-        let has_jumped = log.arrival.time_ms < host.jump_adopted_at_ms
-            || u128::from(setback_ms) > self.setup.parameters.max_clock_skew.as_millis();
-        if has_jumped
+        self.observe_punctuality(request_id as usize);
+    }
+
+    /// Notes that the replica of `host` has got `reading`.
+    pub(super) fn observe_clock_reading(&mut self, host: HostIndex, reading: Timestamp) {
+        let (now_ms, boot_count) = (self.get_time_ms(), self.hosts[host].boot_count);
+        let Some(process) = &mut self.hosts[host].process else { return };
+        if process.adopted_clock.observe_reading(reading, now_ms) {
+            for index in 0..self.requests.len() {
+                let log = &self.requests[index];
+                if (log.host, log.boot_count) == (host, boot_count)
+                    && log.passed_at_ms.is_some()
+                    && !log.is_answered
+                {
+                    self.observe_punctuality(index);
+                }
+            }
+        }
+    }
+
+    /// Tells the monitor how late request `index` is by the clock that its host has adopted. During a
+    /// jump, the request must also be on time by its stamp (rule W3).
+    fn observe_punctuality(&mut self, index: usize) {
+        let log = &self.requests[index];
+        if let Some(Process { adopted_clock, .. }) = &self.hosts[log.host].process
             && matches!(log.request, DirectRequest::Vote(_))
             && log.origin != Origin::Replay
         {
+            let min_ms = if adopted_clock.is_jumping() { log.arrival.stamp.wall_ms } else { 0 };
+            let wall_ms = adopted_clock.date_stamp(log.arrival.stamp).max(min_ms);
             let deadline_ms = self.genesis.timing.get_deadline_ms(log.request.get_round());
-            let lateness_ms = host.read_slowest_clock(log.arrival.time_ms).checked_sub(deadline_ms);
+            let lateness_ms = wall_ms.checked_sub(deadline_ms);
             self.monitor.observe_arrival(log.host, log.transaction_id, lateness_ms);
         }
     }
@@ -195,12 +212,18 @@ impl Cluster {
         self.requests.iter().filter(is_duplicate).count() > MAX_WAITING_REQUEST_COUNT
     }
 
-    /// Returns whether the host can have waited for a jump of its clock before it accepted or refused
-    /// the request (rule W3). A request that was on time by the host's clock never counts.
+    /// Returns whether the host has waited for a jump of its clock since it got the request, and the
+    /// request is late by its stamp and by the adopted clock or a quorum's `Closed` (rule W3).
     fn may_be_deferred(&self, log: &RequestLog) -> bool {
         let deadline_ms = self.genesis.timing.get_deadline_ms(log.request.get_round());
-        self.hosts[log.host].has_clock_jumped()
-            && log.arrival.stamp.wall_ms >= deadline_ms
+        let (Some(process), Some(passed_at_ms)) = (&self.hosts[log.host].process, log.passed_at_ms)
+        else {
+            return false;
+        };
+        let (clock, Arrival { stamp, was_round_open, .. }) = (&process.adopted_clock, log.arrival);
+        clock.has_jumped_throughout(passed_at_ms, self.get_time_ms())
+            && stamp.wall_ms >= deadline_ms
+            && (clock.date_stamp(stamp) >= deadline_ms || !was_round_open)
             && log.voted_at_ms.is_none()
     }
 

@@ -68,7 +68,7 @@ impl Monitor {
     }
 
     /// Notes that a request for `id`, or its notice, reached `host` `lateness_ms` after the deadline
-    /// on the slowest clock that `host` can believe in. `None` means before that deadline.
+    /// by the clock that `host` has adopted. `None` means before that deadline.
     pub fn observe_arrival(
         &mut self,
         host: HostIndex,
