@@ -15,7 +15,7 @@ pub(super) const GENERATION_SIZE: usize = 12_000;
 pub(super) struct CachingScheme {
     scheme: &'static dyn SignatureScheme,
     /// The current generation and the previous one.
-    generations: Mutex<[HashSet<SignedDigest>; 2]>,
+    pub(super) generations: Mutex<[HashSet<SignedDigest>; 2]>,
 }
 
 impl CachingScheme {

@@ -15,7 +15,7 @@ mod round;
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use parking_lot::Mutex;
+use arc_swap::ArcSwap;
 use zkpot_ledger::{
     DirectRequest, PublicKey, Round, RoundContext, SignatureScheme, SignedDigest, Transaction,
 };
@@ -35,8 +35,10 @@ use crate::refusal::Refusal;
 pub struct Checker {
     scheme: Arc<CachingScheme>,
     /// The replica's open rounds.
-    rounds: Arc<Mutex<BTreeMap<Round, Arc<RoundChecker>>>>,
+    rounds: Arc<ArcSwap<BTreeMap<Round, Arc<RoundChecker>>>>,
     own_key: PublicKey,
+    /// The checker for threads of low priority, unless this is that one.
+    background: Option<Arc<Self>>,
 }
 
 /// An [`Event`] that has passed the [`Checker`].
@@ -52,13 +54,22 @@ impl CheckedEvent {
 
 impl Checker {
     pub(crate) fn new(scheme: &'static dyn SignatureScheme, own_key: PublicKey) -> Self {
-        let scheme = Arc::new(CachingScheme::new(scheme));
-        Self { scheme, rounds: Arc::default(), own_key }
+        let create_checker = |background| {
+            let scheme = Arc::new(CachingScheme::new(scheme));
+            Self { scheme, rounds: Arc::default(), own_key, background }
+        };
+        create_checker(Some(Arc::new(create_checker(None))))
+    }
+
+    /// Returns a checker of the same rounds that shares no lock with the replica. A thread of low
+    /// priority must use it, because a busy core can preempt that for seconds while it holds a lock.
+    pub fn get_background_checker(&self) -> Self {
+        self.background.as_deref().unwrap_or(self).clone()
     }
 
     /// Returns one result for each of `events`, in the same order.
     pub fn check_batch(&self, events: Vec<Event>) -> Vec<CheckedEvent> {
-        let rounds = self.rounds.lock().clone();
+        let rounds = self.rounds.load_full();
         let find_round = |event: &Event| rounds.get(&event.get_round()?).map(Arc::as_ref);
         let list_signatures = |is_vote: bool| {
             let events = events.iter().filter(|event| has_admission_votes(event) == is_vote);
@@ -85,17 +96,22 @@ impl Checker {
 
     /// Checks one event against the rounds that are open now. The result is never premature.
     pub(crate) fn check_event(&self, event: Event) -> Input {
-        let round = event.get_round().and_then(|round| self.rounds.lock().get(&round).cloned());
+        let round = event.get_round().and_then(|round| self.rounds.load().get(&round).cloned());
         self.check_in_round(event, round.as_deref())
     }
 
     /// Starts to check the round of `rules`, and stops checking the one that it replaces.
     pub(crate) fn open_round(&self, rules: Arc<RoundContext>) -> Arc<RoundChecker> {
+        if let Some(background) = &self.background {
+            background.open_round(Arc::clone(&rules));
+        }
         let (number, scheme) = (rules.get_round(), Arc::clone(&self.scheme));
         let round = Arc::new(RoundChecker::new(rules, scheme, self.own_key));
-        let mut rounds = self.rounds.lock();
+        // Only the replica opens rounds, so no update is lost.
+        let mut rounds = BTreeMap::clone(&self.rounds.load());
         rounds.retain(|other, _| other + 1 >= number);
         rounds.insert(number, Arc::clone(&round));
+        self.rounds.store(Arc::new(rounds));
         round
     }
 
@@ -150,4 +166,37 @@ fn has_admission_votes(event: &Event) -> bool {
         Event::Request { request: DirectRequest::Admission(_), .. }
             | Event::Message(_, Message::Round(_, RoundMessage::Admissions(_)))
     )
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::mpsc;
+    use std::time::Duration;
+
+    use zkpot_ledger::testing::TestConsortium;
+    use zkpot_ledger::{Ed25519, LedgerState, Nonce, Signer, VoteRequest};
+
+    use super::*;
+
+    #[test]
+    fn the_background_checker_takes_no_lock_of_the_replica() {
+        let consortium = TestConsortium::new(1, 4, 1);
+        let own_key = consortium.validator_keys[0].get_public_key();
+        let checker = Checker::new(&Ed25519, own_key);
+        let background = checker.get_background_checker();
+        let ledger = LedgerState::from_genesis(consortium.build_genesis());
+        let round = checker.open_round(ledger.get_round_context(1, &Ed25519).unwrap());
+        assert!(!Arc::ptr_eq(&round, &background.rounds.load()[&1]));
+
+        let transaction = consortium.sign_submission(0, 1, 50, Default::default());
+        let request =
+            VoteRequest::sign(&consortium.bank_keys[0], transaction, Nonce([0; 16]), own_key, None);
+        let request = DirectRequest::Vote(request);
+        let events = vec![Event::Request { request_id: 0, request, stream_id: None }];
+        let _guard = checker.scheme.generations.lock();
+        let (sender, results) = mpsc::channel();
+        std::thread::spawn(move || sender.send(background.check_batch(events).remove(0)).is_ok());
+        let CheckedEvent(input) = results.recv_timeout(Duration::from_secs(60)).unwrap();
+        assert!(matches!(input, Input::Request(.., Request::Vote(Ok(_)))), "{input:?}");
+    }
 }

@@ -86,7 +86,8 @@ impl WorkerPool {
         pinning: CorePinning,
         supervisor: &Supervisor,
     ) -> Result<(), NodeError> {
-        let context = Arc::new(context);
+        let checker = context.checker.get_background_checker();
+        let context = Arc::new(WorkerContext { checker, ..context });
         let background_niceness = self.niceness.saturating_add(BACKGROUND_NICENESS_OFFSET);
         for (name, dispatcher, niceness, pinning) in [
             ("verifier", &self.foreground, self.niceness, Arc::new(pinning)),
