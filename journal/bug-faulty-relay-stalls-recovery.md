@@ -9,3 +9,17 @@
 **Fix.** A relayed answer is accepted once for each request, and only from a relay that was asked after the one of the current answer. It has no cost.
 
 **Test.** `a_faulty_relay_does_not_block_recovery_while_a_link_is_down`.
+
+## Faulty peers could exhaust a correct relay's quota
+
+**Found by** a model-run review of that fix, and shown by a scenario.
+
+**Symptom.** Two faulty validators of seven kept asking a recovering one to relay their requests to a third. It never finished its recovery.
+
+**Cause.** A responder charges a relayed request to the relay. Each peer could have 100 a second relayed, which is all that the relay may ask. The relay's own requests, also for records and admissions, were dropped.
+
+**Fix.** A validator relays one request a second for each requester and responder. Ten faulty peers then use a tenth of its quota.
+
+**Cost.** A requester that asks the same relay twice within a second waits for its next retry.
+
+**Test.** `faulty_peers_cannot_exhaust_the_request_quota_of_their_relay`.

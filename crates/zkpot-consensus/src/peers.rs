@@ -21,6 +21,8 @@ const REQUEST_BURST: u32 = 64;
 /// A peer gets one snapshot per this interval, and this burst of them.
 const SNAPSHOT_INTERVAL: Duration = Duration::from_secs(1);
 const SNAPSHOT_BURST: u32 = 2;
+/// A peer gets one recovery request relayed to each responder per this interval.
+const RELAY_INTERVAL: Duration = Duration::from_secs(1);
 const MAX_PENDING_READS: usize = 4;
 /// The constant part of a view's timeout covers faster writes, so they are announced as zero.
 const MIN_ANNOUNCED_WRITE_LATENCY: Duration = Duration::from_millis(100);
@@ -49,6 +51,8 @@ pub(crate) struct Peer {
     next_resend_at: Duration,
     requests: TokenBucket,
     snapshots: TokenBucket,
+    /// By responder.
+    relayed_requests: BTreeMap<PublicKey, TokenBucket>,
     pending_read_count: usize,
 }
 
@@ -259,6 +263,20 @@ impl Peers {
         let capacity = REQUEST_INTERVAL * REQUEST_BURST;
         let peer = self.peers.get_mut(&key);
         peer.is_some_and(|peer| peer.requests.try_charge(REQUEST_INTERVAL, capacity, now))
+    }
+
+    /// Returns whether to relay a request of `key` to `responder`. That charges it to this validator,
+    /// whose own requests the f faulty peers must not be able to starve (rule R7).
+    pub fn charge_relayed_request(
+        &mut self,
+        key: PublicKey,
+        responder: PublicKey,
+        now: Duration,
+    ) -> bool {
+        self.peers.get_mut(&key).is_some_and(|peer| {
+            let bucket = peer.relayed_requests.entry(responder).or_default();
+            bucket.try_charge(RELAY_INTERVAL, RELAY_INTERVAL, now)
+        })
     }
 
     pub fn charge_snapshot(&mut self, key: PublicKey, now: Duration) -> bool {

@@ -299,7 +299,7 @@ pub(crate) fn serve_request(
         context.effects.send_when_durable([peer], message);
     } else if is_direct
         && context.peers.is_reachable(&request.responder)
-        && context.charge_request(peer)
+        && context.peers.charge_relayed_request(peer, request.responder, context.clock.get_time())
     {
         context.effects.send_message([request.responder], Message::RecoveryRequest(request));
     }

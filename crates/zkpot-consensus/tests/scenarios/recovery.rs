@@ -5,8 +5,8 @@ use std::collections::BTreeSet;
 use std::rc::Rc;
 
 use zkpot_consensus::{
-    Ballot, BallotCertificate, Event, Heartbeat, History, Message, RecoveryAnswer, RecoveryRequest,
-    Refusal, Response, RoundMessage, SignedBallot,
+    Ballot, BallotCertificate, DataOrigin, DurableState, Event, Heartbeat, History, Message,
+    RecoveryAnswer, RecoveryRequest, Refusal, Response, RoundMessage, SignedBallot,
 };
 use zkpot_ledger::{BootId, FinalRecord, Signature, TransactionId};
 
@@ -266,4 +266,61 @@ fn a_faulty_relay_does_not_block_recovery_while_a_link_is_down() {
             .for_each(|copy| cluster.deliver(0, Event::Message(cluster.get_key(3), copy)));
     }
     assert_eq!(cluster.get_status(0).open_rounds[0].admitted_count, 1);
+}
+
+#[test]
+fn faulty_peers_cannot_exhaust_the_request_quota_of_their_relay() {
+    let mut cluster = Cluster::start(7);
+    // Validators 5 and 6 are faulty. The requests of validator 0 are lost during its first second.
+    let is_link_lossy = Rc::new(RefCell::new(true));
+    let (is_lossy, own_key) = (Rc::clone(&is_link_lossy), cluster.get_key(0));
+    cluster.drop_messages(move |from, _, message| match message {
+        Message::RecoveryRequest(request) => request.requester == own_key && *is_lossy.borrow(),
+        Message::Heartbeat(_) => false,
+        _ => from >= 5,
+    });
+    cluster.restart(0);
+    let start_time = cluster.now;
+    while cluster.get_status(0).is_recovering {
+        assert!(cluster.now < start_time + seconds(10), "validator 0 is still recovering");
+        is_link_lossy.replace(cluster.now < start_time + seconds(1));
+        for faulty in 5..7 {
+            let (requester, boot_id) = (cluster.get_key(faulty), cluster.get_boot_id(faulty));
+            let request = RecoveryRequest { requester, boot_id, responder: cluster.get_key(1) };
+            cluster.deliver(0, Event::Message(requester, Message::RecoveryRequest(request)));
+        }
+        cluster.run_for(milliseconds(1));
+    }
+}
+
+/// Expected to fail: see `journal/bug-damaged-journal.md`.
+#[test]
+#[should_panic(expected = "validator 3 signed conflicting ballots")]
+fn a_validator_without_its_journal_does_not_contradict_a_ballot_that_no_responder_has() {
+    let mut cluster = Cluster::start(4);
+    let ballots = Rc::new(RefCell::new(BTreeSet::new()));
+    let observed_ballots = Rc::clone(&ballots);
+    // Only validator 3 sees the notarization of view 0, and its `Finalize` is lost.
+    cluster.drop_messages(move |from, to, message| match message {
+        Message::Round(_, RoundMessage::Ballot(signed)) => {
+            observed_ballots.borrow_mut().extend((from == 3).then(|| signed.get_ballot()));
+            to != 3 && !matches!(signed, SignedBallot::Nullify(_))
+        }
+        Message::Round(_, RoundMessage::BallotCertificate(_)) => from == 3,
+        _ => false,
+    });
+    cluster.run_to(ROUND_DURATION + milliseconds(100));
+    assert!(ballots.borrow().iter().any(|ballot| matches!(ballot, Ballot::Finalize(0, _))));
+    let observed_ballots = Rc::clone(&ballots);
+    cluster.drop_messages(move |from, _, message| {
+        let Message::Round(_, RoundMessage::Ballot(signed)) = message else { return false };
+        observed_ballots.borrow_mut().extend((from == 3).then(|| signed.get_ballot()));
+        true
+    });
+    let state = cluster.nodes[3].disk.load_state();
+    let state = DurableState { journal: Vec::new(), origin: DataOrigin::Restored, ..state };
+    cluster.restart_from(3, state);
+    cluster.run_for(seconds(5));
+    let has_nullified = ballots.borrow().contains(&Ballot::Nullify(0));
+    assert!(!has_nullified, "validator 3 signed conflicting ballots");
 }
