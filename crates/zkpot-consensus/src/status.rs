@@ -52,7 +52,7 @@ pub struct Status {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 #[allow(missing_docs, reason = "the messages document the variants")]
 pub enum RollbackSuspicion {
-    #[error("the data directory is a copy, or was empty")]
+    #[error("the data directory is a copy, has a damaged journal, or was empty")]
     Restored,
     #[error("round {0} was reported, but the data directory lacks it")]
     MissingRecord(Round),

@@ -31,8 +31,15 @@ impl OriginTracker {
         allow_late_start: bool,
     ) -> Result<Self, StorageError> {
         let timing = store.get_genesis().timing;
+        let (log_length, (last_round, _)) = (store.get_log_length(), store.get_last_record());
+        let deadline_ms = timing.get_deadline_ms(last_round.max(1));
         let origin =
-            match (file.detect_origin(store.get_log_length())?, timing.get_round_at(wall_ms)) {
+            match (file.detect_origin(log_length, deadline_ms)?, timing.get_round_at(wall_ms)) {
+                // Like a copy, it has forgotten what it signed. A repair of the log hides that.
+                (Origin::Original, _) if store.has_lost_journal_entries() => {
+                    file.write_origin(Origin::Copied, log_length)?;
+                    Origin::Copied
+                }
                 // During round 1 there is no record that the directory could have lost. An earlier time
                 // may be that of a clock that is not set yet, so the replica decides when round 1 opens.
                 (Origin::Empty | Origin::EmptyAt(_), 1) => Origin::Original,

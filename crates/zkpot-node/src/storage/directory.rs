@@ -78,6 +78,7 @@ impl DataDirectory {
         }
         // NFS shares a lock between hosts only if it is on a regular file that is open for writing.
         let file_lock = lock_file(File::options().write(true).open(&identity_path)?)?;
+        OriginFile::new(path).mark_partial_copy()?;
         for name in [LOG_DIRECTORY, PACK_DIRECTORY, STATE_DIRECTORY, BENCHMARK_DIRECTORY] {
             create_directory(&path.join(name), Access::OwnerOnly)?;
         }

@@ -9,6 +9,7 @@ mod disk;
 mod error;
 mod frame_reader;
 mod frame_tag;
+mod gap_tracker;
 mod index;
 mod log;
 mod origin;
@@ -18,6 +19,7 @@ mod panic_guard;
 mod pruning;
 mod replay;
 mod service;
+mod stop_file;
 #[cfg(test)]
 pub(crate) mod tests;
 mod writer;
@@ -62,6 +64,8 @@ pub(crate) struct Store {
     damaged_rounds: Mutex<BTreeSet<Round>>,
     /// The next result of [`Store::take_replay_damage_count`].
     replay_damage_count: Mutex<u64>,
+    /// Whether the start has found that journal entries of the open rounds may be missing.
+    has_lost_journal_entries: bool,
 }
 
 /// The result of the whole log, as far as the index does not have it.
@@ -92,9 +96,14 @@ impl Store {
         }
         reporting_state.reported_round = reporting_state.reported_round.min(ledger.get_round());
         reporting_state.backfilled_round = self.get_backfilled_round().min(ledger.get_round());
-        let journal = (self.read_journal()?.into_iter())
+        let mut journal: Vec<_> = (self.read_journal()?.into_iter())
             .map(|(round, value)| Ok((round, borsh::from_slice(&value)?)))
             .collect::<Result<_, StorageError>>()?;
+        for entry in self.read_stop_entries()? {
+            if journal.iter().all(|(_, other)| *other != entry) {
+                journal.push((ledger.get_round() + 1, entry));
+            }
+        }
         let mut stored_transactions = Vec::new();
         for ((round, id), location) in open_transactions {
             if round > ledger.get_round()
@@ -112,6 +121,11 @@ impl Store {
             max_reported_round,
             origin: DataOrigin::Original,
         })
+    }
+
+    /// Returns whether damage may have removed a ballot, manifest or admission of an open round.
+    pub fn has_lost_journal_entries(&self) -> bool {
+        self.has_lost_journal_entries
     }
 
     pub fn get_genesis(&self) -> &Arc<Configuration> {

@@ -85,6 +85,7 @@ impl Store {
             head: head.into(),
             damaged_rounds: Default::default(),
             replay_damage_count: Default::default(),
+            has_lost_journal_entries: false,
         })
     }
 

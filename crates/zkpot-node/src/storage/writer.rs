@@ -7,6 +7,7 @@ use zkpot_ledger::{
     Configuration, ConfigurationTransition, FinalRecord, Round, Transaction, TransactionId,
 };
 
+use super::gap_tracker::GapTracker;
 use super::index::Index;
 use super::log::{Frame, Key, LogWriter, encode_value};
 use super::replay::{RecordResult, replay_record};
@@ -57,22 +58,30 @@ impl StoreWriter {
         }
     }
 
-    fn replay_log(files: &StoreFiles, store: Store) -> Result<Self, StorageError> {
+    fn replay_log(files: &StoreFiles, mut store: Store) -> Result<Self, StorageError> {
         let (log, watermark) = (Arc::clone(&files.log), Arc::clone(&files.watermark));
         let indexed_length = store.head.lock().indexed_length;
+        let mut gap_tracker = GapTracker::new(indexed_length);
         let (log, is_intact) = LogWriter::recover(
             log,
             &files.frame_key,
             watermark,
             indexed_length,
-            |offset, frame| store.replay_frame(offset, frame),
+            |offset, frame| {
+                gap_tracker.observe_frame(offset, frame)?;
+                store.replay_frame(offset, frame)
+            },
         )?;
         if !is_intact {
             log.sync_watermark()?;
             store.record_open_damage();
             *store.replay_damage_count.lock() += 1;
         }
-        Ok(Self { journal: store.read_journal()?, store: Arc::new(store), log })
+        let journal = store.read_journal()?;
+        store.has_lost_journal_entries = journal.len()
+            < store.head.get_mut().snapshot.journal.len()
+            || gap_tracker.may_lack_journal_entries(files.log.get_length()?);
+        Ok(Self { journal, store: Arc::new(store), log })
     }
 
     pub fn get_store(&self) -> &Arc<Store> {
@@ -86,6 +95,10 @@ impl StoreWriter {
         acknowledge: impl FnOnce(),
     ) -> Result<Self, StorageError> {
         if !writes.is_empty() {
+            // The journal has the first copy, and a failing disk stops the commit.
+            if let Err(error) = self.store.write_stop_entries(&writes) {
+                tracing::error!(%error, "cannot store the second copy of a stop of reporting");
+            }
             let EncodedWrites { mut frame, journal, results } = encode_writes(writes);
             let offset = self.commit_frame(&mut frame)?;
             self.journal.extend(journal);

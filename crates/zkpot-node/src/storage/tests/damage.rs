@@ -1,7 +1,7 @@
 //! Replays of a damaged log, and repairs.
 
-use zkpot_consensus::Write;
-use zkpot_ledger::Round;
+use zkpot_consensus::{JournalEntry, Write};
+use zkpot_ledger::{Round, TransactionId};
 
 use super::build_disk;
 use super::scenario::Scenario;
@@ -188,4 +188,44 @@ fn keeps_the_commits_after_damage_without_the_watermark() {
     let writer = scenario.open_writer(&disk).unwrap();
     assert!(!writer.get_store().take_damaged_rounds().is_empty());
     assert_eq!(scenario.read_content(writer.get_store()).unwrap(), expected);
+}
+
+#[test]
+fn keeps_a_stop_of_reporting_whose_journal_entry_is_damaged() {
+    let (scenario, id) = (Scenario::new(1), TransactionId([7; 32]));
+    for entry in [JournalEntry::InvalidAdmission(1, id), JournalEntry::DisputedProof(1, id)] {
+        let disk = SimulatedDisk::default();
+        let writes = vec![Write::Journal(1, entry.clone())];
+        scenario.open_writer(&disk).unwrap().commit_writes(writes, || {}).unwrap();
+        for is_damaged in [false, true] {
+            let disk = disk.copy_after_power_loss();
+            disk.edit_file(LOG, |bytes| bytes[50] ^= u8::from(is_damaged));
+            let state = scenario.open_writer(&disk).unwrap().get_store().load_state().unwrap();
+            assert_eq!(state.journal, [(1, entry.clone())]);
+        }
+    }
+}
+
+#[test]
+fn only_damage_after_the_last_but_one_record_counts_as_a_loss_of_journal_entries() {
+    let scenario = Scenario::new(3);
+    let offsets = list_frame_offsets(&scenario);
+    let has_lost_entries = |disk: &SimulatedDisk| {
+        scenario.open_writer(disk).unwrap().get_store().has_lost_journal_entries()
+    };
+    for indexed_count in [0, scenario.batches.len()] {
+        assert!(!has_lost_entries(&build_disk(&scenario, indexed_count)));
+    }
+    // Batch 5 has record 2.
+    for (index, frame) in offsets.windows(2).enumerate() {
+        let disk = build_disk(&scenario, 0);
+        disk.edit_file(LOG, |bytes| bytes[frame[1] - 1] ^= 1);
+        assert_eq!(has_lost_entries(&disk), index >= 5, "batch {index}");
+        scenario.open_writer(&disk).unwrap().commit_repair(Repair::ReplayCheckpoint).unwrap();
+        assert!(!has_lost_entries(&disk), "batch {index}");
+    }
+    // With an index, a start reads only the entries of round 4, which are in batch 8.
+    let disk = build_disk(&scenario, scenario.batches.len());
+    disk.edit_file(LOG, |bytes| bytes[offsets[8]..offsets[9]].fill(0));
+    assert!(has_lost_entries(&disk));
 }

@@ -2,7 +2,7 @@
 
 use std::path::Path;
 use std::process::Command;
-use std::time::Duration;
+use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use zkpot_ledger::{ConfigurationHash, PublicKey};
 
@@ -14,11 +14,11 @@ const IDENTITY: DirectoryIdentity =
 const STEP_DELAY: Duration = Duration::from_millis(20);
 
 /// Opens `data` like a start, extends its log like a commit, and returns the detected origin.
-fn start_and_commit(parent: &Path) -> Origin {
+fn start_and_commit(parent: &Path, deadline_ms: u64) -> Origin {
     let directory = DataDirectory::open(&parent.join("data"), IDENTITY).unwrap();
     let log = directory.open_store_files(&zkpot_ledger::SecretKey::from_seed([1; 32])).unwrap().log;
     let length = log.get_length().unwrap();
-    let origin = directory.get_origin_file().detect_origin(length).unwrap();
+    let origin = directory.get_origin_file().detect_origin(length, deadline_ms).unwrap();
     log.write_at(length, &[1]).unwrap();
     directory.get_origin_file().write_origin(Origin::Original, length + 1).unwrap();
     origin
@@ -32,11 +32,13 @@ fn detect_after_script(script: &str) -> Origin {
         let status = Command::new("sh").args(["-ec", script]).current_dir(&parent).status();
         assert!(status.unwrap().success(), "{script}");
     };
-    assert_eq!(start_and_commit(parent.path()), Origin::Empty);
+    assert_eq!(start_and_commit(parent.path(), 0), Origin::Empty);
+    std::thread::sleep(STEP_DELAY);
+    let deadline_ms = SystemTime::now().duration_since(UNIX_EPOCH).unwrap().as_millis() as u64;
     run_script("cp -a data snapshot");
-    assert_eq!(start_and_commit(parent.path()), Origin::Original);
+    assert_eq!(start_and_commit(parent.path(), deadline_ms), Origin::Original);
     run_script(script);
-    start_and_commit(parent.path())
+    start_and_commit(parent.path(), deadline_ms)
 }
 
 #[test]
@@ -54,6 +56,10 @@ fn detects_each_way_of_copying_files_back() {
         "cp snapshot/origin data; cp snapshot/log/* data/log",
         "cp snapshot/log/* data/log",
         "rm -r data snapshot/origin; mv snapshot data",
+        "rm -r data snapshot/origin snapshot/watermark; mv snapshot data",
+        // Backups of release 0.2.
+        "rm -r data snapshot/origin; truncate -s 12 snapshot/watermark; mv snapshot data",
+        "rm -r data snapshot/origin; truncate -s 12 snapshot/watermark; cp -r snapshot data",
         "rm data/log/*",
         "echo damage > data/origin",
     ] {
