@@ -19,4 +19,13 @@
 A, B and C have the same disks, clocks and messages in both executions, so a rule that continues in the first decides a reported round again in the second. Rule R9 waits in both.
 This also rules out shortening the lag only if a peer that kept running answers, because A is such a peer.
 
+A second model-run review checked this argument, and two more designs:
+
+| Design | Why it fails |
+| --- | --- |
+| B signs a farewell at a clean stop, which A keeps | B's disk can be snapshotted after that stop. B then starts cut off from A, and the second execution continues as above. |
+| A marker in memory, outside the data directory, holds the log's length | It would expose a rollback of the file system, but a reboot or a new container loses it. It also misses a run of the same directory on another machine. |
+
+The same two executions, without the restart of B, show why a bare quorum waits after any outage of over 10 minutes in which at most f kept running.
+
 **Test.** `a_restart_during_a_long_stall_is_a_short_outage` is expected to fail.

@@ -285,3 +285,52 @@ fn the_ledger_sets_the_settlement_interval() {
     Bank::new(cluster.sign_submission(0, 1)).request_votes(&mut cluster, 0..3);
     assert_reported_at(&mut cluster, ROUND_DURATION + seconds(3));
 }
+
+/// Expected to fail: see `journal/bug-fast-clocks.md`.
+#[test]
+#[should_panic(expected = "the on-time submission got too few votes")]
+fn more_than_f_fast_clocks_among_exactly_a_quorum_refuse_nothing_that_is_on_time() {
+    let mut cluster = Cluster::start(4);
+    cluster.stop(3);
+    cluster.nodes[..2].iter_mut().for_each(|node| node.clock_offset_ms = 1_900);
+    cluster.run_to(ROUND_DURATION - seconds(1));
+    let bank = Bank::new(cluster.sign_submission(0, 1));
+    let witnesses = bank.request_votes(&mut cluster, 0..3);
+    assert_eq!(witnesses.len(), 1);
+    let votes = Bank { witnesses, ..bank }.request_votes(&mut cluster, 0..2);
+    assert_eq!(votes.len(), 2, "the on-time submission got too few votes");
+}
+
+/// Expected to fail: see `journal/bug-faulty-bank-delays-record.md`.
+#[test]
+#[should_panic(expected = "the bank still delays the record")]
+fn a_bank_that_keeps_renewing_its_votes_delays_the_record_by_a_few_vote_timeouts_at_most() {
+    let (mut cluster, bank) = start_before_deadline(4, seconds(1));
+    assert_eq!(bank.request_votes(&mut cluster, 0..2).len(), 2);
+    while cluster.now < ROUND_DURATION + 3 * VOTE_TIMEOUT {
+        bank.send_intent(&mut cluster, 0..2, Intent::Renew);
+        cluster.run_for(seconds(2));
+    }
+    assert_eq!(cluster.get_status(0).final_round, 1, "the bank still delays the record");
+}
+
+/// Expected to fail: see `journal/bug-view-timeouts-empty-a-round.md`.
+#[test]
+#[should_panic(expected = "is not open in time")]
+fn f_silent_proposers_keep_no_short_round_from_opening() {
+    let mut consortium = TestConsortium::new(1, 7, 4);
+    consortium.settings.timing.round_duration_ms = 1_000;
+    let mut cluster = Cluster::start_with(consortium, milliseconds(1));
+    cluster.run_to(seconds(10));
+    assert_eq!(cluster.get_status(0).final_round, 9);
+    cluster.drop_messages(|from, _, message| {
+        from >= 5 && matches!(message, Message::Round(_, RoundMessage::Proposal(..)))
+    });
+    for round in 11..25 {
+        cluster.run_to(seconds(round) - milliseconds(1));
+        assert!(
+            cluster.get_status(0).final_round + 2 >= round,
+            "round {round} is not open in time"
+        );
+    }
+}

@@ -3,8 +3,8 @@
 use zkpot_ledger::claims::Ack;
 use zkpot_ledger::testing::{derive_key, describe_validator};
 use zkpot_ledger::{
-    CertificateError, ChainError, Change, ConfigurationChain, ConfigurationTransition, Digest,
-    Ed25519, Edit, FinalRecord, InclusionProof, Outcome, Receipt, Round, TransactionId,
+    CertificateError, ChainError, Change, Committee, ConfigurationChain, ConfigurationTransition,
+    Digest, Ed25519, Edit, FinalRecord, InclusionProof, Outcome, Receipt, Round, TransactionId,
 };
 
 use crate::support::TestLedger;
@@ -236,4 +236,19 @@ fn a_stored_history_grows_by_its_edits_and_rebuilds_every_configuration() {
         ConfigurationChain::new(TestLedger::new(4, 1).consortium.build_genesis(), &Ed25519);
     foreign.restore_history(chain.get_history().clone()).unwrap();
     assert_eq!(foreign.get_newest(), foreign.get_trusted());
+}
+
+/// Expected to fail: see `journal/bug-receipt-by-retired-keys.md`.
+#[test]
+#[should_panic(expected = "the genesis alone accepts the receipt")]
+fn a_chain_at_the_genesis_rejects_a_receipt_by_retired_keys() {
+    let mut ledger = TestLedger::new(4, 1);
+    let chain = create_chain(&ledger);
+    replace_validators(&mut ledger);
+    let header = ledger.sign_submission(0, 50).signed_header.header;
+    let retired_committee = Committee::new(header.round, chain.get_trusted().clone(), &Ed25519);
+    let claim = Ack { transaction_id: header.compute_id() };
+    let certificate = ledger.consortium.certify_claim(&retired_committee, claim);
+    let result = chain.verify_receipt(Receipt { header, certificate });
+    assert!(result.is_err(), "the genesis alone accepts the receipt");
 }
