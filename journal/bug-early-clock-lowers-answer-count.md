@@ -14,3 +14,5 @@ Each condition only removes cases, so no validator votes earlier. A validator th
 **Cost.** If exactly a quorum is restored, one of the others whose clock is over 10 minutes ahead blocks it until that clock is corrected or an operator confirms. A silent one already did.
 
 **Test.** `an_early_clock_does_not_lower_the_answer_count_after_a_long_outage`.
+
+**Superseded.** Rule R8 now [always needs f + 1 answers](bug-undetected-restores.md), which also closes what remained.

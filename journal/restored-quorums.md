@@ -44,7 +44,7 @@ At first that recovery also excused the last round from rule P2's verification, 
 
 ## Other decisions
 
-- With exactly a quorum restored, only f validators can answer, and they may all have missed the last rounds. Their answers suffice within the same 10 minutes. Later it takes one confirmation too.
+- With exactly a quorum restored, only f validators can answer, and they may all have missed the last rounds. Their answers sufficed within the same 10 minutes, until that [lost a round](bug-undetected-restores.md). It now takes one confirmation too.
 - A late launch and the loss of all disks are identical. Release 0.2 chose the launch during the first day; now the operators must confirm round 0. `allow_late_start` also does that, but would stay in force.
 - A confirmation names a round, and the validator answers nobody until it holds that round. Otherwise confirmed validators without the round would release the restored ones.
 - The first version of R9 counted any f + 1 peers that had answered and were no longer recovering. In a simulation, three of four rolled-back validators caught up from the survivor, and the fourth

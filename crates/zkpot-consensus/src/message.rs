@@ -77,7 +77,8 @@ pub enum Message {
     /// How many milliseconds the sender's writes take. It follows each heartbeat while that is
     /// noticeable, and once more when it no longer is.
     WriteLatency(u32) = 9,
-    /// The sender may have forgotten rounds, so it cannot answer the recipient's request of this boot.
+    /// Release 0.3 sends it instead of an answer while it is restored. It is ignored, and never sent,
+    /// because that release then accepts f answers instead of f + 1 (rule R8).
     Restored(BootId),
     /// It precedes the sender's own answer to the recipient, on the same connection.
     AnswerContext(AnswerContext),

@@ -273,11 +273,7 @@ pub(crate) fn serve_request(
 ) {
     let (is_direct, is_provisional) = (request.requester == peer, guard.is_provisional());
     let may_answer = guard.may_answer() && (is_direct || !is_provisional);
-    if request.responder == context.own_key && !may_answer {
-        if is_direct {
-            context.effects.send_message([peer], Message::Restored(request.boot_id));
-        }
-    } else if request.responder == context.own_key && context.charge_request(peer) {
+    if request.responder == context.own_key && may_answer && context.charge_request(peer) {
         let answer = RecoveryAnswer {
             request,
             final_round: rounds.get_next().scope.get_round() - 1,

@@ -377,11 +377,7 @@ impl Replica {
             Message::RecoveryRequest(request) => {
                 recovery::serve_request(peer, request, &self.rollback_guard, &self.rounds, context);
             }
-            Message::Restored(boot_id) => {
-                if boot_id == context.identity.boot_id {
-                    self.rollback_guard.add_restored_peer(peer);
-                }
-            }
+            Message::Restored(_) => {}
             Message::AnswerContext(answer_context) => {
                 self.recovery
                     .iter_mut()

@@ -6,7 +6,7 @@
 //! The start is kept as a monotonic time, so a correction of the wall clock also corrects every
 //! conclusion about that start.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use zkpot_ledger::{PublicKey, Round, get_quorum_size};
@@ -44,12 +44,8 @@ pub(crate) struct RollbackGuard {
     peers_settled_at: Duration,
     /// The earliest wall time of an answer that counts for rule R9.
     min_answer_ms: u64,
-    /// Whether only the clock of an answer shows a long outage, and so keeps rule R8 waiting.
-    is_lag_disputed: bool,
     /// A final round and its validators.
     last_validators: Option<(Round, Vec<PublicKey>)>,
-    /// The peers that have replied `Restored`.
-    restored_peers: BTreeSet<PublicKey>,
     suspicion: Option<RollbackSuspicion>,
 }
 
@@ -72,9 +68,7 @@ impl RollbackGuard {
             is_clock_confirmed: false,
             peers_settled_at: now.monotonic,
             min_answer_ms: 0,
-            is_lag_disputed: false,
             last_validators: None,
-            restored_peers: BTreeSet::new(),
             suspicion: None,
         }
     }
@@ -98,8 +92,7 @@ impl RollbackGuard {
 
     /// Returns whether a later answer of the responder could count where that of `time` does not.
     pub fn needs_later_answer(&self, time: Option<Timestamp>) -> bool {
-        self.suspicion.is_some()
-            && time.is_none_or(|time| self.is_lag_disputed || time.wall_ms < self.min_answer_ms)
+        self.suspicion.is_some() && time.is_none_or(|time| time.wall_ms < self.min_answer_ms)
     }
 
     /// Returns whether rule R8 lacks the validators of the last final round, `final_round`.
@@ -111,10 +104,6 @@ impl RollbackGuard {
         if self.needs_validators(round) {
             self.last_validators = Some((round, keys));
         }
-    }
-
-    pub fn add_restored_peer(&mut self, peer: PublicKey) {
-        self.restored_peers.insert(peer);
     }
 
     /// Notes that the round of `scope` has become final.
@@ -185,20 +174,9 @@ impl RollbackGuard {
         let has_answered = |key: &PublicKey| answers.contains_key(key);
         let is_counted = |key: &PublicKey| key == own_key || has_answered(key);
 
-        // Rule R8 [M]. If exactly a quorum is restored, the f others are all that is left to ask.
-        let has_replied = |key: &PublicKey| is_counted(key) || self.restored_peers.contains(key);
-        // The own clock may be early, so the clocks of the direct answers must confirm a short lag.
-        let answer_lag =
-            answers.values().flatten().map(|time| self.compute_lag(scope, *time)).max();
-        let is_lag_confirmed = answer_lag.is_some_and(|lag| lag <= MAX_RESTART_LAG);
-        let may_accept_fewer = lag <= MAX_RESTART_LAG
-            && !is_clock_early(scope, context)
-            && scope.validators.iter().all(has_replied);
-        let accepts_fewer = may_accept_fewer && is_lag_confirmed;
-        self.is_lag_disputed = self.is_restored && may_accept_fewer && !is_lag_confirmed;
-        let min_answer_count = if accepts_fewer { fault_limit.max(1) } else { fault_limit + 1 };
+        // Rule R8 [M]: any f validators may all have missed a reported round.
         if self.is_restored && !self.is_provisional {
-            self.is_restored = scope.count_validators(has_answered) < min_answer_count
+            self.is_restored = scope.count_validators(has_answered) <= fault_limit
                 && !self.is_older_than_deadline(answers, scope, context);
         }
 

@@ -50,24 +50,58 @@ pub fn assert_blocked(
 }
 
 #[test]
-fn a_restored_quorum_continues_once_all_others_have_answered() {
-    let mut cluster = roll_back_disks(5, Duration::ZERO);
-    start_validators(&mut cluster, 0..5, Restored);
-    start_validators(&mut cluster, 5..6, Original);
-    assert_blocked(&mut cluster, 0..5, seconds(300), RollbackSuspicion::Restored);
+fn restored_validators_continue_once_more_than_f_others_have_answered() {
+    let mut cluster = roll_back_disks(4, Duration::ZERO);
+    start_validators(&mut cluster, 0..4, Restored);
+    start_validators(&mut cluster, 4..6, Original);
+    assert_blocked(&mut cluster, 0..4, seconds(300), RollbackSuspicion::Restored);
     start_validators(&mut cluster, 6..7, Original);
     cluster.wait_for_report(LAST_ROUND + 1, seconds(20));
 }
 
+/// Returns 4 stopped validators. The first 3 reported round 1 with a submission, without the last
+/// one, and their disks are back before that submission.
+fn forget_round_of_quorum() -> Cluster {
+    let mut cluster = Cluster::start(4);
+    cluster.stop(3);
+    let snapshots: Vec<_> = cluster.nodes[..3].iter().map(|node| node.disk.clone()).collect();
+    let id = cluster.save_at(0..3, &cluster.sign_submission(0, 1));
+    assert_eq!(cluster.wait_for_report(1, ROUND_DURATION), [id]);
+    (0..3).for_each(|index| cluster.stop(index));
+    cluster.nodes.iter_mut().zip(snapshots).for_each(|(node, snapshot)| node.disk = snapshot);
+    cluster
+}
+
+#[test]
+fn a_restored_quorum_does_not_decide_a_round_again_that_all_others_missed() {
+    let mut cluster = forget_round_of_quorum();
+    start_validators(&mut cluster, 0..3, Restored);
+    start_validators(&mut cluster, 3..4, Original);
+    assert_blocked(&mut cluster, 0..3, LONG_OUTAGE, RollbackSuspicion::Restored);
+    assert!((0..4).all(|index| cluster.get_status(index).final_round == 0));
+}
+
+/// Expected to fail: see `journal/bug-undetected-restores.md`.
+#[test]
+#[should_panic(expected = "the round was decided again")]
+fn a_quorum_on_undetected_snapshots_does_not_decide_a_round_again() {
+    let mut cluster = forget_round_of_quorum();
+    start_validators(&mut cluster, 0..4, Original);
+    cluster.run_for(seconds(10));
+    assert_eq!(cluster.get_status(0).final_round, 0, "the round was decided again");
+}
+
 /// The f others may have been down while the restored quorum reported more rounds.
 #[test]
-fn after_a_long_outage_a_restored_quorum_also_needs_one_confirmation() {
-    let mut cluster = roll_back_disks(5, LONG_OUTAGE + ROUND_DURATION);
-    start_validators(&mut cluster, 0..5, Restored);
-    start_validators(&mut cluster, 5..7, Original);
-    assert_blocked(&mut cluster, 0..5, seconds(60), RollbackSuspicion::Restored);
-    start_validators(&mut cluster, 0..1, Confirmed);
-    cluster.wait_for_report(LAST_ROUND + 1, seconds(20));
+fn a_restored_quorum_needs_all_others_and_one_confirmation() {
+    for outage in [Duration::ZERO, LONG_OUTAGE + ROUND_DURATION] {
+        let mut cluster = roll_back_disks(5, outage);
+        start_validators(&mut cluster, 0..5, Restored);
+        start_validators(&mut cluster, 5..7, Original);
+        assert_blocked(&mut cluster, 0..5, seconds(60), RollbackSuspicion::Restored);
+        start_validators(&mut cluster, 0..1, Confirmed);
+        cluster.wait_for_report(LAST_ROUND + 1, seconds(20));
+    }
 }
 
 #[test]
@@ -182,6 +216,8 @@ fn empty_disks_that_start_with_unset_clocks_wait_once_those_are_corrected() {
         correct_clocks(&mut cluster, 0..unset_count);
         assert_blocked(&mut cluster, 0..5, seconds(300), RollbackSuspicion::Restored);
         start_validators(&mut cluster, 5..7, Original);
+        assert_blocked(&mut cluster, 0..5, seconds(5), RollbackSuspicion::Restored);
+        start_validators(&mut cluster, 0..1, Confirmed);
         assert_eq!(cluster.wait_for_report(1, seconds(20)), [id]);
     }
 }

@@ -60,15 +60,44 @@ fn assert_blocked(cluster: &mut TestCluster, indexes: Range<usize>) {
 }
 
 #[test]
-fn a_restored_quorum_waits_for_the_validator_that_kept_its_data() {
+fn a_restored_quorum_waits_for_the_validator_that_kept_its_data_and_for_one_confirmation() {
     let (mut cluster, record) = create_snapshots();
     run_script(&cluster, 0..3, r#"rm -r "$1"; mv "$2" "$1""#);
     assert_blocked(&mut cluster, 0..3);
     // Another restart does not make the copies original.
     stop_nodes(&mut cluster);
-    assert_blocked(&mut cluster, 0..3);
+    assert_blocked(&mut cluster, 0..4);
+    confirm_round(&mut cluster, 0..1, 2);
     cluster.start_nodes(0..4);
     assert_eq!(cluster.finalize_round(2).record, record.record);
+}
+
+/// Without rule R8, validators 1 to 3 would finalize the round without the saved submission.
+#[test]
+fn validators_with_damaged_journals_wait_for_one_that_kept_the_admission() {
+    let mut cluster = TestCluster::start(4);
+    cluster.finalize_round(1);
+    cluster.stop_node(3);
+    let transaction = cluster.prove_score(0, 2);
+    cluster.submit_to(0, &transaction).unwrap();
+    stop_nodes(&mut cluster);
+    let header = borsh::to_vec(transaction.get_header()).unwrap();
+    for index in 0..2 {
+        let path = cluster.get_path(&format!("data-{index}")).join("log/000000.log");
+        let mut bytes = fs::read(&path).unwrap();
+        for offset in 0..bytes.len() {
+            bytes[offset] ^= u8::from(bytes[offset..].starts_with(&header));
+        }
+        fs::write(path, bytes).unwrap();
+    }
+    // The first start repairs the log, so the second finds no damage.
+    for _ in 0..2 {
+        stop_nodes(&mut cluster);
+        cluster.start_node(3);
+        assert_blocked(&mut cluster, 0..2);
+    }
+    cluster.start_nodes(0..4);
+    assert_recorded(&cluster.finalize_round(2), &[&transaction]);
 }
 
 #[test]

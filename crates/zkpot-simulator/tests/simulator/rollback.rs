@@ -24,6 +24,9 @@ fn roll_back_quorum(
     faults.resize(count, DiskFault::None);
     faults.shuffle(&mut random);
     println!("seed {seed}: {faults:?}");
+    let is_detected =
+        |&host: &usize| matches!(faults[host], DiskFault::Wipe | DiskFault::RestoreFiles);
+    let detected_hosts: Vec<_> = (0..count).filter(is_detected).collect();
 
     let mut cluster = start_cluster(Setup { seed, ..Setup::new(count) })?;
     for host in 0..count {
@@ -40,6 +43,13 @@ fn roll_back_quorum(
         cluster.apply_action(Action::Crash(select_host(host), crash.with_disk_fault(fault)))?;
     }
     cluster.run_for(downtime_ms + delay_ms + 2_000)?;
+    // Rule R8: f intact validators release nobody, so one operator confirms the last round.
+    if detected_hosts.len() == get_quorum_size(count) {
+        cluster.run_for(ROUND_MS)?;
+        assert!(detected_hosts.iter().all(|&host| cluster.is_recovering(host)));
+        cluster.stop_hosts(select_host(detected_hosts[0]))?;
+        cluster.confirm_ledger(detected_hosts[0]);
+    }
     cluster.finish_without(HostSet::EMPTY)
 }
 
@@ -101,6 +111,9 @@ fn a_quorum_that_starts_with_unset_clocks_waits_for_the_others() -> TestResult {
             cluster.apply_action(Action::SetClocks(select_host(host), 0))?;
         }
         cluster.run_for(300_000)?;
+        cluster.apply_action(Action::Restart(HostSet::ALL))?;
+        cluster.stop_hosts(select_host(0))?;
+        cluster.confirm_ledger(0);
         cluster.finish_without(HostSet::EMPTY)?;
     }
     Ok(())
