@@ -4,6 +4,7 @@ use std::fmt;
 use std::net::SocketAddr;
 use std::path::PathBuf;
 use std::process::ExitCode;
+use std::sync::atomic::Ordering;
 
 use anyhow::{Context, anyhow};
 use clap::{Args, Subcommand, value_parser};
@@ -57,7 +58,8 @@ enum Command {
         #[command(flatten)]
         inspection: InspectionArguments,
     },
-    /// Ensure that an accepted file scores no round. It fails once the release has been signed.
+    /// Ensure that an accepted file scores no round. It fails once the release has been signed, and
+    /// unless a quorum confirms that there is none.
     Withdraw {
         /// The file's name, its path in accepted/, or the holdout's digest.
         holdout: PathBuf,
@@ -110,13 +112,17 @@ impl Arguments {
         let intake = Intake { input_directory: directory.clone(), inspector };
         let curator =
             Curator::open(config.open_session()?, intake, self.comparison.compare_from_round)?;
-        let (errors, refused_files): (Counter, Gauge) = Default::default();
+        let (errors, refused_files, failing): (Counter, Gauge, Gauge) = Default::default();
         if let Some(address) = self.metrics_address {
             let mut registry = Registry::with_prefix("zkpot_curator");
             registry.register("errors", "The reported failures", errors.clone());
             registry.register("refused_files", "The files in refused/", refused_files.clone());
-            let update_gauges =
-                move || _ = refused_files.set(count_refused_files(&directory) as i64);
+            registry.register("failing", "1 while a step fails", failing.clone());
+            let is_failing = curator.get_failure_flag();
+            let update_gauges = move || {
+                refused_files.set(count_refused_files(&directory) as i64);
+                failing.set(is_failing.load(Ordering::Relaxed).into());
+            };
             start_metrics_server(address, registry, update_gauges).await?;
         }
         let report_event = |event| {
@@ -147,15 +153,12 @@ impl Command {
             }
             Self::Withdraw { holdout, config } => {
                 let name = holdout.file_name().unwrap_or_default().to_string_lossy();
-                let (event, is_confirmed) = block_on(async {
-                    Ok(withdraw_holdout(&config.open_session()?, &name).await?)
+                let report_wait = |round| {
+                    eprintln!("Waiting until round {round} is final, which could have a release");
+                };
+                let event = block_on(async {
+                    Ok(withdraw_holdout(&config.open_session()?, &name, report_wait).await?)
                 })?;
-                if !is_confirmed {
-                    eprintln!(
-                        "warning: no quorum answered; if the state directory is from a backup, the \
-                         holdout may have been released since"
-                    );
-                }
                 output.print_report(&event)
             }
         }
