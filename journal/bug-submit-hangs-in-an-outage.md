@@ -13,3 +13,7 @@ a wait for a holdout. `prove`, `verify` and `benchmark fetch` fail at once if at
 **Tests.** `a_submission_that_needs_a_record_is_refused_in_an_outage`.
 
 **Cost.** A stall that outlasts the retry time now needs a second run.
+
+**Silent validators.** Another such test paused five of seven validators. With `--retry-seconds 2`, `submit` took 25 s and Python's 45 s, because learning the configuration had only the
+requests' timeouts, and Python did it twice. It now has the timeout of the submission, and a failed one is not repeated at once. A bank that needs longer to catch up must raise `--retry-seconds`.
+The test is `silent_validators_delay_a_refusal_by_one_timeout_for_the_configuration`.

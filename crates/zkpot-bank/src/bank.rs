@@ -14,8 +14,8 @@ use zkpot_model::PrivateModel;
 use zkpot_secrets::{Keyring, SecretDirectory};
 use zkpot_train::ModelFile;
 
-use crate::BankError;
 use crate::commitment_cache::CommitmentCache;
+use crate::{BankError, SendOptions};
 
 /// The directory of the models' copies, within the state directory.
 pub(crate) const MODEL_DIRECTORY: &str = "models";
@@ -131,11 +131,7 @@ impl Bank {
         &self,
         operation: impl Future<Output = Result<T, BankError>>,
     ) -> Result<T, BankError> {
-        let synchronization = self.attempt_synchronization().await?;
-        let round = self.session.get_next_round();
-        Box::pin(operation)
-            .await
-            .map_err(|error| error.apply_synchronization(round, &synchronization))
+        SendOptions::default().run_synchronized(self, |_| operation).await
     }
 
     /// Returns this bank's commitment to `model`, which depends on its id in `round`.

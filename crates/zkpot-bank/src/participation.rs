@@ -9,7 +9,7 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use zkpot_api::ErrorCode;
-use zkpot_client::{TransactionKind, get_time_ms};
+use zkpot_client::{ReadError, TransactionKind, get_time_ms};
 use zkpot_files::{Access, IfExists, write_atomically};
 use zkpot_ledger::{Header, Round, RoundBenchmark, Transaction};
 use zkpot_model::PrivateModel;
@@ -45,7 +45,8 @@ impl Bank {
         options: &SendOptions,
     ) -> Result<SendReport, BankError> {
         let model_file = self.reuse_stored_model(model_file)?;
-        match self.run_synchronized(self.submit_when_admitted(&model_file, options)).await {
+        let submit = |outage| self.submit_when_admitted(&model_file, options, outage);
+        match options.run_synchronized(self, submit).await {
             Err(error) => {
                 self.resend_after_error(error, model_file.get_private_model(), options).await
             }
@@ -78,16 +79,18 @@ impl Bank {
         self.session.get_send_log().get_transaction_path(header).with_extension("submit")
     }
 
+    /// `outage` is the error of the synchronization that has just ended.
     async fn submit_when_admitted(
         &self,
         model_file: &ModelFile,
         options: &SendOptions,
+        mut outage: Option<ReadError>,
     ) -> Result<SendReport, BankError> {
         let (model, mut is_first_step) = (model_file.get_private_model(), true);
         let (mut refused_cutoff_round, mut has_registered) = (None, false);
         self.wait_for_deadline(0).await?;
         loop {
-            let round = self.session.get_next_round();
+            let (round, outage) = (self.session.get_next_round(), outage.take());
             let plan = self.plan_round(Goal::SubmitModel, round, model, refused_cutoff_round);
             // A short outage must not end a wait of many rounds.
             let plan = match std::mem::take(&mut is_first_step) {
@@ -112,7 +115,7 @@ impl Bank {
                 NextStep::Submit(commitment) => {
                     self.check_model_size(round, model)?;
                     self.store_model(commitment, model_file)?;
-                    let report = match self.submit_model(model, options).await {
+                    let report = match self.submit_after_outage(model, options, outage).await {
                         // A proof that misses its round is repeated for the next one.
                         Err(BankError::NoBenchmark(other_round)) if other_round > round => continue,
                         result => result?,
@@ -145,7 +148,9 @@ impl Bank {
         options: &SendOptions,
     ) -> Result<SendReport, BankError> {
         let model_file = self.reuse_stored_model(model_file)?;
-        let report = self.run_synchronized(self.resend_or_register(&model_file, options)).await?;
+        let report = options
+            .run_synchronized(self, |_| self.resend_or_register(&model_file, options))
+            .await?;
         self.try_prune_state(&report).await;
         Ok(report)
     }

@@ -33,7 +33,8 @@ impl Bank {
         options: &SendOptions,
     ) -> Result<SendReport, BankError> {
         self.models.unlock::<ModelFile>()?;
-        let report = self.run_synchronized(self.send_registration(model_file, options)).await?;
+        let report =
+            options.run_synchronized(self, |_| self.send_registration(model_file, options)).await?;
         self.try_prune_state(&report).await;
         Ok(report)
     }

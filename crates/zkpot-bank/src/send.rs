@@ -2,11 +2,11 @@
 
 use std::time::{Duration, Instant};
 
-use zkpot_api::ErrorCode;
-use zkpot_client::{ReadError, Session, SessionError, SubmitOptions, get_time_ms};
+use zkpot_api::{ApiError, ErrorCode};
+use zkpot_client::{ReadError, RequestError, Session, SessionError, SubmitOptions, get_time_ms};
 use zkpot_ledger::{Body, Round, Transaction};
 
-use crate::{BankError, SendReport};
+use crate::{Bank, BankError, SendReport};
 
 /// How long after `retry_timeout` the last retry's answer is awaited.
 const LAST_ANSWER_TIMEOUT: Duration = Duration::from_secs(1);
@@ -60,6 +60,35 @@ impl SendOptions {
 
     fn get_timeout(&self) -> Option<Duration> {
         self.retry_timeout.map(|timeout| MIN_TIMEOUT.max(timeout + LAST_ANSWER_TIMEOUT))
+    }
+
+    /// Gives [`Bank::attempt_synchronization`] as long as a transaction.
+    pub(crate) async fn limit_synchronization(
+        &self,
+        bank: &Bank,
+    ) -> Result<Result<(), ReadError>, BankError> {
+        let timeout = self.get_timeout().unwrap_or(Duration::MAX);
+        tokio::time::timeout(timeout, bank.attempt_synchronization()).await.unwrap_or_else(|_| {
+            let cause = ApiError::new(ErrorCode::NoQuorum, format!("no answer within {timeout:?}"));
+            Ok(Err(ReadError::Failed {
+                resource: "a confirmed configuration".into(),
+                validator: "the quorum".into(),
+                cause: RequestError::Api(cause),
+            }))
+        })
+    }
+
+    /// Runs an operation after [`Self::limit_synchronization`], whose error `create_operation` takes.
+    /// It reports the outage instead of an error that an outdated configuration may have caused.
+    pub(crate) async fn run_synchronized<T, F: Future<Output = Result<T, BankError>>>(
+        &self,
+        bank: &Bank,
+        create_operation: impl FnOnce(Option<ReadError>) -> F,
+    ) -> Result<T, BankError> {
+        let synchronization = self.limit_synchronization(bank).await?;
+        let round = bank.session.get_next_round();
+        let operation = Box::pin(create_operation(synchronization.clone().err()));
+        operation.await.map_err(|error| error.apply_synchronization(round, &synchronization))
     }
 
     /// Gives `read`, which a transaction for `round` needs, as long as the transaction itself.

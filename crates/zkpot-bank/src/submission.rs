@@ -7,7 +7,7 @@ use std::sync::Arc;
 use futures::FutureExt;
 use futures::future::maybe_done;
 use zkpot_api::ErrorCode;
-use zkpot_client::TransactionKind;
+use zkpot_client::{ReadError, TransactionKind};
 use zkpot_ledger::{Commitment, Round, Transaction};
 use zkpot_model::PrivateModel;
 use zkpot_train::ModelFile;
@@ -26,9 +26,21 @@ impl Bank {
         model: &PrivateModel,
         options: &SendOptions,
     ) -> Result<SendReport, BankError> {
+        self.submit_after_outage(model, options, None).await
+    }
+
+    /// Equals [`Bank::submit_model`], but does not repeat a synchronization that has just failed with
+    /// `outage`.
+    pub(crate) async fn submit_after_outage(
+        &self,
+        model: &PrivateModel,
+        options: &SendOptions,
+        mut outage: Option<ReadError>,
+    ) -> Result<SendReport, BankError> {
         let (mut first_round, mut remaining_count) = (1, MAX_SUBMISSION_COUNT);
         loop {
-            let transaction = match self.prepare_submission(first_round, model, options).await {
+            let preparation = self.prepare_submission(first_round, model, options, outage.take());
+            let transaction = match preparation.await {
                 Ok(transaction) => transaction,
                 Err(error) => return self.resend_after_error(error, model, options).await,
             };
@@ -128,6 +140,7 @@ impl Bank {
         first_round: Round,
         model: &PrivateModel,
         options: &SendOptions,
+        outage: Option<ReadError>,
     ) -> Result<Transaction, BankError> {
         let client = self.get_client();
         // This fills the cache before a validator can measure the time.
@@ -143,9 +156,12 @@ impl Bank {
         let prove =
             || prove_before_deadline(stored.timing, 0, &*self.report_progress, load_submission);
         let mut proof = pin!(maybe_done(prove()));
-        let synchronization = tokio::select! {
-            result = self.attempt_synchronization() => result?,
-            result = proof.as_mut().then(|()| pending()) => result,
+        let synchronization = match outage {
+            Some(error) => Err(error),
+            None => tokio::select! {
+                result = options.limit_synchronization(self) => result?,
+                result = proof.as_mut().then(|()| pending()) => result,
+            },
         };
         let round = first_round.max(self.session.get_next_round());
         client.open_connections(round);

@@ -154,3 +154,24 @@ async fn the_receipt_of_a_copy_with_another_seed_answers_a_repeated_call_in_an_o
     let actual = bank.submit_model_or_copy(&model, &options).await.unwrap();
     assert_eq!((actual.outcome, actual.header), (OutcomeName::Saved, expected.unwrap().header));
 }
+
+#[tokio::test]
+async fn silent_validators_delay_a_refusal_by_one_timeout_for_the_configuration() {
+    let fixture = Fixture::new(1).await;
+    let (bank, [first, second]) = (fixture.open_bank(), &fixture.models);
+    bank.submit_model(first.get_private_model(), &SendOptions::default()).await.unwrap();
+    fixture.cluster.set_behaviours(&[Behaviour::Paused; 7]);
+    // The paused clock advances from one timeout to the next, whatever the machine's load.
+    tokio::time::pause();
+    let options = SendOptions { retry_timeout: Some(Duration::from_secs(2)) };
+    for call_index in 0..3 {
+        let start_time = tokio::time::Instant::now();
+        let result = match call_index {
+            0 => bank.submit_model(second.get_private_model(), &options).await,
+            1 => bank.register_and_submit(second, &options).await,
+            _ => bank.register_model(second, &options).await,
+        };
+        assert_ne!(result.unwrap().outcome, OutcomeName::Saved);
+        assert!(start_time.elapsed() < Duration::from_secs(12), "{:?}", start_time.elapsed());
+    }
+}
