@@ -94,7 +94,7 @@ fn fails_without_a_curator_unless_a_benchmark_is_scheduled() {
 
 #[test]
 fn the_curators_metrics_show_a_failure_for_as_long_as_it_lasts() {
-    let (cluster, lease) = (start_cluster(1, 3000, 1), PortLease::acquire_any().unwrap());
+    let (cluster, lease) = (start_cluster(1, 3000, 0), PortLease::acquire_any().unwrap());
     let port = lease.get_port();
     let _curator = spawn_curator(&cluster, &format!("--metrics-address 127.0.0.1:{port}"));
     let wait_for_gauge = |value: u8| {
