@@ -14,3 +14,6 @@ The export selects columns by index, and omits unused inputs and steps.
 `test_pipeline_of_documented_steps_is_exported` in `python/tests/test_fitted_features.py`.
 
 **Cost.** Such a forest has more trees than in training.
+
+**CatBoost's labels.** An independent, model-run test found CatBoost in a pipeline refused with Boolean or float labels, which its ONNX export rejects. The exported copy now gets integer labels.
+The test is `test_catboost_in_a_pipeline_takes_any_binary_labels`.

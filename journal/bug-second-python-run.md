@@ -31,3 +31,8 @@ Nothing is lost, because a registration of the old seed would have its own copy.
 
 **A saved copy was reported as refused.** An independent, model-run test repeated `zkpot submit` in an outage, after the copy had been saved. The copy was looked up only after
 `unregistered_commitment`. Any failure now first looks for a sent copy in the round. The test is `the_receipt_of_a_copy_with_another_seed_answers_a_repeated_call_in_an_outage`.
+
+**Two more finds** of that test. For a model that another state directory had registered, a second Python `submit` in an outage could not read what the round admits, tried to register,
+and reported that refusal. A submission that may be recorded now answers the question (`a_saved_submission_needs_no_registration_in_an_outage`).
+Simultaneous processes each drew a seed, and so made their own submission. The first now stores its copy under `seeds.lock`, and the others take the newest copy of the last two rounds
+if it is equal (`processes_share_the_seed_of_a_model_that_neither_has_sent`). With a passphrase, that costs up to two more key derivations for a new model.

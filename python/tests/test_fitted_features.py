@@ -184,6 +184,14 @@ def test_pipeline_of_documented_steps_is_exported(case, benchmark_rows):
     check_predictions(model, benchmark, pipeline.predict(features) == 1)
 
 
+@pytest.mark.parametrize("label_type", [bool, float])
+def test_catboost_in_a_pipeline_takes_any_binary_labels(label_type, benchmark, benchmark_rows):
+    pipeline = make_pipeline(StandardScaler(), clone(BOOSTERS["catboost"]))
+    model = Model.from_estimator(pipeline.fit(FEATURES, LABELS.astype(label_type)), benchmark)
+    expected = pipeline.predict_proba(benchmark_rows[FEATURES.columns])[:, 1] > 0.5
+    check_predictions(model, benchmark, expected)
+
+
 @pytest.mark.parametrize("is_catboost", [False, True])
 def test_integer_categories_without_exact_codes_keep_their_leaves(is_catboost, tmp_path):
     rng = np.random.default_rng(0)

@@ -1,6 +1,7 @@
 """Converts a scikit-learn classifier or pipeline to ONNX. Importing this module takes a second."""
 
 import copy
+import json
 import math
 import re
 from functools import partial
@@ -252,6 +253,7 @@ def register_booster(step: Any) -> None:
             step.get_booster().feature_names = None
         converter = XGBoost.convert_xgboost
     elif name == "CatBoostClassifier":
+        convert_catboost_labels(step)
         converter, parser = convert_catboost, parse_catboost
     else:
         return
@@ -260,6 +262,17 @@ def register_booster(step: Any) -> None:
     update_registered_converter(
         type(step), name, shape_calculator, converter, parser=parser, options=options
     )
+
+
+def convert_catboost_labels(model: Any) -> None:
+    """Replaces Boolean labels and floats such as 1.0, which CatBoost cannot export, by integers."""
+    if not model.is_fitted() or "class_params" not in model.get_metadata():
+        return
+    parameters = json.loads(model.get_metadata()["class_params"])
+    labels = parameters.get("class_names", [])
+    if labels and all(not isinstance(label, str) and label == int(label) for label in labels):
+        parameters.update(class_label_type="Integer", class_names=list(map(int, labels)))
+        model.get_metadata()["class_params"] = json.dumps(parameters)
 
 
 def parse_catboost(scope: Any, model: Any, inputs: Any, custom_parsers: Any = None) -> Any:

@@ -10,13 +10,16 @@ use std::time::Duration;
 
 use zkpot_api::ErrorCode;
 use zkpot_client::{ReadError, TransactionKind, get_time_ms};
-use zkpot_files::{Access, IfExists, write_atomically};
+use zkpot_files::{Access, IfExists, lock_path, write_atomically};
 use zkpot_ledger::{Header, Round, RoundBenchmark, Transaction};
 use zkpot_model::PrivateModel;
 use zkpot_train::ModelFile;
 
 use crate::next_step::{AdmittedModel, Goal, NextStep, RegistrationStatus, Situation};
 use crate::{Bank, BankError, OutcomeName, ProgressEvent, SendOptions, SendReport};
+
+/// Locked while a process chooses the seed of a model, and stores its copy for the others.
+const SEED_LOCK_NAME: &str = "seeds";
 
 /// What to do in a round, once the facts have been read.
 pub(crate) struct Plan {
@@ -211,6 +214,10 @@ impl Bank {
         match (self.get_client().fetch_admitted_commitment(round, bank_id).await, unrefuted) {
             (Ok(Some(commitment)), _) => admit(commitment),
             (Ok(None), _) => Ok(AdmittedModel::Unregistered { cutoff_round }),
+            // The outcome of that submission is the answer, also while no validator is reachable.
+            (Err(_), _) if self.find_sent_submission(round, situation.commitment)?.is_some() => {
+                admit(situation.commitment)
+            }
             (Err(_), Some((_, commitment))) if self.has_stored_model(commitment) => {
                 admit(commitment)
             }
@@ -247,17 +254,37 @@ impl Bank {
         self.try_synchronize().await
     }
 
-    /// Returns an equal model that was last registered or submitted, or else `model_file`.
+    /// Returns an equal model that was last registered or submitted, or that another call is about to
+    /// send, or else `model_file`.
     pub fn reuse_stored_model(&self, model_file: &ModelFile) -> Result<ModelFile, BankError> {
         self.models.unlock::<ModelFile>()?;
         let mut last_model = self.last_model.lock().expect("the lock is never held across a panic");
-        let stored = self.find_equal_model(model_file)?;
-        let unsent = last_model.take().filter(|last| have_equal_parameters(last, model_file));
+        let _lock = lock_path(&self.session.get_state_path(SEED_LOCK_NAME))?;
+        let round = self.session.get_next_round();
+        let mut stored = self.find_equal_model(model_file)?;
+        let is_equal = |other: &ModelFile| have_equal_parameters(other, model_file);
+        let unsent = last_model.take().filter(is_equal);
+        if stored.is_none() && unsent.is_none() {
+            stored = self.load_newest_model(round)?.filter(is_equal);
+        }
+        let is_new = stored.is_none() && unsent.is_none();
         let selected = last_model.insert(stored.or(unsent).unwrap_or_else(|| model_file.clone()));
-        // This fills the cache before a validator can measure the time.
-        let _ =
-            self.compute_commitment(self.session.get_next_round(), selected.get_private_model());
+        // This also fills the cache before a validator can measure the time.
+        if let Ok(commitment) = self.compute_commitment(round, selected.get_private_model())
+            && is_new
+        {
+            self.store_model(commitment, selected)?;
+        }
         Ok(selected.clone())
+    }
+
+    /// Returns the copy that was stored last, if that was in `round` or the one before it.
+    fn load_newest_model(&self, round: Round) -> Result<Option<ModelFile>, BankError> {
+        let old_copies = self.list_models_before(round.saturating_sub(1).max(1))?;
+        let copies = self.list_models_before(round + 1)?.into_iter();
+        let newest = copies.max_by_key(|(_, time)| *time);
+        let newest = newest.filter(|(name, _)| round == 1 || !old_copies.contains_key(name));
+        Ok(newest.and_then(|(name, _)| self.models.read_file(&name).ok()))
     }
 
     fn find_equal_model(&self, model_file: &ModelFile) -> Result<Option<ModelFile>, BankError> {

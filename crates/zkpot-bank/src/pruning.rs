@@ -84,7 +84,7 @@ impl Bank {
 
     /// Returns the copies that were last written before `round` opened. A newer one may belong to a
     /// transaction that another process is about to store.
-    fn list_models_before(&self, round: Round) -> Result<Copies, FileError> {
+    pub(crate) fn list_models_before(&self, round: Round) -> Result<Copies, FileError> {
         let opening_ms =
             self.get_client().get_configuration(round).timing.get_deadline_ms(round - 1);
         let (directory, mut copies) = (self.session.get_state_path(MODEL_DIRECTORY), Copies::new());

@@ -118,17 +118,29 @@ impl Bank {
         options: &SendOptions,
     ) -> Result<SendReport, BankError> {
         let BankError::Unavailable { round, .. } = error else { return Err(error) };
-        let (send_log, commitment) =
-            (self.session.get_send_log(), self.compute_commitment(round, model).ok());
+        let Ok(commitment) = self.compute_commitment(round, model) else { return Err(error) };
+        match self.find_sent_submission(round, commitment)? {
+            Some(transaction) => Ok(options.send_transaction(&self.session, &transaction).await?),
+            None => Err(error),
+        }
+    }
+
+    /// Returns a submission of `commitment` to `round` that may be recorded.
+    pub(crate) fn find_sent_submission(
+        &self,
+        round: Round,
+        commitment: Commitment,
+    ) -> Result<Option<Transaction>, BankError> {
+        let send_log = self.session.get_send_log();
         for transaction in send_log.list_transactions(TransactionKind::Submission, round)? {
             let header = transaction.get_header();
-            if header.get_submission().map(|body| body.commitment) == commitment
+            if header.get_submission().is_some_and(|body| body.commitment == commitment)
                 && send_log.may_be_recorded(header)?
             {
-                return Ok(options.send_transaction(&self.session, &transaction).await?);
+                return Ok(Some(transaction));
             }
         }
-        Err(error)
+        Ok(None)
     }
 
     /// Returns the submission for the open round, or for `first_round` if that is later.

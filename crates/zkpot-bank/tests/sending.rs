@@ -11,7 +11,9 @@ use tempfile::TempDir;
 use zkpot_api::ErrorCode;
 use zkpot_bank::{Bank, OutcomeName, SendOptions, SendReport};
 use zkpot_client::get_time_ms;
-use zkpot_ledger::{Body, Registration, Round, Transaction};
+use zkpot_ledger::{
+    Body, Evaluation, Registration, Round, ScheduledBenchmark, Settings, Transaction,
+};
 use zkpot_model::Benchmark;
 use zkpot_train::{ModelFile, SyntheticPopulation};
 
@@ -25,11 +27,16 @@ struct Fixture {
 
 impl Fixture {
     async fn new(open_round: Round) -> Self {
+        Self::with_settings(open_round, |_| {}).await
+    }
+
+    async fn with_settings(open_round: Round, customize: fn(&mut Settings)) -> Self {
         let population = SyntheticPopulation::new(1, 4).unwrap();
         let benchmark = population.generate_benchmark(0, 200, Benchmark::PUBLIC_SALT).unwrap();
         let cluster = MockCluster::start_with(open_round, |consortium| {
             consortium.settings.schema_digest = benchmark.get_schema().get_digest().into();
             consortium.settings.schedule[0].digest = benchmark.get_digest().into();
+            customize(&mut consortium.settings);
         })
         .await;
         cluster.lock_ledger().benchmark = Some(benchmark.into());
@@ -174,4 +181,36 @@ async fn silent_validators_delay_a_refusal_by_one_timeout_for_the_configuration(
         assert_ne!(result.unwrap().outcome, OutcomeName::Saved);
         assert!(start_time.elapsed() < Duration::from_secs(12), "{:?}", start_time.elapsed());
     }
+}
+
+#[tokio::test]
+async fn a_saved_submission_needs_no_registration_in_an_outage() {
+    let fixture = Fixture::with_settings(3, |settings| {
+        let (digest, curator) = (settings.schedule[0].digest, settings.validators[0].operator_key);
+        for (first_round, cutoff_round, digest) in [(3, 1, digest), (9, 7, [9; 32].into())] {
+            let evaluation = Evaluation::Holdout { cutoff_round, curator };
+            settings.schedule.push(ScheduledBenchmark { first_round, digest, evaluation });
+        }
+        settings.schedule[0].digest = [1; 32].into();
+    })
+    .await;
+    (0..2).for_each(|_| fixture.cluster.lock_ledger().append_round(&[]));
+    let (bank, model) = (fixture.open_bank(), &fixture.models[0]);
+    let expected = bank.submit_model(model.get_private_model(), &SendOptions::default()).await;
+    fixture.cluster.lock_ledger().last_state_round = 0;
+    fixture.cluster.set_behaviours(&[Behaviour::Refusing(ErrorCode::NoQuorum); 7]);
+    let options = SendOptions { retry_timeout: Some(Duration::ZERO) };
+    let actual = bank.register_and_submit(model, &options).await.unwrap();
+    assert_eq!((actual.outcome, actual.header), (OutcomeName::Saved, expected.unwrap().header));
+}
+
+#[tokio::test]
+async fn processes_share_the_seed_of_a_model_that_neither_has_sent() {
+    let fixture = Fixture::new(1).await;
+    let schema = fixture.cluster.lock_ledger().benchmark.as_ref().unwrap().get_schema().clone();
+    let [first, second] = [(); 2].map(|()| {
+        let source = fixture.models[0].get_source_model().clone();
+        fixture.open_bank().reuse_stored_model(&ModelFile::from_source(source, &schema).unwrap())
+    });
+    assert!(first.unwrap() == second.unwrap());
 }
