@@ -14,5 +14,13 @@ its upload began well before the deadline.
 
 **Cost.** A few readings of the clock for each read of a socket.
 
-**Long polls.** A second model-run test kept a notice alive on a long poll, during which input is not read, so that no pause was charged. A long poll of over 2 s now ends the notice.
-`a_notice_lapses_during_a_long_poll` shows it.
+**Stalls.** A second model-run test kept a notice alive on a long poll. Ending the notice after a poll of over 2 s did not suffice: a third one used eight pipelined polls of 1.9 s, and responses that it
+did not read, and was paid for a proof that it first sent 12 s late. While a connection reads nothing, input that is already there hid all later pauses, and each pipelined request began a new allowance.
+The socket now counts every *stall*: time in which its task awaits no input, or its send buffer is full. Only the wait for the replica's queue is exempt. A stall is charged to the notice whenever the input arrived,
+and a notice that is read after a stall counts from its end. So a notice that is pipelined behind a request which waits is later than before.
+`a_notice_lapses_during_a_long_poll` and `a_notice_lapses_behind_short_polls_and_unread_responses` show it.
+
+**Uploads.** The timeouts of a benchmark's upload still counted all elapsed time. They now count only the client's delay. `an_upload_does_not_time_out_while_the_api_threads_are_blocked` shows it.
+
+**Not changed.** A stranger's queued handshakes can still delay a record by up to the settlement interval, which the protocol allows. Until a handshake ends, a stranger's ClientHello with a notice cannot be told from
+that of an on-time member behind the same address, so any shorter wait would make that member late.

@@ -12,3 +12,6 @@ A faulty bank can still have one invalid proof of a possible length stored in ea
 **Cost.** One computation of a layout for each submission, on the consensus thread.
 
 **Test.** `a_proof_of_the_wrong_length_is_not_stored`.
+
+**Claimed rows.** A second model-run test had 513 KiB stored on a benchmark of 2,000 rows, with a score that counted 2^20. The row count now comes from the stored benchmark, and the score must match it.
+`a_proof_whose_score_counts_other_rows_than_the_benchmark_is_not_stored` shows it.

@@ -17,5 +17,9 @@ and stays only if it is over twice as fast.
 A timeout is now at least 5 s for each source, and a trial that slows a source down postpones the next one to 20 s after its start. Faulty peers can imitate that, and each delay a download by 20 s.
 `trials_at_most_double_the_time_of_a_download_over_a_shared_link` shows it.
 
-**Open.** Trials still congest a shared link below 1.7 Mbit/s, on which a chunk takes over 5 s and release 0.3 gets no file either. A test that is expected to fail shows it at 1 Mbit/s.
-Timeouts that follow the last chunk's duration did not cure it.
+**Slow shared links.** Below 1.7 Mbit/s, trials and repeated requests filled the link faster than it emptied, and in a simulation no file arrived. Timeouts that follow the last chunk's duration did not cure it.
+A requested chunk cannot be cancelled, so there are now at most f + 1 sources, or 11, and a source whose message has partly arrived is neither asked again nor abandoned. At any rate, the trials then cost one chunk
+for each peer: 36 chunks' time for a file of 7 from 30 peers, and 129 for one of 100. Twice the file's time is out of reach for a short file, because a slow link looks like ten silent peers until
+the first chunk arrives. `trials_cost_one_chunk_for_each_peer_over_a_shared_link_of_any_rate` shows it.
+
+The archive's requests had the same fault: a reply was given up after 10 s although it was arriving. Such a reply now has 120 s, by which a faulty peer can delay a read that the others cannot serve.

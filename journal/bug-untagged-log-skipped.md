@@ -15,6 +15,23 @@ when each lost its index and one bit of a frame's length. Release 0.3 recovered 
 
 **Tests.** `finds_untagged_frames_after_a_pruned_prefix_but_not_after_a_lost_one`, `keeps_the_untagged_frames_after_a_damaged_length` and `ignores_a_checksum_match_if_the_length_may_be_intact`.
 
-**Limits.** Peers must still supply the remaining untagged frames after wider damage to a frame's header, or if both files are lost and the first segment has no hole.
-By reasoning, a proof that release 0.3 stored could pass for a frame in two cases, each of which needs the bank to predict the fault's offset: a pruning is interrupted between two steps
-and both files are then lost, or an item's length and the next frame are both damaged.
+**Wide damage.** A model's reading of that fix found that wider damage to a frame's header still hid the later untagged frames from a new index. A start now copies the index of an untagged log to
+`packs/index-copy`, while it is intact. A new index begins with that copy unless all those frames are valid, so no untagged frame is ever looked for again, and damage costs only the values that it touches.
+Pruning deletes the copy with the last untagged frame. A copy of a longer log than the present one is deleted, because a backup has replaced that log.
+
+| Option | Why not |
+| --- | --- |
+| A list of the frames' offsets | It needs a scan of the whole log, and has a gap after any earlier damage. |
+| Tags written into the old frames | A header has only 32 spare bits, and a torn write would destroy an intact frame. |
+| A search that accepts a chain of frames which ends at a known boundary | A proof can be the last item of its frame, so a forged chain ends at a true boundary too. |
+
+The same reading found that damage to both an item's length and the next frame could lead to a checksum match within a proof. Every value before a match must now decode, which one with a wrong length does not.
+
+`keeps_the_untagged_values_after_wide_damage_if_a_start_has_had_their_index`, `replays_no_frame_after_a_checksum_match_within_a_proof`, `ignores_the_index_copy_of_a_longer_log` and
+`starts_without_a_damaged_index_copy` show these.
+
+**Cost.** The first start on an old directory writes about 48 bytes for each transaction in the log. A rebuild reads the untagged part twice.
+
+**Limits.** If the index is lost before the first start of this release, or together with its copy, the peers supply the untagged values after wide damage. No replay can do that safely: a log whose damage
+ends inside a proof that consists of frames has the same bytes as one in which those frames are genuine. In that state a proof could still pass for a frame if its bank has predicted the fault's offset:
+of a pruning that was interrupted between two steps before `packs/pruning` was lost too, or of damage to both a frame's length and one of its items' lengths.

@@ -4,8 +4,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use zkpot_ledger::{
-    BootId, CertificateError, Claim, Committee, PublicKey, RecordError, Round, SignatureScheme,
-    Signed, Signer,
+    BenchmarkDigest, BootId, CertificateError, Claim, Committee, PublicKey, RecordError, Round,
+    SignatureScheme, Signed, Signer,
 };
 use zkpot_model::Statement;
 
@@ -70,9 +70,11 @@ pub(crate) struct Context {
     pub max_signing_round: Round,
     /// The arrival time of the oldest client request that the host has yet to pass.
     pub request_backlog: Option<Timestamp>,
-    /// Returns whether a proof of the statement can have this many bytes.
-    pub is_proof_length_valid: fn(&Statement, usize) -> bool,
+    pub is_proof_length_valid: Box<ProofLengthCheck>,
 }
+
+/// Returns whether a proof of the statement on this benchmark can have this many bytes.
+type ProofLengthCheck = dyn Fn(BenchmarkDigest, &Statement, usize) -> bool + Send + Sync;
 
 impl Context {
     pub fn new(identity: Identity, parameters: Parameters, now: Timestamp) -> Self {
@@ -87,7 +89,7 @@ impl Context {
             is_recovering: true,
             max_signing_round: 0,
             request_backlog: None,
-            is_proof_length_valid: |_, _| true,
+            is_proof_length_valid: Box::new(|_, _, _| true),
             identity,
             parameters,
         }

@@ -138,10 +138,18 @@ impl Replica {
         self.rounds.iter_mut().for_each(|round| round.handle_stored_benchmark(digest));
     }
 
-    /// Sets the test of whether a proof of a statement can have a number of bytes. A proof that fails it
-    /// is not stored before its verdict (rule A4). By default every length passes.
-    pub fn set_proof_length_check(&mut self, is_valid: fn(&Statement, usize) -> bool) {
-        self.context.is_proof_length_valid = is_valid;
+    /// Sets the test of whether a proof of a statement on a benchmark can have a number of bytes. A proof
+    /// that fails it is not stored before its verdict (rule A4). By default every length passes.
+    pub fn set_proof_length_check(
+        &mut self,
+        is_valid: impl Fn(BenchmarkDigest, &Statement, usize) -> bool + Send + Sync + 'static,
+    ) {
+        self.context.is_proof_length_valid = Box::new(is_valid);
+    }
+
+    /// Returns whether the replica still needs the verdict on the proof of `id`.
+    pub fn is_verification_pending(&self, id: &TransactionId) -> bool {
+        self.context.verifications.is_pending(id)
     }
 
     /// Returns whether a round whose deadline has passed would wait for a request of time `arrival`.

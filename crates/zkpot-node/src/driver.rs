@@ -5,7 +5,7 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::mem;
 use std::ops::ControlFlow;
-use std::sync::Arc;
+use std::sync::{Arc, mpsc};
 use std::time::{Duration, Instant};
 
 use zkpot_consensus::{
@@ -16,7 +16,7 @@ use zkpot_model::{MAX_ROW_COUNT, Statement};
 
 use crate::MessageDecorator;
 use crate::arrival::ArrivalWatermark;
-use crate::benchmarks::BenchmarkStore;
+use crate::benchmarks::{BenchmarkStore, Lookup};
 use crate::discovery::PeerSelector;
 use crate::inbox::{CheckedRequest, Envelope, Inbox, InboxReceiver, Input};
 use crate::metrics::Metrics;
@@ -43,6 +43,7 @@ pub(crate) struct Services {
     pub workers: WorkerPool,
     pub tables: TableService,
     pub benchmarks: Arc<BenchmarkStore>,
+    pub lookups: mpsc::Sender<Lookup>,
     pub requests: RequestBacklog,
     pub watermark: ArrivalWatermark,
     pub view: Arc<ReplicaView>,
@@ -71,7 +72,11 @@ pub(crate) struct Driver {
 
 impl Driver {
     pub fn new(mut replica: Replica, inbox: Inbox, services: Services) -> Self {
-        replica.set_proof_length_check(is_proof_length_valid);
+        let benchmarks = Arc::clone(&services.benchmarks);
+        replica.set_proof_length_check(move |digest, statement, length| {
+            (benchmarks.get_summary(digest))
+                .is_some_and(|summary| is_proof_length_valid(statement, summary.row_count, length))
+        });
         let (ledger, reported_round) = (replica.get_ledger(), replica.get_status().reported_round);
         Self {
             unconfirmed_rounds: (reported_round + 1..=ledger.get_round()).collect(),
@@ -261,10 +266,13 @@ impl Driver {
                 writes.iter().for_each(|write| self.observe_write(write));
                 self.services.storage.start_write(writes);
             }
-            Effect::CheckBenchmark(id, digest) => self.services.benchmarks.send_verdict(id, digest),
+            Effect::CheckBenchmark(id, digest) => self.start_lookup(Lookup::Release(id, digest)),
             Effect::Read(read) => self.services.storage.start_read(read),
             Effect::Verify(job) => self.services.workers.start_verification(job),
-            Effect::DeferVerification(id) => self.services.workers.defer_verification(id),
+            Effect::DeferVerification(id) => match self.replica.is_verification_pending(&id) {
+                true => self.services.workers.defer_verification(id),
+                false => self.services.workers.cancel_verification(id),
+            },
             Effect::ConfirmRewards(record) => {
                 self.services.workers.confirm_rewards(record, self.inbox.clone());
             }
@@ -390,18 +398,24 @@ impl Driver {
     fn report_stored_benchmarks(&mut self) {
         let benchmarks = &self.services.benchmarks;
         let digests = benchmarks.list_open().into_iter();
-        for digest in digests.filter(|digest| benchmarks.contains_benchmark(*digest)) {
+        for digest in digests.filter(|digest| benchmarks.get_summary(*digest).is_some()) {
             self.replica.set_benchmark_stored(digest);
         }
+        self.start_lookup(Lookup::Schedule);
+    }
+
+    fn start_lookup(&self, lookup: Lookup) {
+        // The thread ends early only after it has reported its failure to the supervisor.
+        let _ = self.services.lookups.send(lookup);
     }
 }
 
-/// Returns whether `length` is that of a proof on as many rows as the score of `statement` counts.
-fn is_proof_length_valid(statement: &Statement, length: usize) -> bool {
+/// Returns whether the score of `statement` counts `row_count` rows, and `length` is that of its proof.
+fn is_proof_length_valid(statement: &Statement, row_count: usize, length: usize) -> bool {
     let Statement { context, shape, score, .. } = statement;
-    let row_count = score.get_positive_count() + score.get_negative_count();
-    (1..=MAX_ROW_COUNT as u64).contains(&row_count)
-        && length == zkpot_proof::get_proof_length(shape, row_count as usize, context.proof_version)
+    (1..=MAX_ROW_COUNT).contains(&row_count)
+        && score.get_positive_count() + score.get_negative_count() == row_count as u64
+        && length == zkpot_proof::get_proof_length(shape, row_count, context.proof_version)
 }
 
 fn log_changes(old: &Status, new: &Status) {

@@ -227,6 +227,7 @@ impl Node {
             repair_mailbox: Arc::clone(&self.repair_mailbox),
             archive_mailbox: Arc::clone(&self.archive_mailbox),
             metrics: Arc::clone(&metrics),
+            temporary_directory: config.data_directory.clone(),
         };
         let transport = Transport::start(settings, peer_listener, peer_runtime, supervisor);
         let exchange =
@@ -331,6 +332,7 @@ impl Node {
                 config.bootstrap_peers.clone(),
             ),
             transport,
+            lookups: benchmarks.start_lookups()?,
             benchmarks,
             requests: self.requests.clone(),
             watermark,

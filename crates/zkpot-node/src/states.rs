@@ -13,11 +13,11 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use zkpot_files::{Access, FileError, FileFormat, IfExists, create_directory};
 use zkpot_ledger::{Digest, LedgerState, RecordError, RecordHash, Round};
 
-use crate::NodeError;
 use crate::repair::RepairMailbox;
 use crate::storage::Store;
 use crate::supervisor::Supervisor;
 use crate::threads::{BACKGROUND_NICENESS, lower_thread_priority};
+use crate::{NodeError, StorageError};
 
 /// How often the thread looks for a new record.
 const POLL_INTERVAL: Duration = Duration::from_secs(1);
@@ -79,12 +79,15 @@ impl PeriodStates {
             self.has_removed_file.fetch_or(is_derived, Ordering::SeqCst);
             return None;
         }
-        let discard_file = |error: &FileError| {
+        let discard_file = |error: StorageError| {
+            if error.is_transient() {
+                return tracing::warn!(%error, "cannot read a stored state at present");
+            }
             tracing::error!(%error, "a stored state is damaged; deriving it again");
             self.damage_count.fetch_add(1, Ordering::Relaxed);
             self.remove_file(round);
         };
-        let file = StateFile::read_file(&path).inspect_err(discard_file).ok()?;
+        let file = StateFile::read_file(&path).map_err(|error| discard_file(error.into())).ok()?;
         // A file of another history can remain after a restore of only the log.
         let header = self.store.read_header(round).ok()??.header;
         if header.compute_hash() != file.record_hash {

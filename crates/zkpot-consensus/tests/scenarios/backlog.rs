@@ -230,7 +230,7 @@ fn proofs_that_await_a_benchmark_do_not_delay_the_fetch_of_an_admitted_transacti
 fn a_proof_of_the_wrong_length_is_not_stored() {
     let mut cluster = Cluster::start(4);
     cluster.save(&cluster.sign_submission(0, 1));
-    cluster.get_replica(0).set_proof_length_check(|_, length| length == INVALID_PROOF.len());
+    cluster.get_replica(0).set_proof_length_check(|_, _, length| length == INVALID_PROOF.len());
     let actual = [(1, INVALID_PROOF), (2, vec![0; 1 << 20].into())].map(|(bank_index, proof)| {
         let bank = Bank::new(cluster.consortium.sign_submission(bank_index, 1, 50, proof));
         let request_id =

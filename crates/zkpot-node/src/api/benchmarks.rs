@@ -26,11 +26,12 @@ use super::downloads::{FRAME_LENGTH, Part};
 use super::request::{PathParameters, QueryParameters, refuse_malformed};
 use super::response::{ApiResult, Failure, Responder};
 use super::server::Client;
-use super::upload::{receive_upload, refuse_write};
+use super::upload::{receive_upload, refuse_write, reserve_file};
 use super::{Api, ApiState, check_recovered};
 use crate::StorageError;
-use crate::benchmarks::{ImportError, check_schema_benchmark};
+use crate::benchmarks::{BenchmarkStore, ImportError, check_schema_benchmark};
 use crate::budget::Reservation;
+use crate::storage::is_transient;
 
 /// Each has about 1 KB.
 const CACHED_MANIFEST_COUNT: usize = 256;
@@ -69,7 +70,8 @@ impl Api {
     ) -> ApiResult<(File, u64, Reservation)> {
         self.get_reported_round()?;
         let reservation = self.open_files.acquire_reservation(&client.holder, 1);
-        let stored = match self.benchmarks.find_path(digest) {
+        let stored = match self.benchmarks.run_blocking(move |store| store.find_path(digest)).await
+        {
             Some(path) => File::open(path).await,
             None => Err(io::ErrorKind::NotFound.into()),
         };
@@ -160,7 +162,8 @@ pub(super) async fn get_benchmark_manifest(
     responder: Responder,
 ) -> ApiResult<Response> {
     // Requests for unknown digests must not evict an entry.
-    let is_stored = api.benchmarks.contains_benchmark(digest);
+    let is_stored =
+        api.benchmarks.run_blocking(move |store| store.contains_benchmark(digest)).await;
     let entry = if is_stored { api.manifest_cache.get_entry(digest) } else { Arc::default() };
     loop {
         if let Some(manifest) = &*entry.lock().await {
@@ -193,6 +196,9 @@ impl io::Read for CheckedFile {
 }
 
 fn report_damage(api: &Api, digest: BenchmarkDigest, error: &io::Error) {
+    if is_transient(error) {
+        return tracing::warn!(%digest, %error, "cannot read a stored benchmark at present");
+    }
     tracing::error!(%digest, %error, "cannot read a stored benchmark");
     api.metrics.storage_read_errors.inc();
     api.benchmarks.refetch_benchmark(digest);
@@ -246,9 +252,11 @@ pub(super) async fn put_benchmark(
         client.public_key.is_some_and(|key| is_curator(key) || configuration.is_operator(&key));
     let budgets = api.upload_budgets.get_budgets(client.public_key, has_reservation);
     let import = async {
-        let _reservation = api.open_files.acquire_reservation(&client.holder, 1);
-        let mut file: File = api.benchmarks.create_upload_file().map_err(refuse_write)?.into();
-        let blocks = receive_upload(body, &mut file, &budgets).await?;
+        let reserved = has_reservation.then(|| &*budgets[0]);
+        let _reservation = reserve_file(reserved, &api.open_files, &client.holder);
+        let file = api.benchmarks.run_blocking(BenchmarkStore::create_upload_file).await;
+        let mut file: File = file.map_err(refuse_write)?.into();
+        let blocks = receive_upload(body, &client.socket, &mut file, &budgets).await?;
         let round = api.get_reported_round()? + 1;
         let select_schema = move |benchmark: &Benchmark| match entry {
             Some(entry) => Ok(configuration.get_benchmark_schema(&entry)),
@@ -285,10 +293,12 @@ pub(super) async fn put_benchmark(
         })
     };
     // Another upload or a peer may supply the benchmark first, and then this body is not needed.
-    tokio::select! {
-        biased;
-        () = api.benchmarks.wait_until_stored(digest) => {}
-        result = import => result?,
+    if !api.benchmarks.is_stored(digest).await {
+        tokio::select! {
+            biased;
+            () = api.benchmarks.wait_until_stored(digest) => {}
+            result = import => result?,
+        }
     }
     if entry.is_none_or(|entry| entry.evaluation == Evaluation::Public) {
         api.run_read(&client, move |api| api.check_read(api.benchmarks.index_by_schema(digest)))

@@ -112,6 +112,8 @@ struct Api {
     upload_budgets: UploadBudgets,
     /// The descriptors of the benchmark files that requests hold.
     open_files: EvictingBudget,
+    /// Held while the free space is read, so that a hung file system occupies one thread for that.
+    disk_gauge_lock: Arc<tokio::sync::Mutex<()>>,
     response_bytes: EvictingBudget,
     read_slots: Arc<Semaphore>,
     background_read_slots: Arc<Semaphore>,
@@ -145,6 +147,7 @@ pub(crate) async fn serve_api(settings: ApiSettings, listener: ApiListener) {
         queued_request_bytes: [(); 2].map(|()| Arc::new(Semaphore::new(MEMORY_BUDGET))),
         upload_budgets: UploadBudgets::default(),
         open_files: EvictingBudget::new(acceptor::MIN_OPEN_FILE_LIMIT),
+        disk_gauge_lock: Arc::default(),
         response_bytes: EvictingBudget::new(MEMORY_BUDGET),
         read_slots: Arc::new(Semaphore::new(MAX_CONCURRENT_READ_COUNT)),
         background_read_slots: Arc::new(Semaphore::new(MAX_BACKGROUND_READ_COUNT)),

@@ -16,9 +16,12 @@ use zkpot_ledger::{Round, get_quorum_size};
 
 use super::response::{Failure, Responder};
 use super::{Api, ApiState};
+use crate::benchmarks::BenchmarkStore;
 
 /// Random arrivals below the capacity rarely queue this many proofs.
 const MIN_BACKLOG_COUNT: usize = 16;
+/// How long `/metrics` waits for the file system to report its free space.
+const DISK_GAUGE_TIMEOUT: Duration = Duration::from_secs(1);
 
 impl Api {
     fn build_gateway_status(&self, status: &zkpot_consensus::Status) -> GatewayStatus {
@@ -28,7 +31,7 @@ impl Api {
         let open_round = newest.timing.get_round_at(now.wall_ms);
         let round_status = status.open_rounds.iter().find(|round| round.round == open_round.max(1));
         let lacks_benchmark = (view.find_benchmark(open_round.max(1)))
-            .is_some_and(|digest| !self.benchmarks.is_usable(digest, open_round.max(1)));
+            .is_some_and(|digest| !self.benchmarks.is_known_usable(digest, open_round.max(1)));
         let availability = match round_status {
             _ if status.is_recovering || !self.view.is_warmed_up() => Availability::Recovering,
             _ if status.has_quorum && lacks_benchmark => Availability::NoBenchmark,
@@ -196,13 +199,17 @@ pub(super) async fn get_readiness(State(api): ApiState) -> Response {
 /// Returns the metrics in the OpenMetrics text format.
 #[utoipa::path(get, path = paths::METRICS, responses((status = 200, body = str)))]
 pub(super) async fn get_metrics(State(api): ApiState) -> Response {
+    // On a hung file system, the gauge keeps its last value.
+    let _ = tokio::time::timeout(DISK_GAUGE_TIMEOUT, api.update_disk_gauge()).await;
     let (status, metrics) = (api.view.get_status(), &api.metrics);
     let gateway = api.build_gateway_status(&status);
     set_gauge(&metrics.ready, gateway.availability == Availability::Ready);
     let benchmark = api.view.get_ledger_view().find_benchmark(gateway.open_round.max(1));
     set_gauge(
         &metrics.has_benchmark,
-        benchmark.is_some_and(|digest| api.benchmarks.is_usable(digest, gateway.open_round.max(1))),
+        benchmark.is_some_and(|digest| {
+            api.benchmarks.is_known_usable(digest, gateway.open_round.max(1))
+        }),
     );
     set_gauge(&metrics.open_round, gateway.open_round);
     set_gauge(&metrics.final_round, status.final_round);
@@ -223,6 +230,18 @@ pub(super) async fn get_metrics(State(api): ApiState) -> Response {
 }
 
 impl Api {
+    async fn update_disk_gauge(&self) {
+        let guard = Arc::clone(&self.disk_gauge_lock).lock_owned().await;
+        let gauge = self.metrics.disk_available_bytes.clone();
+        let update_gauge = move |store: &BenchmarkStore| {
+            let _guard = guard;
+            if let Ok(disk) = rustix::fs::statvfs(store.get_staging_directory()) {
+                set_gauge(&gauge, disk.f_bavail.saturating_mul(disk.f_frsize));
+            }
+        };
+        self.benchmarks.run_blocking(update_gauge).await;
+    }
+
     fn update_history_gauges(&self) {
         let (metrics, history) = (&self.metrics, self.archive.get_status().unwrap_or_default());
         let margin = history.margin.unwrap_or_default();
@@ -257,9 +276,6 @@ impl Api {
         let is_duplicated = |key| self.transport.is_peer_duplicated(key);
         let duplicated_peers = status.peers.iter().filter(|peer| is_duplicated(&peer.public_key));
         set_gauge(&metrics.duplicated_peers, duplicated_peers.count());
-        if let Ok(disk) = rustix::fs::statvfs(self.benchmarks.get_staging_directory()) {
-            set_gauge(&metrics.disk_available_bytes, disk.f_bavail.saturating_mul(disk.f_frsize));
-        }
 
         let holdouts = &ledger.get_holdout_queue().0;
         let is_queued = |first_round: Option<Round>| first_round.is_none_or(|r| r > open_round);

@@ -3,10 +3,9 @@
 use std::io::{PipeReader, PipeWriter};
 use std::net::SocketAddr;
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use axum::Router;
-use axum::extract::Query;
 use futures::{FutureExt, TryFutureExt};
 use hyper::Method;
 use hyper::server::conn::http1;
@@ -16,7 +15,7 @@ use hyper_util::service::TowerToHyperService;
 use parking_lot::Mutex;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::time::timeout;
-use zkpot_api::{CONFIGURATION_HEADER, NOTICE_HEADER, WaitQuery};
+use zkpot_api::{CONFIGURATION_HEADER, NOTICE_HEADER};
 use zkpot_ledger::PublicKey;
 
 use super::quota::Quota;
@@ -138,12 +137,7 @@ async fn serve_requests(
         // Idle connections are evicted before those that wait for a receipt.
         reservation.lock().renew();
         request.extensions_mut().insert(client.clone());
-        let wait_ms =
-            Query::<WaitQuery>::try_from_uri(request.uri()).ok().and_then(|query| query.wait_ms);
-        let max_wait = Duration::from_millis(wait_ms.unwrap_or(0));
-        let (socket, start_time) = (Arc::clone(&client.socket), Instant::now());
         router.call(request).map_ok(move |mut response| {
-            socket.charge_long_poll(start_time.elapsed().min(max_wait));
             let hash = api.view.get_newest_configuration_hash();
             let value = hash.to_string().try_into().expect("hexadecimal digits are a valid value");
             response.headers_mut().insert(CONFIGURATION_HEADER, value);

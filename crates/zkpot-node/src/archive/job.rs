@@ -138,6 +138,10 @@ impl Job {
                 interval = match self.run_pass(&progress) {
                     Ok(true) => POLL_INTERVAL / 2,
                     Ok(false) => max_interval.min(2 * interval),
+                    Err(StepError::Storage(error)) if error.is_transient() => {
+                        report_damage(&error, &self.metrics);
+                        max_interval.min(2 * interval)
+                    }
                     Err(error) => return error,
                 };
                 (next_pass_time, last_progress) = (Instant::now() + interval, Some(progress));
@@ -176,7 +180,7 @@ impl Job {
             self.inbox.send_event(Event::HistoryPruned(self.get_last_round(pruned_count)));
         }
         self.link_retired_validators(&census, pruned_count.max(progress.expired_count));
-        let packs = self.list_intact_packs();
+        let packs = self.list_intact_packs()?;
         self.publish_status(&census, progress, pruned_count, &packs);
         if census.find_own_index().is_none() {
             return Ok(false);
@@ -216,10 +220,13 @@ impl Job {
         self.transport.set_retired_peers(&retired);
     }
 
-    fn list_intact_packs(&self) -> BTreeSet<Period> {
-        let files = self.store.get_packs().list_files().unwrap_or_default().into_iter();
+    fn list_intact_packs(&self) -> Result<BTreeSet<Period>, StorageError> {
+        let files = match self.store.get_packs().list_files() {
+            Err(error) if error.is_transient() => return Err(error),
+            result => result.unwrap_or_default().into_iter(),
+        };
         let periods = files.filter(|(_, name)| name == PACK_NAME).map(|(period, _)| period);
-        periods.filter(|period| !self.damaged_packs.contains(period)).collect()
+        Ok(periods.filter(|period| !self.damaged_packs.contains(period)).collect())
     }
 
     fn publish_status(

@@ -12,6 +12,7 @@ use parking_lot::Mutex;
 use zkpot_archive::{Blob, Census, Encoding, Manifest, ShardId, Stripe};
 use zkpot_ledger::{Configuration, Digest, Period, PublicKey, RecordHash, Round};
 
+use super::shard_files::ReadError;
 use super::{Archive, ArchiveRequest};
 
 const CACHED_MANIFEST_COUNT: usize = 4;
@@ -180,9 +181,10 @@ impl Archive {
         let (own_key, mut pieces) = (self.signer.get_public_key(), BTreeMap::new());
         for &id in &sources.own {
             match self.shards.read_piece(id, offset, length) {
-                Some(piece) if stripe.is_piece(id.index, &piece) => {
+                Ok(piece) if stripe.is_piece(id.index, &piece) => {
                     pieces.insert(id.index, Bytes::from(piece));
                 }
+                Err(ReadError::Transient) => {}
                 // The manifest of another encoding proves nothing about the own shard.
                 _ if !encoding.holders.contains_key(&own_key) => {}
                 _ => self.shards.report_damage(id),

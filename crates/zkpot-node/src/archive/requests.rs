@@ -16,6 +16,8 @@ use crate::transport::PeerMessage;
 /// A request without a reply is also sent to another peer after this time.
 const HEDGE_DELAY: Duration = Duration::from_secs(1);
 const REPLY_TIMEOUT: Duration = Duration::from_secs(10);
+/// The timeout of a reply that has partly arrived, as on a slow link.
+const TRANSFER_TIMEOUT: Duration = Duration::from_secs(120);
 const INVENTORY_TIMEOUT: Duration = Duration::from_secs(3);
 /// An inventory has at most this many bytes, and as many more for each period.
 const INVENTORY_LENGTH_PER_PERIOD: u64 = 1 << 10;
@@ -150,9 +152,15 @@ impl Archive {
                 continue;
             }
             let hedge_time = timely.iter().map(|sent| sent.sent_at + HEDGE_DELAY).min();
-            let timeout_time = late.iter().map(|sent| sent.sent_at + REPLY_TIMEOUT).max();
-            let Some((sent, value)) = open.receive_reply(hedge_time.or(timeout_time)?) else {
-                hedge_time?;
+            let now = Instant::now();
+            let get_timeout_time = |sent: &&SentRequest| {
+                let is_arriving = self.transport.is_receiving_catch_up(&sent.peer);
+                sent.sent_at + if is_arriving { TRANSFER_TIMEOUT } else { REPLY_TIMEOUT }
+            };
+            let timeout_time = late.iter().map(get_timeout_time).max();
+            let deadline = hedge_time.or(timeout_time)?;
+            let Some((sent, value)) = open.receive_reply(deadline.min(now + HEDGE_DELAY)) else {
+                (deadline > now || hedge_time.is_some()).then_some(())?;
                 continue;
             };
             let mut response_time = REPLY_TIMEOUT;

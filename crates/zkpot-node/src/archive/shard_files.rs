@@ -7,7 +7,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
 use parking_lot::Mutex;
-use zkpot_archive::{Code, MAX_PIECE_LENGTH, Manifest, ShardId};
+use zkpot_archive::{Code, MAX_PIECE_LENGTH, Manifest, ShardId, Stripe};
 use zkpot_ledger::{Digest, Period};
 
 use crate::StorageError;
@@ -32,6 +32,22 @@ struct State {
     manifest_hashes: BTreeMap<ShardId, Digest>,
     /// The files that are damaged, or not durable yet. Their intact pieces are still served.
     unreliable: BTreeSet<ShardId>,
+}
+
+/// Why a shard cannot be read.
+pub(super) enum ReadError {
+    /// The file is missing or damaged, or lacks the requested bytes.
+    Invalid,
+    /// The file may be intact.
+    Transient,
+}
+
+type ReadResult<T> = Result<T, ReadError>;
+
+impl<E: Into<StorageError>> From<E> for ReadError {
+    fn from(error: E) -> Self {
+        if error.into().is_transient() { Self::Transient } else { Self::Invalid }
+    }
 }
 
 /// An open shard file.
@@ -65,59 +81,63 @@ impl ShardFiles {
         let mut state = self.state.lock();
         let (shards, known) = (self.list_all(), std::mem::take(&mut state.manifest_hashes));
         for &id in shards.difference(&state.unreliable.clone()) {
-            let hash = known.get(&id).copied().or_else(|| Some(self.open_file(id)?.manifest_hash));
+            let hash =
+                known.get(&id).copied().or_else(|| Some(self.open_file(id).ok()?.manifest_hash));
             state.manifest_hashes.extend(hash.map(|hash| (id, hash)));
         }
         state.manifest_hashes.iter().map(|(id, hash)| (*id, *hash)).collect()
     }
 
     /// Returns unverified bytes of a shard.
-    pub fn read_piece(&self, id: ShardId, offset: u64, length: usize) -> Option<Vec<u8>> {
-        let file = self.store.get_packs().open_shard_file(id.period, &format_name(id)).ok()??;
-        read_bytes(&*file, offset, Some(length).filter(|length| *length <= MAX_PIECE_LENGTH)?)
+    pub fn read_piece(&self, id: ShardId, offset: u64, length: usize) -> ReadResult<Vec<u8>> {
+        if length > MAX_PIECE_LENGTH {
+            return Err(ReadError::Invalid);
+        }
+        read_bytes(&*self.open_disk_file(id)?, offset, length)
     }
 
     /// Like [`Self::read_piece`], but it reports a piece that contradicts the file's manifest.
     pub fn read_checked_piece(&self, id: ShardId, offset: u64, length: usize) -> Option<Vec<u8>> {
-        let file = self.open_file(id);
+        let file = self.open_file(id).ok();
         let Some((manifest, file)) =
             file.and_then(|file| Some((self.load_manifest(id, &file)?, file)))
         else {
-            return self.read_piece(id, offset, length);
+            return self.read_piece(id, offset, length).ok();
         };
         let (stripe, ..) =
             manifest.iterate_stripes().find(|entry| (entry.1, entry.2) == (offset, length))?;
-        let piece = read_bytes(&*file.file, offset, length);
-        let piece = piece.filter(|piece| stripe.is_piece(id.index, piece));
-        if piece.is_none() {
-            self.report_damage(id);
-        }
-        piece
+        self.check_result(id, file.read_valid_piece(id, (stripe, offset, length)))
     }
 
     /// Returns the unverified encoding of the manifest.
     pub fn read_manifest_bytes(&self, id: ShardId) -> Option<Vec<u8>> {
-        self.open_file(id)?.read_manifest_bytes()
+        self.open_file(id).and_then(|file| file.read_manifest_bytes()).ok()
     }
 
-    /// Reads a whole file. Returns its manifest if it is intact, and otherwise reports it.
+    /// Reads a whole file. Returns its manifest if it is intact, and reports it if it is damaged.
     /// `pause_after` gets the length of each read, and returns `None` to interrupt.
     pub fn verify_shard(
         &self,
         id: ShardId,
         pause_after: impl Fn(u64) -> Option<()>,
     ) -> Option<Manifest> {
-        let manifest = self.open_file(id).and_then(|file| file.read_manifest(id));
-        let mut is_intact = manifest.is_some();
-        for (stripe, offset, length) in manifest.iter().flat_map(Manifest::iterate_stripes) {
-            let piece = self.read_piece(id, offset, length);
-            is_intact &= piece.is_some_and(|piece| stripe.is_piece(id.index, &piece));
+        let file = self.check_result(id, self.open_file(id))?;
+        let manifest = self.check_result(id, file.read_manifest(id))?;
+        for entry @ (.., length) in manifest.iterate_stripes() {
+            // Each piece opens the file again, so that a deletion is noticed.
+            let piece = self.open_file(id).and_then(|file| file.read_valid_piece(id, entry));
+            self.check_result(id, piece)?;
             pause_after(length as u64)?;
         }
-        if !is_intact {
+        Some(manifest)
+    }
+
+    /// Reports the shard unless `result` is a value or a transient failure.
+    fn check_result<T>(&self, id: ShardId, result: ReadResult<T>) -> Option<T> {
+        if matches!(result, Err(ReadError::Invalid)) {
             self.report_damage(id);
         }
-        manifest.filter(|_| is_intact)
+        result.ok()
     }
 
     /// Leaves the shard out of the inventories, so that it is written again.
@@ -158,38 +178,52 @@ impl ShardFiles {
         if let Some((_, cached)) = manifests.iter().find(|(hash, _)| *hash == file.manifest_hash) {
             return Some(Arc::clone(cached));
         }
-        let Some(manifest) = file.read_manifest(id).map(Arc::new) else {
-            self.report_damage(id);
-            return None;
-        };
+        let manifest = Arc::new(self.check_result(id, file.read_manifest(id))?);
         manifests.push_front((file.manifest_hash, Arc::clone(&manifest)));
         manifests.truncate(CACHED_MANIFEST_COUNT);
         Some(manifest)
     }
 
-    fn open_file(&self, id: ShardId) -> Option<ShardFile> {
-        let file = self.store.get_packs().open_shard_file(id.period, &format_name(id)).ok()??;
-        let trailer_offset = file.get_length().ok()?.checked_sub(TRAILER_LENGTH)?;
+    fn open_disk_file(&self, id: ShardId) -> ReadResult<Arc<dyn DiskFile>> {
+        let file = self.store.get_packs().open_shard_file(id.period, &format_name(id))?;
+        file.ok_or(ReadError::Invalid)
+    }
+
+    fn open_file(&self, id: ShardId) -> ReadResult<ShardFile> {
+        let file = self.open_disk_file(id)?;
+        let subtract = |offset: u64, length| offset.checked_sub(length).ok_or(ReadError::Invalid);
+        let trailer_offset = subtract(file.get_length()?, TRAILER_LENGTH)?;
         let trailer = read_bytes(&*file, trailer_offset, TRAILER_LENGTH as usize)?;
-        let (manifest_length, manifest_hash) = borsh::from_slice(&trailer).ok()?;
-        let manifest_offset = trailer_offset.checked_sub(manifest_length)?;
-        Some(ShardFile { file, manifest_offset, manifest_length, manifest_hash })
+        let (manifest_length, manifest_hash) = borsh::from_slice(&trailer)?;
+        let manifest_offset = subtract(trailer_offset, manifest_length)?;
+        Ok(ShardFile { file, manifest_offset, manifest_length, manifest_hash })
     }
 }
 
 impl ShardFile {
-    fn read_manifest_bytes(&self) -> Option<Vec<u8>> {
+    fn read_manifest_bytes(&self) -> ReadResult<Vec<u8>> {
         read_bytes(&*self.file, self.manifest_offset, self.manifest_length as usize)
     }
 
-    fn read_manifest(&self, id: ShardId) -> Option<Manifest> {
+    fn read_manifest(&self, id: ShardId) -> ReadResult<Manifest> {
         Manifest::decode(&self.read_manifest_bytes()?, id.period, id.code, self.manifest_hash)
+            .ok_or(ReadError::Invalid)
+    }
+
+    fn read_valid_piece(
+        &self,
+        id: ShardId,
+        (stripe, offset, length): (&Stripe, u64, usize),
+    ) -> ReadResult<Vec<u8>> {
+        let piece = read_bytes(&*self.file, offset, length)?;
+        stripe.is_piece(id.index, &piece).then_some(piece).ok_or(ReadError::Invalid)
     }
 }
 
-fn read_bytes(file: &dyn DiskFile, offset: u64, length: usize) -> Option<Vec<u8>> {
+fn read_bytes(file: &dyn DiskFile, offset: u64, length: usize) -> ReadResult<Vec<u8>> {
     let mut bytes = vec![0; length];
-    file.read_at(offset, &mut bytes).ok().map(|()| bytes)
+    file.read_at(offset, &mut bytes)?;
+    Ok(bytes)
 }
 
 fn format_name(id: ShardId) -> String {

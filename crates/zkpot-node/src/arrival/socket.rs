@@ -8,7 +8,7 @@ use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
-use parking_lot::Mutex;
+use parking_lot::{Mutex, MutexGuard};
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use tokio::time::timeout;
 use tokio_util::sync::CancellationToken;
@@ -46,6 +46,8 @@ struct InputState {
     notice: Option<(Notice, Timestamp)>,
     /// What the client has left of [`NOTICE_TIMEOUT`].
     notice_allowance: Duration,
+    /// When the last [stall](Activity::stalls) ended. A notice that was unread then counts from this time.
+    stall_end_time: Option<Timestamp>,
     /// The total time for which the task was idle before the input that it has read arrived.
     client_delay: Duration,
     /// Whether reading pauses until the replica has taken the client's earlier requests.
@@ -53,10 +55,9 @@ struct InputState {
 }
 
 impl InputState {
-    /// Counts the `delay` before input that arrived at `arrival`. Any delay beyond the allowance
+    /// Counts a `delay` of the client that ended at `arrival`. Any delay beyond the allowance
     /// postpones the notice, so a long upload that ends soon after the deadline is still on time.
-    fn charge_delay(&mut self, delay: Duration, arrival: Timestamp) {
-        self.client_delay += delay;
+    fn charge_notice(&mut self, delay: Duration, arrival: Timestamp) {
         let excess = delay.saturating_sub(self.notice_allowance);
         self.notice_allowance = self.notice_allowance.saturating_sub(delay);
         match &mut self.notice {
@@ -102,8 +103,9 @@ impl ClientSocket {
 
     /// Awaits `future`, which waits for the validator itself. Unread input stays pending meanwhile.
     pub async fn pause_reading<F: Future>(&self, future: F) -> F::Output {
-        self.input.lock().is_paused = true;
+        self.charge_stalls().is_paused = true;
         let output = future.await;
+        *self.activity.stalls.lock() = None;
         self.input.lock().is_paused = false;
         *self.activity.idle_start_time.lock() = None;
         output
@@ -128,26 +130,30 @@ impl ClientSocket {
     }
 
     /// Returns the client's total delay. That before unread input counts once the input is read.
-    fn get_client_delay(&self) -> Duration {
+    pub fn get_client_delay(&self) -> Duration {
         let idle_start_time = *self.activity.idle_start_time.lock();
         let idle_start_time = idle_start_time.filter(|_| !self.is_ready(PollFlags::IN));
         self.input.lock().client_delay
             + idle_start_time.map_or(Duration::ZERO, |time| time.elapsed())
     }
 
-    /// Notes that the input that has been read ends with `notice`, which replaces an earlier one.
-    pub fn set_notice(&self, notice: Option<Notice>) {
+    /// Charges the notice for the stalls so far, whenever their input arrived, and returns the locked state.
+    fn charge_stalls(&self) -> MutexGuard<'_, InputState> {
         let mut input = self.input.lock();
-        input.notice = notice.zip(input.last_read_time);
-        input.notice_allowance = NOTICE_TIMEOUT;
+        if let Some((duration, end_time)) = self.activity.stalls.lock().take() {
+            let end_time = subtract_age(self.clock.get_timestamp(), end_time.elapsed());
+            input.charge_notice(duration, end_time);
+            input.stall_end_time = Some(end_time);
+        }
+        input
     }
 
-    /// Ends the notice if the client's own long poll has taken a `duration` over [`NOTICE_TIMEOUT`]. Input
-    /// is not read meanwhile, so its pauses are not charged.
-    pub fn charge_long_poll(&self, duration: Duration) {
-        if duration > NOTICE_TIMEOUT {
-            self.set_notice(None);
-        }
+    /// Notes that the input that has been read ends with `notice`, which replaces an earlier one.
+    pub fn set_notice(&self, notice: Option<Notice>) {
+        let mut input = self.charge_stalls();
+        let times = input.last_read_time.into_iter().chain(input.stall_end_time);
+        input.notice = notice.zip(times.max_by_key(|time| time.monotonic));
+        input.notice_allowance = NOTICE_TIMEOUT;
     }
 
     pub fn has_notice(&self) -> bool {
@@ -157,9 +163,10 @@ impl ClientSocket {
     /// Returns when the request that has just been read arrived: with its notice, if `is_named`
     /// accepts that, and otherwise with its last byte.
     pub fn get_arrival_time(&self, is_named: impl FnOnce(Notice) -> bool) -> Timestamp {
-        let input = self.input.lock();
+        let input = self.charge_stalls();
         let notice = input.notice.filter(|(notice, _)| is_named(*notice));
-        notice.map(|(_, time)| time).or(input.last_read_time).expect("a request has been read")
+        let times = notice.map(|(_, time)| time).into_iter().chain(input.last_read_time);
+        times.min_by_key(|time| time.monotonic).expect("a request has been read")
     }
 
     /// Returns whether the kernel reports any of `flags`, an error or a hang-up.
@@ -170,7 +177,7 @@ impl ClientSocket {
 
     /// Reads without blocking, and not beyond the end of a sample. Returns the length.
     pub(super) fn read_input(&self, buffer: &mut [u8]) -> io::Result<usize> {
-        let mut input = self.input.lock();
+        let mut input = self.charge_stalls();
         let max_length =
             input.samples.front().map_or(usize::MAX, |sample| sample.0).min(buffer.len());
         let length = (&self.stream).read(&mut buffer[..max_length])?;
@@ -185,7 +192,9 @@ impl ClientSocket {
         if let Some(idle_start_time) = self.activity.idle_start_time.lock().take() {
             let idle_duration = idle_start_time.elapsed();
             let input_age = self.clock.get_timestamp().monotonic.saturating_sub(arrival.monotonic);
-            input.charge_delay(idle_duration.saturating_sub(input_age), arrival);
+            let delay = idle_duration.saturating_sub(input_age);
+            input.client_delay += delay;
+            input.charge_notice(delay, arrival);
         }
         input.samples.pop_front_if(|(unread_length, _)| *unread_length == 0);
         Ok(length)

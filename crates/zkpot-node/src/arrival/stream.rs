@@ -45,7 +45,10 @@ impl ClientStream {
                 _ => self.0.poll_write_ready(context),
             };
             let Poll::Ready(mut guard) = readiness? else {
-                socket.activity.state.lock().awaited_flags |= direction;
+                let is_output_full = direction == PollFlags::OUT && !socket.is_ready(direction);
+                let mut state = socket.activity.state.lock();
+                state.awaited_flags |= direction;
+                state.is_output_full |= is_output_full;
                 return Poll::Pending;
             };
             let Ok(result) = guard.try_io(|_| transfer(socket)) else { continue };

@@ -20,7 +20,7 @@ use zkpot_ledger::{BenchmarkDigest, PublicKey};
 use zkpot_model::Benchmark;
 
 use self::download::{Download, Request};
-use super::{BenchmarkStore, Inventory};
+use super::BenchmarkStore;
 use crate::transport::{BenchmarkDelivery, PeerMessage, Transport};
 
 /// Every chunk but the last has this length.
@@ -77,21 +77,30 @@ pub(crate) async fn exchange_benchmarks(
                 let Some((peer, message, _permit)) = delivery else { return };
                 exchange.handle_message(peer, message).await;
             }
-            Ok(()) = inventory.changed() => exchange.follow_inventory(&inventory.borrow()),
+            Ok(()) = inventory.changed() => exchange.follow_inventory().await,
             Some(digest) = wait_until_due => exchange.handle_timeout(digest),
         }
     }
 }
 
 impl Exchange {
-    fn follow_inventory(&mut self, inventory: &Inventory) {
-        let scheduled: BTreeSet<_> = inventory.scheduled.keys().copied().collect();
-        let needed = &(&scheduled | &inventory.required) - &inventory.refused;
-        let (stored, missing): (BTreeSet<_>, _) =
-            needed.into_iter().partition(|digest| inventory.contains_benchmark(*digest));
+    async fn follow_inventory(&mut self) {
+        let (scheduled, needed) = {
+            let inventory = self.store.inventory.borrow();
+            let scheduled: BTreeSet<_> = inventory.scheduled.keys().copied().collect();
+            let needed = &(&scheduled | &inventory.required) - &inventory.refused;
+            (scheduled, needed)
+        };
+        let look_up_files = |store: &BenchmarkStore| {
+            needed.into_iter().partition(|digest| store.contains_benchmark(*digest))
+        };
+        let (stored, missing): (BTreeSet<_>, _) = self.store.run_blocking(look_up_files).await;
         self.downloads.retain(|digest, _| missing.contains(digest));
+        let peer_count = self.transport.get_peer_names().len();
         for digest in missing {
-            self.downloads.entry(digest).or_insert_with(|| Download::new(Instant::now()));
+            self.downloads
+                .entry(digest)
+                .or_insert_with(|| Download::new(peer_count, Instant::now()));
         }
         let available = &scheduled & &stored;
         for digest in available.difference(&self.announced) {
@@ -102,18 +111,21 @@ impl Exchange {
 
     async fn handle_message(&mut self, peer: PublicKey, message: BenchmarkMessage) {
         match message {
-            BenchmarkMessage::Query(digest) if self.store.contains_benchmark(digest) => {
-                self.send_message(peer, BenchmarkMessage::Offer(digest));
+            BenchmarkMessage::Query(digest) => {
+                if self.store.run_blocking(move |store| store.contains_benchmark(digest)).await {
+                    self.send_message(peer, BenchmarkMessage::Offer(digest));
+                }
             }
-            BenchmarkMessage::Query(_) => {}
             BenchmarkMessage::Offer(digest) => {
                 let Some(download) = self.downloads.get_mut(&digest) else { return };
                 download.add_offer(peer, Instant::now());
             }
             BenchmarkMessage::ChunkRequest(digest, index) => {
-                let Some(path) = self.store.find_path(digest) else { return };
-                let chunk = spawn_blocking(move || read_chunk(&path, index)).await;
-                match chunk.unwrap_or_else(|error| Err(error.into())) {
+                let read = move |store: &BenchmarkStore| {
+                    Some(read_chunk(&store.find_path(digest)?, index))
+                };
+                let Some(chunk) = self.store.run_blocking(read).await else { return };
+                match chunk {
                     Ok(chunk) => {
                         self.send_message(peer, BenchmarkMessage::Chunk(digest, index, chunk));
                     }
@@ -167,7 +179,9 @@ impl Exchange {
 
     fn handle_timeout(&mut self, digest: BenchmarkDigest) {
         let Some(download) = self.downloads.get_mut(&digest) else { return };
-        match download.poll_request(Instant::now()) {
+        match download
+            .poll_request(Instant::now(), |peer| self.transport.is_receiving_catch_up(&peer))
+        {
             Some(Request::Query) => self.broadcast_message(BenchmarkMessage::Query(digest)),
             Some(Request::Chunk(peer, index)) => {
                 self.send_message(peer, BenchmarkMessage::ChunkRequest(digest, index));

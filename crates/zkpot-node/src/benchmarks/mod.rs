@@ -2,6 +2,7 @@
 
 mod cache;
 mod exchange;
+mod lookup;
 mod reading;
 mod schemas;
 
@@ -9,7 +10,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::io::{Seek, Write};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
+use std::time::Duration;
 use std::{fs, io};
 
 use parking_lot::Mutex;
@@ -24,14 +26,19 @@ use zkpot_proof::Verifier;
 
 use self::cache::VerifierCache;
 pub(crate) use self::exchange::{BenchmarkMessage, exchange_benchmarks};
+use self::lookup::FileSummary;
+pub(crate) use self::lookup::Lookup;
 use self::reading::{compute_file_digest, decode_benchmark, verify_checksum};
 pub(crate) use self::schemas::check_schema_benchmark;
 use crate::inbox::{Inbox, Input};
+use crate::storage::is_transient;
 use crate::supervisor::Supervisor;
 use crate::{NodeError, StorageError};
 
 /// Holds the files that are being written, so that a start need not list the stored benchmarks.
 const STAGING_DIRECTORY: &str = "staging";
+/// The pause after a transient failure of a load, which a waiting proof repeats at once.
+const LOAD_RETRY_INTERVAL: Duration = Duration::from_millis(100);
 
 /// Why a benchmark was not stored.
 #[derive(Debug, thiserror::Error)]
@@ -64,11 +71,22 @@ struct Inventory {
     historical: BTreeSet<BenchmarkDigest>,
     /// Those that a proof waits for.
     required: BTreeSet<BenchmarkDigest>,
+    /// The files that this process has stored. A look-up is outdated once it changes.
+    write_count: u64,
 }
 
 impl Inventory {
-    fn contains_benchmark(&self, digest: BenchmarkDigest) -> bool {
-        !self.unavailable.contains(&digest) && self.get_path(digest).exists()
+    /// Notes that a proof of `round` waits for the missing `digest`. Returns whether that is new.
+    fn mark_required(&mut self, digest: BenchmarkDigest, round: Round) -> bool {
+        // A file that the operator copies in meanwhile would wake no waiting proof.
+        self.unavailable.insert(digest);
+        let is_historical =
+            self.find_expected_schema(digest, round).is_none() && round < Round::MAX;
+        let is_refusal_lifted = is_historical && self.refused.contains(&digest);
+        if is_historical {
+            self.mark_historical(digest);
+        }
+        self.required.insert(digest) || is_refusal_lifted
     }
 
     /// Returns the schema that `digest` must have in `round`, unless its entry has left the schedule.
@@ -90,8 +108,8 @@ pub(crate) struct BenchmarkStore {
     staging_directory: PathBuf,
     inventory: watch::Sender<Inventory>,
     cache: Mutex<VerifierCache<Verifier>>,
-    /// The actual schemas of the scheduled benchmarks, as far as their files have been read.
-    stored_schemas: Mutex<BTreeMap<BenchmarkDigest, Digest>>,
+    /// Those of the scheduled benchmarks, as far as their files have been read.
+    summaries: Mutex<BTreeMap<BenchmarkDigest, FileSummary>>,
     /// Keeps concurrent jobs from loading one file several times.
     load_lock: Mutex<()>,
     /// Keeps an upload and a download from both storing one benchmark.
@@ -99,6 +117,7 @@ pub(crate) struct BenchmarkStore {
     /// Held while an upload or a download is in memory.
     upload_lock: Arc<tokio::sync::Mutex<()>>,
     damage_count: AtomicU64,
+    has_transient_failure: AtomicBool,
     inbox: Inbox,
     supervisor: Supervisor,
 }
@@ -114,18 +133,21 @@ impl BenchmarkStore {
             staging_directory,
             inventory: watch::Sender::new(inventory),
             cache: Mutex::new(VerifierCache::new()),
-            stored_schemas: Mutex::default(),
+            summaries: Mutex::default(),
             load_lock: Mutex::default(),
             import_lock: Mutex::default(),
             upload_lock: Arc::default(),
             damage_count: 0.into(),
+            has_transient_failure: false.into(),
             inbox,
             supervisor: supervisor.clone(),
         })
     }
 
+    /// It blocks, but holds no lock meanwhile.
     pub fn contains_benchmark(&self, digest: BenchmarkDigest) -> bool {
-        self.inventory.borrow().contains_benchmark(digest)
+        // In this order, a file that is not durable yet does not count.
+        self.get_path(digest).exists() && !self.inventory.borrow().unavailable.contains(&digest)
     }
 
     /// Returns the path of the benchmark's file if it is stored.
@@ -146,13 +168,16 @@ impl BenchmarkStore {
         Ok(self.index_by_schema(digest)?)
     }
 
+    /// Returns whether `digest` is stored, with the schema that it is scheduled with.
+    pub async fn is_stored(self: &Arc<Self>, digest: BenchmarkDigest) -> bool {
+        self.run_blocking(move |store| store.is_usable(digest, Round::MAX)).await
+    }
+
     /// Never ends for a benchmark that has another schema than it is scheduled with.
-    pub async fn wait_until_stored(&self, digest: BenchmarkDigest) {
+    pub async fn wait_until_stored(self: &Arc<Self>, digest: BenchmarkDigest) {
         let mut inventory = self.inventory.subscribe();
-        let stored = inventory.wait_for(|inventory| inventory.contains_benchmark(digest)).await;
-        drop(stored.expect("the store owns the sender"));
-        if !self.is_usable(digest, Round::MAX) {
-            std::future::pending().await
+        while !self.is_stored(digest).await {
+            inventory.changed().await.expect("the store owns the sender");
         }
     }
 
@@ -243,7 +268,10 @@ impl BenchmarkStore {
         }
         let create_content = |file: &fs::File| write_file(file).map(|()| Vec::new());
         self.write_benchmark(benchmark, create_content).map_err(|error| {
-            self.supervisor.report_failure(error);
+            match error.is_transient() {
+                true => tracing::warn!(%error, "cannot store a benchmark at present"),
+                false => self.supervisor.report_failure(error.into()),
+            }
             ImportError::WriteFailed
         })?;
         drop(guard);
@@ -263,21 +291,13 @@ impl BenchmarkStore {
         expected.is_none_or(|expected| expected == actual)
     }
 
-    /// Returns whether `digest` is stored, and `round` may use it.
+    /// Returns whether `digest` is stored, and `round` may use it. It blocks.
     pub fn is_usable(&self, digest: BenchmarkDigest, round: Round) -> bool {
         // The next load finds an unreadable file, and fetches it again.
         self.contains_benchmark(digest)
             && self
-                .read_schema_digest(digest)
-                .is_none_or(|actual| self.is_schema_permitted(digest, round, actual))
-    }
-
-    fn read_schema_digest(&self, digest: BenchmarkDigest) -> Option<Digest> {
-        let cached = self.stored_schemas.lock().get(&digest).copied();
-        cached.or_else(|| {
-            let (schema, _) = schemas::read_preamble(&self.get_path(digest)).ok()?;
-            Some(*self.stored_schemas.lock().entry(digest).or_insert(Digest(schema.get_digest())))
-        })
+                .read_summary(digest)
+                .is_none_or(|actual| self.is_schema_permitted(digest, round, actual.schema_digest))
     }
 
     /// Checks that an earlier round needs `benchmark`, or that it has the schema `expected`, by
@@ -322,19 +342,29 @@ impl BenchmarkStore {
     }
 
     /// Reads the file of `digest` even if it is cached, and returns its length if its checksum is right.
-    /// Otherwise the benchmark is fetched again.
-    pub fn verify_file(&self, digest: BenchmarkDigest) -> Option<u64> {
+    /// Otherwise the benchmark is fetched again. Only a transient failure is an error.
+    pub fn verify_file(&self, digest: BenchmarkDigest) -> Result<Option<u64>, StorageError> {
         if self.inventory.borrow().unavailable.contains(&digest) {
-            return None;
+            return Ok(None);
         }
-        let result = fs::File::open(self.get_path(digest))
-            .and_then(|file| verify_checksum(&file))
-            .inspect_err(|error| {
+        match fs::File::open(self.get_path(digest)).and_then(|file| verify_checksum(&file)) {
+            Ok(length) => {
+                self.repair_schema_index(digest);
+                Ok(Some(length))
+            }
+            Err(error) if is_transient(&error) => Err(error.into()),
+            Err(error) => {
                 tracing::error!(%digest, %error, "cannot read a stored benchmark");
                 self.damage_count.fetch_add(1, Ordering::Relaxed);
                 self.refetch_benchmark(digest);
-            });
-        result.ok().inspect(|_| self.repair_schema_index(digest))
+                Ok(None)
+            }
+        }
+    }
+
+    /// Returns whether a load has failed without any damage since the last call.
+    pub fn take_transient_failure(&self) -> bool {
+        self.has_transient_failure.swap(false, Ordering::Relaxed)
     }
 
     /// Returns how many damaged files this store has found since the last call.
@@ -345,6 +375,7 @@ impl BenchmarkStore {
     /// Fetches the scheduled benchmarks whose files have been deleted.
     pub fn fetch_deleted_files(&self) -> io::Result<()> {
         self.create_staging_directory()?;
+        self.update_summaries();
         self.inventory.send_modify(|_| {});
         Ok(())
     }
@@ -359,9 +390,15 @@ impl BenchmarkStore {
     }
 
     fn read_or_fetch(&self, digest: BenchmarkDigest) -> Option<Benchmark> {
-        match Benchmark::read_file(&self.get_path(digest)) {
+        match Benchmark::read_file(&self.get_path(digest)).map_err(StorageError::File) {
             Ok(benchmark) if benchmark.get_digest() == digest.0 => return Some(benchmark),
             Ok(_) => tracing::error!(%digest, "a stored benchmark has another digest"),
+            Err(error) if error.is_transient() => {
+                tracing::warn!(%error, "cannot read a stored benchmark at present");
+                self.has_transient_failure.store(true, Ordering::Relaxed);
+                std::thread::sleep(LOAD_RETRY_INTERVAL);
+                return None;
+            }
             Err(error) => tracing::error!(%error, "cannot read a stored benchmark"),
         }
         self.damage_count.fetch_add(1, Ordering::Relaxed);
@@ -383,12 +420,15 @@ impl BenchmarkStore {
     /// and one that has been scheduled again.
     pub fn remove_holdout(&self, digest: BenchmarkDigest) -> io::Result<u64> {
         let (_guard, path) = (self.import_lock.lock(), self.get_path(digest));
-        if schemas::read_preamble(&path).is_ok_and(|(_, salt)| salt == Benchmark::PUBLIC_SALT)
-            || self.inventory.borrow().scheduled.contains_key(&digest)
-        {
+        let is_public = match schemas::read_preamble(&path) {
+            Err(error) if is_transient(&error) => return Err(error),
+            result => result.is_ok_and(|preamble| preamble.salt == Benchmark::PUBLIC_SALT),
+        };
+        if is_public || self.inventory.borrow().scheduled.contains_key(&digest) {
             return Ok(0);
         }
         self.cache.lock().remove_entry(digest);
+        self.summaries.lock().remove(&digest);
         self.inventory.send_if_modified(|inventory| {
             inventory.unavailable.remove(&digest);
             inventory.required.remove(&digest)
@@ -419,7 +459,7 @@ impl BenchmarkStore {
                 schemas.insert(entry.first_round, newest.get_benchmark_schema(&entry));
             }
         }
-        self.stored_schemas.lock().retain(|digest, _| scheduled.contains_key(digest));
+        self.summaries.lock().retain(|digest, _| scheduled.contains_key(digest));
         self.inventory.send_if_modified(|inventory| {
             inventory.refused.retain(|digest| {
                 scheduled
@@ -432,7 +472,7 @@ impl BenchmarkStore {
     }
 
     /// Tells the replica whether it may vote for the release `id` of the benchmark `digest`.
-    pub fn send_verdict(&self, id: TransactionId, digest: BenchmarkDigest) {
+    fn send_verdict(&self, id: TransactionId, digest: BenchmarkDigest) {
         let is_stored = self.contains_benchmark(digest);
         let is_valid = is_stored && self.is_usable(digest, Round::MAX);
         let verdict = if is_valid { Verdict::Valid } else { Verdict::BenchmarkUnavailable };
@@ -444,25 +484,20 @@ impl BenchmarkStore {
 
     /// Fetches the benchmark of a waiting proof of `round`, and tells the replica once it is stored.
     pub fn require_benchmark(&self, digest: BenchmarkDigest, round: Round) {
-        let mut is_stored = false;
-        self.inventory.send_if_modified(|inventory| {
-            is_stored = inventory.contains_benchmark(digest);
-            if is_stored {
-                return false;
+        loop {
+            let write_count = self.inventory.borrow().write_count;
+            if self.contains_benchmark(digest) {
+                // It was stored meanwhile, and that event may have overtaken the proof's verdict.
+                return self.inbox.send_event(Event::BenchmarkAvailable(digest));
             }
-            // A file that the operator copies in meanwhile would wake no waiting proof.
-            inventory.unavailable.insert(digest);
-            let is_historical =
-                inventory.find_expected_schema(digest, round).is_none() && round < Round::MAX;
-            let is_refusal_lifted = is_historical && inventory.refused.contains(&digest);
-            if is_historical {
-                inventory.mark_historical(digest);
+            let mut is_current = false;
+            self.inventory.send_if_modified(|inventory| {
+                is_current = write_count == inventory.write_count;
+                is_current && inventory.mark_required(digest, round)
+            });
+            if is_current {
+                return;
             }
-            inventory.required.insert(digest) || is_refusal_lifted
-        });
-        if is_stored {
-            // It was stored meanwhile, and that event may have overtaken the proof's verdict.
-            self.inbox.send_event(Event::BenchmarkAvailable(digest));
         }
     }
 
@@ -480,7 +515,7 @@ impl BenchmarkStore {
         &self,
         benchmark: &Benchmark,
         create_content: impl Fn(&fs::File) -> io::Result<Vec<u8>>,
-    ) -> Result<(), NodeError> {
+    ) -> Result<(), StorageError> {
         let digest = BenchmarkDigest(benchmark.get_digest());
         // The file's name is visible before it is durable.
         self.inventory.send_if_modified(|inventory| inventory.unavailable.insert(digest));
@@ -492,8 +527,11 @@ impl BenchmarkStore {
             .and_then(|()| self.sync_directory())
             .map_err(StorageError::Io)?;
         tracing::info!(%digest, row_count = benchmark.get_row_count(), "stored a benchmark");
-        self.stored_schemas.lock().remove(&digest);
+        let schema_digest = Digest(benchmark.get_schema().get_digest());
+        let summary = FileSummary { schema_digest, row_count: benchmark.get_row_count() };
+        self.summaries.lock().insert(digest, summary);
         self.inventory.send_modify(|inventory| {
+            inventory.write_count += 1;
             inventory.historical.remove(&digest);
             inventory.unavailable.remove(&digest);
             inventory.required.remove(&digest);

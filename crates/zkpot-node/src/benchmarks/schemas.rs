@@ -9,6 +9,7 @@ use zkpot_files::{Access, IfExists, create_directory, write_atomically};
 use zkpot_ledger::{BenchmarkDigest, Digest};
 use zkpot_model::{Benchmark, FeatureSchema};
 
+use super::lookup::FileSummary;
 use super::{BenchmarkStore, ImportError};
 use crate::StorageError;
 
@@ -26,8 +27,8 @@ impl BenchmarkStore {
     /// Indexes the stored benchmark `digest` under its schema, unless it is a holdout. It blocks.
     pub fn index_by_schema(&self, digest: BenchmarkDigest) -> Result<(), StorageError> {
         let _guard = self.import_lock.lock();
-        let (schema, salt) = read_preamble(&self.get_path(digest)).map_err(StorageError::Io)?;
-        let schema_digest = Digest(schema.get_digest());
+        let Preamble { salt, summary: FileSummary { schema_digest, .. } } =
+            read_preamble(&self.get_path(digest))?;
         if salt != Benchmark::PUBLIC_SALT
             || self.find_schema_benchmark(schema_digest) == Some(digest)
         {
@@ -42,8 +43,8 @@ impl BenchmarkStore {
 
     /// Likewise indexes `digest`, unless its schema has a benchmark already.
     pub(super) fn repair_schema_index(&self, digest: BenchmarkDigest) {
-        let Ok((schema, _)) = read_preamble(&self.get_path(digest)) else { return };
-        if self.find_schema_benchmark(Digest(schema.get_digest())).is_none()
+        let Ok(Preamble { summary, .. }) = read_preamble(&self.get_path(digest)) else { return };
+        if self.find_schema_benchmark(summary.schema_digest).is_none()
             && let Err(error) = self.index_by_schema(digest)
         {
             // The next check of the file repeats it.
@@ -56,12 +57,19 @@ impl BenchmarkStore {
     }
 }
 
-/// Returns the schema and the salt of a benchmark file. Its rows may take a gigabyte to decode.
-pub(super) fn read_preamble(path: &Path) -> io::Result<(FeatureSchema, [u8; 32])> {
+/// What precedes the rows of a benchmark file, which may take a gigabyte to decode.
+pub(super) struct Preamble {
+    pub salt: [u8; 32],
+    pub summary: FileSummary,
+}
+
+pub(super) fn read_preamble(path: &Path) -> io::Result<Preamble> {
     let mut file = io::BufReader::new(fs::File::open(path)?);
-    let (_magic, _version, schema, salt): ([u8; 8], u32, _, _) =
+    let (_magic, _version, schema, salt, value_count): ([u8; 8], u32, FeatureSchema, _, u32) =
         BorshDeserialize::deserialize_reader(&mut file)?;
-    Ok((schema, salt))
+    let row_count = value_count as usize / schema.get_feature_count();
+    let summary = FileSummary { schema_digest: Digest(schema.get_digest()), row_count };
+    Ok(Preamble { salt, summary })
 }
 
 /// Returns the schema of the unscheduled `benchmark`, which must be public and have the

@@ -8,7 +8,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
-use zkpot_consensus::{MAX_TRANSACTIONS_PER_REQUEST, Message};
+use zkpot_consensus::{HistoryPage, MAX_TRANSACTIONS_PER_REQUEST, Message};
 use zkpot_ledger::{
     ACTIVATION_DELAY, Body, ChangeResult, Committee, Configuration, ConfigurationTransition,
     Ed25519, FinalRecord, Outcome, Record, RecordHash, Round, Transaction, TransactionId,
@@ -28,11 +28,7 @@ impl Repairer {
     pub(super) fn repair_round(&mut self, round: Round) -> Option<(Record, u64)> {
         let record = match self.read_record(round) {
             Ok(record) => record?,
-            Err(error) => {
-                report_damage(&error, &self.metrics);
-                let configuration = self.load_configuration(round)?;
-                self.replace_record(round, configuration)?.0
-            }
+            Err(error) => self.repair_record(round, &error)?,
         };
         let (mut damaged_ids, mut first_error) = (BTreeSet::new(), None);
         let mut length = borsh::object_length(&record).ok()?;
@@ -49,7 +45,7 @@ impl Repairer {
                 Err(error @ StorageError::DamagedLog { .. }) => error,
                 Err(StorageError::PrunedProof { .. }) => continue,
                 Err(error) => {
-                    report_damage(&error, &self.metrics);
+                    self.report_failure(&error);
                     return None;
                 }
             };
@@ -72,14 +68,26 @@ impl Repairer {
             && let Err(error) =
                 self.store.read_transition::<ConfigurationTransition>(activation_round)
         {
-            report_damage(&error, &self.metrics);
-            let configuration = self.load_configuration(round)?;
-            self.replace_record(round, configuration)?;
+            self.repair_record(round, &error)?;
         }
         let result = self.store.get_packs().verify_round(round).and_then(|length| {
             Ok(self.store.read_record(round)?.map(|stored| (stored.record, length)))
         });
-        result.inspect_err(|error| report_damage(error, &self.metrics)).ok()?
+        result.inspect_err(|error| self.report_failure(error)).ok()?
+    }
+
+    /// Writes the record of `round` again, unless the read failed with a transient `error`.
+    fn repair_record(&mut self, round: Round, error: &StorageError) -> Option<Record> {
+        self.report_failure(error);
+        if error.is_transient() {
+            return None;
+        }
+        // After an adopted state, the backfill of the earlier configurations may need this record.
+        let configuration = match self.store.list_activation_rounds_after(0) {
+            Some(_) => self.load_configuration(round)?,
+            None => self.fetch_configuration(round)?,
+        };
+        Some(self.replace_record(round, configuration)?.0)
     }
 
     /// Returns the record of `round` if all that was written with it is intact too.
@@ -107,11 +115,27 @@ impl Repairer {
                     break;
                 }
                 Err(StorageError::DamagedIndex(_)) => return None,
+                Err(error) if error.is_transient() => return None,
                 Err(_) => damaged_rounds.push(activation_round - ACTIVATION_DELAY),
             }
         }
         (damaged_rounds.into_iter().rev())
             .try_fold(configuration, |parent, round| self.replace_record(round, parent)?.1)
+    }
+
+    /// Returns a peer's copy of the configuration that the header of `round` names.
+    fn fetch_configuration(&mut self, round: Round) -> Option<Arc<Configuration>> {
+        let record_hash = self.find_record_hash(round)?;
+        self.ask_peers(Message::HistoryRequest(round, round), |reply| {
+            let Message::History(page) = reply else { return None };
+            let HistoryPage { records, configurations } = borsh::from_slice(&page).ok()?;
+            let header = &records.first()?.record.header;
+            // The configuration of the first record precedes any other.
+            let configuration = Configuration::try_from(configurations.into_iter().next()?).ok()?;
+            (header.compute_hash() == record_hash
+                && configuration.get_hash() == header.configuration_hash)
+                .then(|| Arc::new(configuration))
+        })
     }
 
     /// Writes the record of `round` again, and returns it with the configuration that it schedules.

@@ -28,7 +28,8 @@ impl RepairMailbox {
     /// Keeps a copy of `message` if it may be the awaited reply. The replica gets it too, and
     /// ignores what it does not lack.
     pub fn offer_message(&self, peer: PublicKey, message: &Message) {
-        if matches!(message, Message::Records(_) | Message::Transactions(..)) {
+        if matches!(message, Message::Records(_) | Message::Transactions(..) | Message::History(_))
+        {
             let mut state = self.state.lock();
             if state.awaited_peer.take_if(|awaited_peer| *awaited_peer == peer).is_some() {
                 state.reply = Some(message.clone());

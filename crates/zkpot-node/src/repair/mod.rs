@@ -81,6 +81,8 @@ struct Repairer {
     shard_damage_count: u64,
     /// Whether a damaged state or benchmark requires a scrub after the current one.
     has_file_damage: bool,
+    /// Whether a read has failed without any damage since the scrub began its current round.
+    has_transient_failure: bool,
 }
 
 /// Starts the thread, which runs until [`RepairMailbox::request_stop`].
@@ -104,6 +106,7 @@ pub(crate) fn start_repairer(
         later_benchmark_index: 0,
         shard_damage_count: 0,
         has_file_damage: false,
+        has_transient_failure: false,
         settings,
     };
     supervisor.spawn_thread("storage-repair", move || {
@@ -113,6 +116,10 @@ pub(crate) fn start_repairer(
             pause = match repairer.run_step() {
                 Err(_) if repairer.mailbox.is_stopped() => break,
                 Err(StorageError::DamagedIndex(_)) => POLL_INTERVAL,
+                Err(error) if error.is_transient() => {
+                    repairer.report_failure(&error);
+                    POLL_INTERVAL
+                }
                 result => result?,
             };
         }
@@ -131,6 +138,9 @@ impl Repairer {
             self.workers.retry_confirmations();
             self.archive.request_scrub();
             self.start_scrub();
+        }
+        if self.store.take_transient_failure() | self.benchmarks.take_transient_failure() {
+            self.workers.retry_confirmations();
         }
         let file_damage_count =
             self.benchmarks.take_damage_count() + self.states.take_damage_count();
@@ -171,7 +181,7 @@ impl Repairer {
         if self.remaining_round_count == 0 {
             return Ok(POLL_INTERVAL);
         }
-        let length = self.scrub_next_round();
+        let Some(length) = self.scrub_next_round() else { return Ok(POLL_INTERVAL) };
         Ok(Duration::from_secs_f64(length as f64 / SCRUB_BYTES_PER_SECOND))
     }
 
@@ -181,10 +191,20 @@ impl Repairer {
         (self.remaining_round_count, self.scrubbed_benchmark) = (self.last_scrub_round, None);
     }
 
-    /// Returns the number of bytes that were read.
-    fn scrub_next_round(&mut self) -> u64 {
-        self.scrubbed_round = self.scrubbed_round % self.last_scrub_round + 1;
-        let length = self.check_round(self.scrubbed_round);
+    fn report_failure(&mut self, error: &StorageError) {
+        self.has_transient_failure |= error.is_transient();
+        report_damage(error, &self.metrics);
+    }
+
+    /// Returns the number of bytes that were read, or `None` if the round must be read again.
+    fn scrub_next_round(&mut self) -> Option<u64> {
+        let round = self.scrubbed_round % self.last_scrub_round + 1;
+        self.has_transient_failure = false;
+        let length = self.check_round(round);
+        if length.is_none() && self.has_transient_failure {
+            return None;
+        }
+        self.scrubbed_round = round;
         if length.is_none() && self.suspected_rounds.insert(self.scrubbed_round) {
             self.metrics.damaged_rounds.inc();
         }
@@ -192,7 +212,7 @@ impl Repairer {
         if self.remaining_round_count == 0 {
             self.metrics.scrubs.inc();
         }
-        length.unwrap_or(0)
+        Some(length.unwrap_or(0))
     }
 
     fn repair_suspected_rounds(&mut self) {
@@ -248,7 +268,9 @@ impl Repairer {
             // No backfill has fetched it, so its absence is no failed read.
             self.benchmarks.require_benchmark(digest, round);
         }
-        let benchmark_length = self.benchmarks.verify_file(digest).or_else(|| {
+        let result = self.benchmarks.verify_file(digest);
+        let benchmark_length = result.inspect_err(|error| self.report_failure(error)).ok()?;
+        let benchmark_length = benchmark_length.or_else(|| {
             // Peers with a shorter retention time have only shards. A public benchmark has them too
             // if it was a holdout in another round.
             self.archive.repair_holdout(digest)?;
@@ -273,7 +295,7 @@ impl Repairer {
         let (next, later) = digests.split_at(digests.len().min(HEAD_BENCHMARK_COUNT));
         self.later_benchmark_index = (self.later_benchmark_index + 1) % later.len().max(1);
         for digest in next.iter().chain(later.get(self.later_benchmark_index)) {
-            self.benchmarks.verify_file(*digest);
+            self.benchmarks.verify_file(*digest)?;
         }
         match self.store.is_head_intact() {
             Ok(true) => {}

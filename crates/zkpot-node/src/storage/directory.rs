@@ -9,11 +9,11 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use zkpot_files::{Access, FileFormat, IfExists, create_directory};
 use zkpot_ledger::{ConfigurationHash, PublicKey, SecretKey};
 
-use super::StorageError;
 use super::disk::{DiskFile, SegmentedFile, open_file};
 use super::frame_tag::FrameKey;
 use super::origin::{ORIGIN_FILE, Origin, OriginFile};
 use super::packs::DiskDirectory;
+use super::{StorageError, is_transient};
 
 const SEGMENT_LENGTH: u64 = 1 << 30;
 const LOG_DIRECTORY: &str = "log";
@@ -121,8 +121,10 @@ impl IdentityFile {
     /// Writes the file again unless it is intact, and returns whether it did.
     pub fn repair_file(&self) -> io::Result<bool> {
         let expected = self.identity.encode_file();
-        if fs::read(&self.path).is_ok_and(|actual| actual == expected) {
-            return Ok(false);
+        match fs::read(&self.path) {
+            Ok(actual) if actual == expected => return Ok(false),
+            Err(error) if is_transient(&error) => return Err(error),
+            _ => {}
         }
         // A replacement by renaming would not be locked.
         let file = open_file(&self.path)?;

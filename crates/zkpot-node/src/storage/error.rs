@@ -3,7 +3,7 @@
 use std::io;
 use std::path::PathBuf;
 
-use zkpot_files::FileError;
+use zkpot_files::{FileError, FileErrorKind};
 use zkpot_ledger::{ConfigurationHash, PublicKey, Round};
 
 /// Why the data directory cannot be used.
@@ -38,7 +38,28 @@ pub enum StorageError {
     ExtendedLog { expected: u64, actual: u64 },
 }
 
+/// Returns whether an operation failed for lack of a resource, which says nothing about the file.
+pub(crate) fn is_transient(error: &io::Error) -> bool {
+    use libc::{EAGAIN, EINTR, EMFILE, ENFILE, ENOBUFS, ETIMEDOUT};
+    // `tempfile` appends the path to an error, which hides its number.
+    let message = error.to_string();
+    let has_number =
+        |number| message.starts_with(&io::Error::from_raw_os_error(number).to_string());
+    error.kind() == io::ErrorKind::OutOfMemory
+        || [EMFILE, ENFILE, ENOBUFS, EAGAIN, EINTR, ETIMEDOUT].into_iter().any(has_number)
+}
+
 impl StorageError {
+    /// Returns whether the operation may succeed later without any repair.
+    pub(crate) fn is_transient(&self) -> bool {
+        match self {
+            Self::Io(error) | Self::File(FileError { kind: FileErrorKind::Io(error), .. }) => {
+                is_transient(error)
+            }
+            _ => false,
+        }
+    }
+
     pub(super) fn describe_damage(offset: u64, cause: impl ToString) -> Self {
         Self::DamagedLog { offset, cause: cause.to_string() }
     }

@@ -14,6 +14,7 @@ use super::StorageError;
 use super::disk::DiskFile;
 use super::frame_tag::{FrameKey, TAG_LENGTH, TAG_PREFIX};
 use super::log::{FRAME_HEADER_LENGTH, Frame, Key, compute_checksum, ignore_damage};
+use super::replay::is_decodable;
 
 const MAX_ITEM_HEADER_LENGTH: usize = 1 + size_of::<(Round, TransactionId)>() + size_of::<u32>();
 const TAGGED_HEADER_LENGTH: usize = FRAME_HEADER_LENGTH + TAG_LENGTH;
@@ -108,6 +109,13 @@ impl<'a> FrameReader<'a> {
         Ok(None)
     }
 
+    /// Returns whether `range` begins with a frame that has no tag, or with damage.
+    pub fn lacks_tag(&mut self, range: Range<u64>) -> io::Result<bool> {
+        let header = self.read_prefix(range.clone(), TAGGED_HEADER_LENGTH)?.unwrap_or_default();
+        let payload = header.get(FRAME_HEADER_LENGTH..).unwrap_or_default();
+        Ok(!range.is_empty() && !payload.starts_with(&TAG_PREFIX))
+    }
+
     /// Returns whether no sector or segment of `range` is lost.
     pub fn is_readable(&mut self, Range { start, end }: Range<u64>) -> io::Result<bool> {
         for offset in (start..end).step_by(SEARCH_CHUNK_LENGTH) {
@@ -144,7 +152,8 @@ impl<'a> FrameReader<'a> {
     /// match at the end of no item, as it would if only the length were damaged.
     ///
     /// A damaged item header could lead to a match within a value. So a match is the end only if it
-    /// is the only one, and the length points to neither a valid frame nor the end of a committed range.
+    /// is the only one, every value before it decodes, and the length points to neither a valid frame
+    /// nor the end of a committed range.
     fn skip_untagged_frame(
         &mut self,
         Range { start, end }: Range<u64>,
@@ -178,7 +187,12 @@ impl<'a> FrameReader<'a> {
         }
         let is_length_damaged = is_committed
             && (frame_end > end || (frame_end < end && self.read_frame(frame_end..end)?.is_none()));
-        Ok(matching_end.filter(|_| is_length_damaged))
+        let Some(matching_end) = matching_end.filter(|_| is_length_damaged) else {
+            return Ok(None);
+        };
+        let frame = ignore_damage(Frame::read_unchecked(self.file, start..matching_end).map(Some))?;
+        let items = frame.as_ref().and_then(|frame| frame.parse_items(start).ok());
+        Ok(items.filter(|items| items.iter().all(is_decodable)).map(|_| matching_end))
     }
 
     /// Returns the end of the item at `start`, if that is the start of one which fits into `range`.

@@ -18,7 +18,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use parking_lot::{MappedRwLockReadGuard, Mutex, RwLock, RwLockReadGuard};
+use parking_lot::{Mutex, RwLock};
 use redb::{
     BackendError, CompactionMode, Database, ReadOnlyTable, ReadableDatabase, ReadableTable,
     TableDefinition,
@@ -35,12 +35,13 @@ use super::pruning::PruningState;
 const CACHE_LENGTH: usize = 8 << 20;
 /// A file is compacted once it exceeds this many bytes, and this multiple of its values' length.
 const COMPACTION_THRESHOLD: (u64, u64) = (4 << 20, 8);
-const OPEN_DATABASE: &str = "the database is open until the index is dropped";
 /// Keyed by round first, so that new rounds go to the end of the tree.
 const TABLE: TableDefinition<(Round, u8), &[u8]> = TableDefinition::new("index");
 
 /// The kind of a value. The discriminants are part of the storage format.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, strum::FromRepr, strum::IntoStaticStr)]
+#[derive(BorshSerialize, BorshDeserialize)]
+#[borsh(use_discriminant = true)]
 #[strum(serialize_all = "snake_case")]
 #[repr(u8)]
 pub(super) enum Kind {
@@ -55,6 +56,9 @@ pub(super) enum Kind {
 
 /// The stored transactions of one final round.
 pub(super) type TransactionLocations = BTreeMap<TransactionId, Location>;
+
+/// Keys with their encoded values.
+pub(super) type Entries = Vec<((Round, Kind), Vec<u8>)>;
 
 /// The history that a commit adds to the index.
 #[derive(Clone, Default)]
@@ -105,7 +109,7 @@ pub(super) fn decode_coverage(reader: &mut impl io::Read) -> io::Result<HistoryC
 }
 
 pub(super) struct Index {
-    /// `None` only during `open` and `drop`. Only a compaction locks it for writing.
+    /// `None` after a panic in [`Self::change_database`], which locks it for writing.
     database: RwLock<Option<Database>>,
     file: Arc<dyn DiskFile>,
     is_damaged: Arc<AtomicBool>,
@@ -120,9 +124,12 @@ impl Index {
         let backend = Backend { file: Arc::clone(&file), is_damaged: Arc::clone(&is_damaged) };
         let (database, last_read_transactions) = Default::default();
         let index = Self { database, file, is_damaged, last_read_transactions };
-        *index.database.write() = Some(index.guard_redb(|| {
-            Ok(Database::builder().set_cache_size(CACHE_LENGTH).create_with_backend(backend)?)
-        })?);
+        index.change_database(|database| {
+            *database = Some(
+                Database::builder().set_cache_size(CACHE_LENGTH).create_with_backend(backend)?,
+            );
+            Ok(())
+        })?;
         Ok(index)
     }
 
@@ -185,6 +192,31 @@ impl Index {
             }
             Ok(())
         })
+    }
+
+    /// Returns all entries of `rounds`.
+    pub fn read_entries(&self, rounds: RangeInclusive<Round>) -> Result<Entries, StorageError> {
+        let check_entry = |key @ (round, kind), stored: &[u8]| {
+            Some(((round, Kind::from_repr(kind)?), verify_entry(key, stored)?.to_vec()))
+        };
+        self.read_table(|table| {
+            let mut entries = Vec::new();
+            for entry in table.range(get_key_range(rounds))? {
+                let (key, stored) = entry?;
+                let entry = check_entry(key.value(), stored.value());
+                entries.push(
+                    entry.ok_or_else(|| {
+                        redb::Error::Corrupted("a checksum does not match".into())
+                    })?,
+                );
+            }
+            Ok(entries)
+        })
+    }
+
+    /// Atomically stores a result of [`Self::read_entries`].
+    pub fn insert_entries(&self, entries: Entries) -> Result<(), StorageError> {
+        if entries.is_empty() { Ok(()) } else { self.commit_transaction(entries, None) }
     }
 
     /// Returns a value that has been committed.
@@ -253,20 +285,20 @@ impl Index {
 
     /// Shortens the file. Reads wait meanwhile.
     pub fn compact_file(&self) -> Result<(), StorageError> {
-        let mut database = self.database.write();
-        let database = database.as_mut().expect(OPEN_DATABASE);
-        let compact = || Ok(database.compact(CompactionMode::Maximum).map(drop)?);
-        self.guard_redb(|| invalidate_on_panic(&self.file, compact))
+        self.change_database(|database| {
+            let database = database.as_mut().ok_or(redb::Error::PreviousIo)?;
+            Ok(database.compact(CompactionMode::Maximum).map(drop)?)
+        })
     }
 
     fn commit_transaction(
         &self,
-        values: Vec<((Round, Kind), Vec<u8>)>,
+        values: Entries,
         removed_rounds: Option<RangeInclusive<Round>>,
     ) -> Result<(), StorageError> {
-        self.guard_redb(|| {
-            let database = self.get_database();
-            let mut transaction = database.begin_write()?;
+        self.change_database(move |database| {
+            let mut transaction =
+                database.as_ref().ok_or(redb::Error::PreviousIo)?.begin_write()?;
             // A two-phase commit with the allocator state: no start scans the file.
             transaction.set_quick_repair(true);
             let mut table = transaction.open_table(TABLE)?;
@@ -279,7 +311,7 @@ impl Index {
                 table.insert(key, &value[..])?;
             }
             drop(table);
-            Ok(invalidate_on_panic(&self.file, || transaction.commit())?)
+            Ok(transaction.commit()?)
         })?;
         *self.last_read_transactions.lock() = None;
         Ok(())
@@ -304,10 +336,31 @@ impl Index {
         &self,
         read: impl FnOnce(ReadOnlyTable<(Round, u8), &[u8]>) -> Result<T, redb::Error>,
     ) -> Result<T, StorageError> {
-        self.guard_redb(|| match self.get_database().begin_read()?.open_table(TABLE) {
-            Ok(table) => read(table),
-            Err(redb::TableError::TableDoesNotExist(_)) => Ok(T::default()),
-            Err(error) => Err(error.into()),
+        let database = self.database.read();
+        self.guard_redb(|| {
+            match database.as_ref().ok_or(redb::Error::PreviousIo)?.begin_read()?.open_table(TABLE)
+            {
+                Ok(table) => read(table),
+                Err(redb::TableError::TableDoesNotExist(_)) => Ok(T::default()),
+                Err(error) => Err(error.into()),
+            }
+        })
+    }
+
+    /// Runs `change`, which may write. Reads wait meanwhile, because a panic leaves redb locked.
+    fn change_database(
+        &self,
+        change: impl FnOnce(&mut Option<Database>) -> Result<(), redb::Error> + Send + 'static,
+    ) -> Result<(), StorageError> {
+        let mut slot = self.database.write();
+        self.guard_redb(|| {
+            let mut database = slot.take();
+            let outcome =
+                invalidate_on_panic(&*self.file, move || (change(&mut database), database));
+            let (result, database) = (outcome.map_err(redb::Error::Io)?)
+                .ok_or_else(|| redb::Error::Corrupted("redb panicked".into()))?;
+            *slot = database;
+            result
         })
     }
 
@@ -334,12 +387,6 @@ impl Index {
         self.is_damaged.store(true, Ordering::SeqCst);
         StorageError::DamagedIndex(cause.to_string())
     }
-
-    fn get_database(&self) -> MappedRwLockReadGuard<'_, Database> {
-        RwLockReadGuard::map(self.database.read(), |database| {
-            database.as_ref().expect(OPEN_DATABASE)
-        })
-    }
 }
 
 fn get_key_range(rounds: RangeInclusive<Round>) -> RangeInclusive<(Round, u8)> {
@@ -348,20 +395,24 @@ fn get_key_range(rounds: RangeInclusive<Round>) -> RangeInclusive<(Round, u8)> {
 
 /// Returns `None` if the entry is damaged.
 fn decode_entry<T: BorshDeserialize>(key: (Round, u8), stored: &[u8]) -> Option<T> {
+    borsh::from_slice(verify_entry(key, stored)?).ok()
+}
+
+/// Returns the value of an entry, if its checksum matches.
+fn verify_entry(key: (Round, u8), stored: &[u8]) -> Option<&[u8]> {
     let (value, checksum) = stored.split_last_chunk()?;
-    let is_intact = compute_checksum(&key, value).to_le_bytes() == *checksum;
-    is_intact.then(|| borsh::from_slice(value).ok())?
+    (compute_checksum(&key, value).to_le_bytes() == *checksum).then_some(value)
 }
 
 impl Drop for Index {
     fn drop(&mut self) {
-        let database = self.database.get_mut().take();
         if self.is_damaged() {
             // Closing writes to the file, which may hold the next index by now.
-            return std::mem::forget(database);
+            return std::mem::forget(self.database.get_mut().take());
         }
-        let close = || Ok(database.map(Database::close).transpose()?);
-        if let Err(error) = self.guard_redb(|| invalidate_on_panic(&self.file, close)) {
+        let close =
+            |database: &mut Option<_>| Ok(database.take().map_or(Ok(()), Database::close)?);
+        if let Err(error) = self.change_database(close) {
             tracing::warn!(%error, "cannot close the index");
         }
     }

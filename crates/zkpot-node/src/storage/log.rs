@@ -16,6 +16,7 @@
 //! them changes no metadata, so its `fdatasync` takes a third of the time.
 
 use std::io;
+use std::ops::Range;
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -127,6 +128,12 @@ impl Frame {
         encode_value(&(payload.len() as u64, compute_checksum(&offset, payload)))
     }
 
+    /// Returns the bytes in `range` as a frame, without any check of its header.
+    pub fn read_unchecked(file: &dyn DiskFile, range: Range<u64>) -> io::Result<Self> {
+        let mut frame = Self(vec![0; (range.end - range.start) as usize]);
+        file.read_at(range.start, &mut frame.0).map(|()| frame)
+    }
+
     /// Returns the frame at `offset`, or `None` if no valid one fits before `file_length`.
     pub fn read(
         file: &dyn DiskFile,
@@ -143,8 +150,8 @@ impl Frame {
         if !(1..=max_length.min(u32::MAX.into())).contains(&payload_length) {
             return Ok(None);
         }
-        let mut frame = Self(vec![0; FRAME_HEADER_LENGTH + payload_length as usize]);
-        file.read_at(offset, &mut frame.0)?;
+        let end = offset + FRAME_HEADER_LENGTH as u64 + payload_length;
+        let frame = Self::read_unchecked(file, offset..end)?;
         let payload = &frame.0[FRAME_HEADER_LENGTH..];
         let has_wrong_tag = payload.starts_with(&TAG_PREFIX)
             && !payload.starts_with(&key.compute_tag(offset, payload_length));

@@ -10,6 +10,7 @@ mod error;
 mod frame_reader;
 mod frame_tag;
 mod index;
+mod index_copy;
 mod log;
 mod origin;
 mod packed_reads;
@@ -24,6 +25,7 @@ mod writer;
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 
 use borsh::BorshDeserialize;
 use parking_lot::{Mutex, RwLock};
@@ -36,6 +38,7 @@ use zkpot_ledger::{
 pub(crate) use self::directory::{DataDirectory, DirectoryIdentity, IdentityFile, StoreFiles};
 pub(crate) use self::disk::DiskFile;
 pub use self::error::StorageError;
+pub(crate) use self::error::is_transient;
 use self::frame_reader::FrameReader;
 use self::frame_tag::FrameKey;
 use self::index::{Index, IndexChanges, Kind, Snapshot};
@@ -62,6 +65,8 @@ pub(crate) struct Store {
     damaged_rounds: Mutex<BTreeSet<Round>>,
     /// The next result of [`Store::take_replay_damage_count`].
     replay_damage_count: Mutex<u64>,
+    /// The next result of [`Store::take_transient_failure`].
+    has_transient_failure: AtomicBool,
 }
 
 /// The result of the whole log, as far as the index does not have it.
@@ -176,7 +181,7 @@ impl Store {
         let read_pack = || self.packs.read_transaction(round, id);
         self.read_log_or_pack(round, read_log, read_pack).inspect_err(|error| {
             if !matches!(error, StorageError::PrunedProof { .. }) {
-                self.record_damage(round);
+                self.record_failure(round, error);
             }
         })
     }
@@ -208,7 +213,8 @@ impl Store {
     pub fn has_transaction(&self, round: Round, id: TransactionId) -> Result<bool, StorageError> {
         let read_log = || Ok(self.find_transaction(round, id)?.is_some());
         let read_pack = || Ok(self.packs.read_record(round)?.record.find_entry_index(id).is_some());
-        self.read_log_or_pack(round, read_log, read_pack).inspect_err(|_| self.record_damage(round))
+        self.read_log_or_pack(round, read_log, read_pack)
+            .inspect_err(|error| self.record_failure(round, error))
     }
 
     /// Returns the activation round of each configuration after the genesis, in ascending order.
@@ -229,7 +235,7 @@ impl Store {
         activation_round: Round,
     ) -> Result<T, StorageError> {
         self.read_permanent(activation_round, Kind::Transition, Key::Transition(activation_round))
-            .inspect_err(|_| self.record_damage(activation_round - ACTIVATION_DELAY))
+            .inspect_err(|error| self.record_failure(activation_round - ACTIVATION_DELAY, error))
     }
 
     /// Brings the index up to date, which shortens the next start and frees memory. After damage,
@@ -279,6 +285,18 @@ impl Store {
     /// Removes `round` from the next result of [`Store::take_damaged_rounds`].
     pub fn record_repair(&self, round: Round) {
         self.damaged_rounds.lock().remove(&round);
+    }
+
+    /// Returns whether a read has failed without any damage since the last call.
+    pub fn take_transient_failure(&self) -> bool {
+        self.has_transient_failure.swap(false, Ordering::SeqCst)
+    }
+
+    fn record_failure(&self, round: Round, error: &StorageError) {
+        match error.is_transient() {
+            true => self.has_transient_failure.store(true, Ordering::SeqCst),
+            false => self.record_damage(round),
+        }
     }
 
     fn record_damage(&self, round: Round) {
@@ -348,7 +366,7 @@ impl Store {
         }
         let read_log = || self.read_required(round, kind, key);
         let result = self.read_log_or_pack(round, read_log, || read_pack(&self.packs, round));
-        result.map(Some).inspect_err(|_| self.record_damage(round))
+        result.map(Some).inspect_err(|error| self.record_failure(round, error))
     }
 
     /// A location only moves from the head to the index, so this order of look-ups misses none.

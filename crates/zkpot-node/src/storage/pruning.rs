@@ -199,6 +199,7 @@ impl Store {
             self.log.discard_prefix(offset)?;
             pause_after(host, length)?;
         }
+        self.remove_index_copy(current)?;
         let state = PruningState { current, freed: current };
         // This also replaces a damaged file.
         if PruningState::read_file(&self.packs)? != state {

@@ -9,12 +9,16 @@ use std::io;
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use zkpot_consensus::{HistoryCoverage, ReportingState};
-use zkpot_ledger::{ACTIVATION_DELAY, Configuration, FinalRecord, LedgerState, Record, Round};
+use zkpot_consensus::{HistoryCoverage, JournalEntry, ReportingState};
+use zkpot_ledger::{
+    ACTIVATION_DELAY, Configuration, ConfigurationTransition, FinalHeader, FinalRecord,
+    LedgerState, Record, Round, Transaction,
+};
 
 use super::disk::DiskFile;
 use super::frame_tag::FrameKey;
 use super::index::{Index, IndexChanges, Kind, Snapshot, decode_coverage};
+use super::index_copy::restore_index_copy;
 use super::log::{Frame, Item, Key};
 use super::packs::Packs;
 use super::pruning::PruningState;
@@ -46,6 +50,24 @@ pub(super) fn replay_record(
     let state =
         state.map_err(|error| StorageError::describe_damage(item.location.offset, error))?;
     Ok((Arc::new(record), state))
+}
+
+/// Returns whether the value of `item` is exactly one of the type that its key implies.
+pub(super) fn is_decodable(item: &Item) -> bool {
+    fn decodes_as<T: BorshDeserialize>(item: &Item) -> bool {
+        borsh::from_slice::<T>(item.value).is_ok()
+    }
+    match item.key {
+        Key::Journal(_) => decodes_as::<JournalEntry>(item),
+        Key::ReportingState => decodes_as::<ReportingState>(item),
+        Key::Transaction(..) => decodes_as::<Transaction>(item),
+        Key::Record(_) => decodes_as::<FinalRecord>(item),
+        Key::Header(_) => decodes_as::<FinalHeader>(item),
+        Key::Transition(_) => decodes_as::<ConfigurationTransition>(item),
+        Key::ReplayCheckpoint => decodes_as::<ReplayCheckpoint>(item),
+        Key::AdoptedState => decodes_as::<LedgerState>(item),
+        Key::SkippedRound => decodes_as::<Round>(item),
+    }
 }
 
 impl Store {
@@ -85,6 +107,7 @@ impl Store {
             head: head.into(),
             damaged_rounds: Default::default(),
             replay_damage_count: Default::default(),
+            has_transient_failure: Default::default(),
         })
     }
 
@@ -94,6 +117,8 @@ impl Store {
         let _guard = self.index_lock.lock();
         let index = Index::create(self.get_index().get_file())?;
         let pruning_state = *self.pruning_state.lock();
+        let log = (&*self.log, &self.frame_key);
+        restore_index_copy(&index, &self.packs, log, pruning_state.current, &may_continue)?;
         let rebuilt = Self::open(
             &self.log,
             &self.frame_key,
@@ -102,7 +127,7 @@ impl Store {
             index,
             pruning_state,
         )?;
-        let range = pruning_state.current.log_offset..self.head.lock().indexed_length;
+        let range = rebuilt.get_log_length()..self.head.lock().indexed_length;
         let mut reader = self.create_frame_reader(|_| may_continue());
         reader.read_frames(range, |offset, frame| match may_continue() {
             true => rebuilt.replay_frame(offset, frame),

@@ -156,6 +156,9 @@ fn run_indexer(store: &Store, requests: &Receiver<()>) -> Result<(), StorageErro
 
 /// Tells the operator about a value that cannot be read. The rest of the ledger stays available.
 pub(crate) fn report_damage(error: &StorageError, metrics: &Metrics) {
+    if error.is_transient() {
+        return tracing::warn!(%error, "cannot read from the data directory at present");
+    }
     metrics.storage_read_errors.inc();
     tracing::error!(%error, "cannot read from the data directory");
 }

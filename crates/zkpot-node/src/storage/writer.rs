@@ -8,6 +8,7 @@ use zkpot_ledger::{
 };
 
 use super::index::Index;
+use super::index_copy::restore_index_copy;
 use super::log::{Frame, Key, LogWriter, encode_value};
 use super::replay::{RecordResult, replay_record};
 use super::{Packs, PruningState, StorageError, Store, StoreFiles};
@@ -43,6 +44,8 @@ impl StoreWriter {
     pub fn open(files: StoreFiles, genesis: Arc<Configuration>) -> Result<Self, StorageError> {
         let packs = Arc::new(Packs::open(Arc::clone(&files.packs), genesis.get_periods())?);
         let replay = |index| {
+            let (log, boundary) = (&*files.log, PruningState::load(&packs, &index)?.current);
+            restore_index_copy(&index, &packs, (log, &files.frame_key), boundary, || true)?;
             let pruning_state = PruningState::load(&packs, &index)?;
             let store =
                 Store::open(&files.log, &files.frame_key, &packs, &genesis, index, pruning_state)?;
@@ -72,6 +75,7 @@ impl StoreWriter {
             store.record_open_damage();
             *store.replay_damage_count.lock() += 1;
         }
+        store.save_index_copy()?;
         Ok(Self { journal: store.read_journal()?, store: Arc::new(store), log })
     }
 

@@ -3,18 +3,19 @@
 use std::io::{Read, Write};
 use std::net::TcpStream;
 use std::num::NonZeroUsize;
-use std::sync::mpsc;
+use std::sync::{Arc, Barrier, mpsc};
 use std::time::Duration;
 
 use futures::future::join_all;
 use tokio::time::sleep;
-use zkpot_api::{ClientFrame, ErrorCode, NOTICE_HEADER};
+use zkpot_api::{Availability, ClientFrame, ErrorCode, NOTICE_HEADER};
 use zkpot_client::{Client, RoundSelector, SubmitOptions, SubmitOutcome, get_time_ms};
-use zkpot_ledger::{DirectRequest, FinalRecord, Notice, Transaction};
+use zkpot_files::FileFormat;
+use zkpot_ledger::{BenchmarkDigest, DirectRequest, FinalRecord, Notice, Transaction};
 use zkpot_tls::rustls;
 
 use super::TIMEOUT;
-use super::cluster::{TestCluster, assert_recorded};
+use super::cluster::{TestCluster, assert_recorded, read_response};
 use super::connections::{encode_proxy_header, trust_loopback};
 use super::limits::encode_post;
 use crate::{ApiAccess, Environment, Node};
@@ -297,6 +298,36 @@ fn a_handshake_does_not_time_out_while_the_api_threads_are_blocked() {
 }
 
 #[test]
+fn an_upload_does_not_time_out_while_the_api_threads_are_blocked() {
+    let mut cluster = TestCluster::new(1, ApiAccess::Plaintext);
+    cluster.configs[0].api_threads = Some(NonZeroUsize::MIN);
+    cluster.configs[0].benchmarks.clear();
+    cluster.start_node(0);
+    cluster.wait_for_availability(0, Availability::NoBenchmark);
+    let (file, digest) = (cluster.benchmark.encode_file(), cluster.benchmark.get_digest());
+    let head = format!(
+        "PUT /v1/benchmarks/{} HTTP/1.1\r\nConnection: close\r\nExpect: 100-continue\r\n\
+         Content-Length: {}\r\n\r\n",
+        BenchmarkDigest(digest),
+        file.len()
+    );
+    let mut stream = cluster.send_raw(head.as_bytes());
+    stream.read_exact(&mut [0; b"HTTP/1.1 100 Continue\r\n\r\n".len()]).unwrap();
+    let barrier = Arc::new(Barrier::new(2));
+    let api_barrier = Arc::clone(&barrier);
+    let block_api_thread = async move { [api_barrier.wait(), api_barrier.wait()] };
+    cluster.nodes[0].as_ref().unwrap().runtimes[1].spawn(block_api_thread);
+    barrier.wait();
+    stream.write_all(&file[..1]).unwrap();
+    std::thread::sleep(Duration::from_millis(10_500));
+    barrier.wait();
+    // The validator has to wait for the rest.
+    std::thread::sleep(Duration::from_millis(200));
+    stream.write_all(&file[1..]).unwrap();
+    assert_eq!(read_response(stream).0, 204);
+}
+
+#[test]
 fn a_notice_lapses_during_a_long_poll() {
     let cluster = TestCluster::start_in_real_time(ApiAccess::Members);
     let requests = [0, 1].map(|bank| cluster.sign_vote_request(0, &cluster.prove_score(bank, 1)));
@@ -318,4 +349,45 @@ fn a_notice_lapses_during_a_long_poll() {
     let mut responses = Vec::new();
     stream.read_to_end(&mut responses).unwrap();
     assert!(String::from_utf8_lossy(&responses).contains("\"late\""));
+}
+
+#[test]
+fn a_notice_lapses_behind_short_polls_and_unread_responses() {
+    let cluster = TestCluster::start_in_real_time(ApiAccess::Members);
+    let requests =
+        [0, 1, 2, 3].map(|bank| cluster.sign_vote_request(0, &cluster.prove_score(bank, 1)));
+    let posts = requests.each_ref().map(encode_post);
+    let sleep_until = |offset_ms| cluster.runtime.block_on(cluster.sleep_until_offset(offset_ms));
+    let pipelines = [
+        vec!["/v1/records/2/header?wait_ms=1900"; 2],
+        vec!["/v1/records/2/header?wait_ms=4000", "/health"],
+        vec!["/openapi.json"; 30],
+    ];
+    sleep_until(-3_000);
+    let mut streams = [0, 1, 2].map(|bank| {
+        let mut stream = cluster.open_stream(0, Some(&cluster.consortium.bank_keys[bank]));
+        let notice = compute_notice(&requests[bank]);
+        let encode_get = |path| format!("GET {path} HTTP/1.1\r\n{NOTICE_HEADER}: {notice}\r\n\r\n");
+        let text: String = pipelines[bank].iter().map(encode_get).collect();
+        stream.write_all(text.as_bytes()).unwrap();
+        stream
+    });
+    let mut send_bytes = |offset_ms, start: usize, max_length: usize| {
+        sleep_until(offset_ms);
+        for (stream, post) in streams.iter_mut().zip(&posts) {
+            stream.write_all(&post[start..][..max_length.min(post.len() - start)]).unwrap();
+        }
+    };
+    send_bytes(-2_700, 0, 1);
+    send_bytes(-2_400, 1, 1);
+    sleep_until(-1_000);
+    // This vote keeps the round open for 5 s.
+    cluster.send_direct(0, &requests[3]).unwrap();
+    send_bytes(300, 2, usize::MAX);
+    let are_late = streams.map(|mut stream| {
+        let mut responses = Vec::new();
+        stream.read_to_end(&mut responses).unwrap();
+        String::from_utf8_lossy(&responses).contains("\"code\":\"late\"")
+    });
+    assert_eq!(are_late, [true; 3]);
 }

@@ -121,6 +121,34 @@ fn votes_before_it_has_the_history_and_denies_nothing_meanwhile() {
 }
 
 #[test]
+fn repairs_its_oldest_record_before_it_has_the_configuration_of_that_round() {
+    let mut cluster = start_cluster(|_| {});
+    let blocker = Arc::new(HistoryBlocker(true.into()));
+    start_without_history(&mut cluster, &blocker);
+    let fetch_header = |cluster: &TestCluster, round| {
+        let endpoint = cluster.connect_to(EMPTY_INDEX);
+        cluster
+            .runtime
+            .block_on(endpoint.fetch_header(RoundSelector::Number(round), Duration::ZERO))
+    };
+    let oldest = wait_for_value("the adopted round is reported", TIMEOUT, || {
+        (1..=ROUND_COUNT).find_map(|round| fetch_header(&cluster, round).ok())
+    });
+    assert!(oldest.header.round > CHANGE_ROUND + 2);
+    cluster.stop_node(EMPTY_INDEX);
+    let path = cluster.get_path(&format!("data-{EMPTY_INDEX}/log/000000.log"));
+    let (mut log, header) = (fs::read(&path).unwrap(), borsh::to_vec(&oldest.header).unwrap());
+    let offsets = Vec::from_iter(memchr::memmem::find_iter(&log, &header));
+    assert!(offsets.len() >= 2, "the record and the header");
+    offsets.into_iter().for_each(|offset| log[offset] ^= 1);
+    fs::write(path, log).unwrap();
+    cluster.start_node(EMPTY_INDEX);
+    wait_until(|| {
+        [1, oldest.header.round].iter().all(|round| fetch_header(&cluster, *round).is_ok())
+    });
+}
+
+#[test]
 fn backfills_only_the_rounds_that_the_peers_have_not_pruned() {
     let mut cluster = start_cluster(|_| {});
     let blocker = Arc::new(HistoryBlocker(true.into()));

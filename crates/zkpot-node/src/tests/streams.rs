@@ -7,6 +7,8 @@ use zkpot_ledger::testing::derive_key;
 use zkpot_ledger::{
     DirectRequest, DirectResponse, Intent, Progress, SecretKey, SignedIntent, Transaction,
 };
+use zkpot_model::{ConfusionMatrix, Statement};
+use zkpot_proof::get_proof_length;
 
 use super::cluster::{TestCluster, assert_recorded};
 use super::connections::{BlockingStream, start_with_tls};
@@ -177,4 +179,33 @@ fn stalled_handshakes_from_a_members_address_do_not_evict_its_connections() {
     assert!(stream.is_ping_answered());
     http_stream.write_all(b"GET /ready HTTP/1.0\r\n\r\n").unwrap();
     assert!(std::io::read_to_string(http_stream).unwrap().ends_with("ready\n"));
+}
+
+#[test]
+fn a_proof_whose_score_counts_other_rows_than_the_benchmark_is_not_stored() {
+    let mut cluster = TestCluster::new(4, ApiAccess::Members);
+    cluster.start_nodes(0..4);
+    let actual_row_count = cluster.benchmark.get_row_count();
+    for (bank, row_count, expected) in [(0, actual_row_count, true), (1, 1 << 20, false)] {
+        let (key, valid) = (&cluster.consortium.bank_keys[bank], cluster.prove_score(bank, 1));
+        let mut statement = valid.get_header().build_statement(bank as u32).unwrap();
+        statement.score =
+            ConfusionMatrix { true_positives: row_count as u32, ..ConfusionMatrix::default() };
+        let Statement { shape, context, .. } = &statement;
+        let length = get_proof_length(shape, row_count, context.proof_version);
+        let (digest, proof) =
+            (cluster.benchmark.get_digest().into(), vec![0xf0 | bank as u8; length]);
+        let transaction =
+            Transaction::sign_submission(key, digest, &statement, proof.clone().into());
+        let mut stream = cluster.connect_bank(bank);
+        let mut response = stream.exchange_request(cluster.sign_vote_request(0, &transaction));
+        while response.is_ok() {
+            response = stream.receive_response().1;
+        }
+        assert_eq!(response, Err(ErrorCode::InvalidProof));
+        // This later commit is acknowledged only once any write of the proof is durable.
+        cluster.submit_to(0, &cluster.prove_score(bank + 2, 1)).unwrap();
+        let log = std::fs::read(cluster.get_path("data-0/log/000000.log")).unwrap();
+        assert_eq!(memchr::memmem::find(&log, &proof).is_some(), expected, "bank {bank}");
+    }
 }

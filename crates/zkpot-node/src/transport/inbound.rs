@@ -20,6 +20,7 @@ use zkpot_ledger::PublicKey;
 use zkpot_tls::ClientPolicy;
 use zkpot_tls::rustls::ServerConfig;
 
+use super::large_frames::read_bytes;
 use super::wire::{
     ConnectionError, DIALER_ALPN_PREFIX, HANDSHAKE_TIMEOUT, Hello, MAGIC, PeerMessage, Preamble,
     check_frame_length, configure_inbound_socket, list_alpn_protocols, parse_wire_version,
@@ -39,9 +40,6 @@ const MAX_HANDSHAKE_COUNT: usize = 1024;
 const RECEIVE_WINDOW: usize = 4 << 20;
 /// Every message counts as at least this, so a flood delays other peers by at most 32 messages.
 const MIN_MESSAGE_COST: usize = RECEIVE_WINDOW / 32;
-/// The bytes of all frames in reception that are longer than the window. Beyond it the largest is
-/// evicted: in a queue, a faulty peer could block the others' frames by withholding its own.
-pub(super) const LARGE_FRAME_BUDGET: usize = 512 << 20;
 /// The most bytes that a network thread decodes or checks at once. They hold under 1,000 signatures.
 const MAX_INLINE_LENGTH: usize = 64 << 10;
 
@@ -77,8 +75,7 @@ pub(super) async fn accept_peers(context: Arc<Context>, listener: TcpListener) {
             drop(reservation);
             match result {
                 Some(Ok(Some((peer, hello, connection)))) => {
-                    let serve = serve_connection(&context, &peer, &holder, hello, connection);
-                    holder.evicted.run_until_cancelled(serve).await;
+                    serve_connection(&context, &peer, hello, connection).await;
                 }
                 Some(Err(error)) => context.report_refusal(address, &error),
                 Some(Ok(None)) | None => {}
@@ -163,7 +160,6 @@ async fn accept_handshake(
 async fn serve_connection(
     context: &Arc<Context>,
     peer: &Arc<Peer>,
-    holder: &Holder,
     hello: Hello,
     connection: Connection,
 ) {
@@ -176,7 +172,7 @@ async fn serve_connection(
     }
     peer.accepted_boot_id.send_replace(Some(hello.boot_id));
     peer.accepted.notify_one();
-    let read = read_frames(context, peer, holder, hello.class, connection);
+    let read = read_frames(context, peer, hello.class, connection);
     match closed.run_until_cancelled(read).await {
         // The dialer sees the close, reconnects and resends.
         Some(Err(ConnectionError::Io(error))) if error.kind() != InvalidData => {
@@ -196,13 +192,23 @@ pub(super) struct InboundLane {
     window: Arc<Semaphore>,
     /// Closes the current connection.
     closed: parking_lot::Mutex<CancellationToken>,
+    /// Has another reference while a frame has partly arrived.
+    receptions: Arc<()>,
 }
 
 impl InboundLane {
     pub fn new() -> Self {
         let closed = CancellationToken::new();
         closed.cancel();
-        Self { window: Arc::new(Semaphore::new(RECEIVE_WINDOW)), closed: closed.into() }
+        Self {
+            window: Arc::new(Semaphore::new(RECEIVE_WINDOW)),
+            closed: closed.into(),
+            receptions: Arc::default(),
+        }
+    }
+
+    pub fn is_receiving(&self) -> bool {
+        Arc::strong_count(&self.receptions) > 1
     }
 
     pub fn is_open(&self) -> bool {
@@ -242,14 +248,13 @@ struct Received {
 async fn read_frames(
     context: &Arc<Context>,
     peer: &Arc<Peer>,
-    holder: &Holder,
     class: TrafficClass,
     connection: Connection,
 ) -> Result<Infallible, ConnectionError> {
     let wire_version = parse_wire_version(connection.get_ref().1.alpn_protocol())?;
     let frames = stream::try_unfold(connection, |mut connection| async move {
         loop {
-            if let Some(frame) = read_frame(context, peer, holder, class, &mut connection).await? {
+            if let Some(frame) = read_frame(context, peer, class, &mut connection).await? {
                 return Ok::<_, ConnectionError>(Some((frame, connection)));
             }
         }
@@ -323,7 +328,6 @@ fn deliver_messages(
 async fn read_frame(
     context: &Context,
     peer: &Peer,
-    holder: &Holder,
     class: TrafficClass,
     connection: &mut Connection,
 ) -> Result<Option<Received>, ConnectionError> {
@@ -332,12 +336,17 @@ async fn read_frame(
     let is_over_share = peer.cpu_share.is_exceeded(context.get_monotonic_time());
     let min_cost = if is_over_share { RECEIVE_WINDOW } else { MIN_MESSAGE_COST };
     let cost = length.clamp(min_cost, RECEIVE_WINDOW) as u32;
-    let window = Arc::clone(&peer.inbound_lanes[class as usize].window);
+    let lane = &peer.inbound_lanes[class as usize];
+    let window = Arc::clone(&lane.window);
     let permit = window.acquire_many_owned(cost).await.expect("the window is never closed");
-    let is_large = length > RECEIVE_WINDOW;
-    let _reservation = is_large.then(|| context.large_frames.acquire_reservation(holder, length));
-    let mut frame = vec![0; length];
-    connection.read_exact(&mut frame).await?;
+    let reception = Arc::clone(&lane.receptions);
+    let (frame, _memory_permit) = if length > RECEIVE_WINDOW {
+        let (frame, permit) = context.large_frames.receive_frame(connection, length).await?;
+        (frame, Some(permit))
+    } else {
+        (read_bytes(connection, length).await?, None)
+    };
+    drop(reception);
     let arrival_time = context.inbox.get_clock().get_timestamp();
     context.metrics.peer_received_bytes.inc_by((size_of::<u32>() + length) as u64);
     let message: PeerMessage = match run_sized_job(length, move || borsh::from_slice(&frame))

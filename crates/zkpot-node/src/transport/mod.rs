@@ -9,6 +9,7 @@ mod boot_history;
 mod cpu_share;
 mod inbound;
 mod introduction;
+mod large_frames;
 mod outbound;
 mod queue;
 #[cfg(test)]
@@ -17,6 +18,7 @@ mod wire;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::net::SocketAddr;
+use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -33,12 +35,12 @@ use self::boot_history::BootHistory;
 use self::cpu_share::CpuShare;
 use self::inbound::InboundLane;
 use self::introduction::IntroductionAcceptor;
+use self::large_frames::LargeFrames;
 use self::queue::SendQueue;
 pub(crate) use self::wire::PeerMessage;
 use self::wire::{ARCHIVE_WIRE_VERSION, ConnectionError};
 use crate::archive::ArchiveMailbox;
 use crate::benchmarks::BenchmarkMessage;
-use crate::budget::EvictingBudget;
 use crate::discovery::CommitteeChanges;
 use crate::inbox::Inbox;
 use crate::metrics::Metrics;
@@ -69,6 +71,8 @@ pub(crate) struct TransportSettings {
     pub repair_mailbox: Arc<RepairMailbox>,
     pub archive_mailbox: Arc<ArchiveMailbox>,
     pub metrics: Arc<Metrics>,
+    /// Holds the large frames that do not fit into memory while they arrive.
+    pub temporary_directory: PathBuf,
 }
 
 /// The name and `host:port` of a peer.
@@ -91,7 +95,7 @@ struct Context {
     public_key: PublicKey,
     peers: RwLock<BTreeMap<PublicKey, Arc<Peer>>>,
     endpoints: Mutex<Endpoints>,
-    large_frames: EvictingBudget,
+    large_frames: LargeFrames,
     introductions: IntroductionAcceptor,
     last_refusal_log: Mutex<Option<Instant>>,
 }
@@ -181,12 +185,12 @@ impl Transport {
         supervisor: &Supervisor,
     ) -> Self {
         let context = Arc::new(Context {
+            large_frames: LargeFrames::new(settings.temporary_directory.clone()),
             public_key: PublicKey(settings.identity.get_public_key()),
             introductions: IntroductionAcceptor::new(&settings.identity),
             settings,
             peers: RwLock::default(),
             endpoints: Mutex::default(),
-            large_frames: EvictingBudget::new(inbound::LARGE_FRAME_BUDGET),
             last_refusal_log: Mutex::default(),
         });
         let accept_peers = inbound::accept_peers(Arc::clone(&context), listener);
@@ -260,6 +264,12 @@ impl Transport {
     /// Returns whether the link to `key` carries the replica's messages.
     pub fn is_replica_peer(&self, key: &PublicKey) -> bool {
         self.context.find_peer(key).is_some_and(|peer| peer.get_roles().is_replica_peer())
+    }
+
+    /// Returns whether a message of the catch-up class has partly arrived from `key`.
+    pub fn is_receiving_catch_up(&self, key: &PublicKey) -> bool {
+        let peer = self.context.find_peer(key);
+        peer.is_some_and(|peer| peer.inbound_lanes[TrafficClass::CatchUp as usize].is_receiving())
     }
 
     /// Returns the key and name of each peer.

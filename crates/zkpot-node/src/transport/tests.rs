@@ -92,6 +92,7 @@ impl TestNetwork {
             archive_mailbox: Arc::default(),
             repair_mailbox: Arc::default(),
             metrics: Arc::new(Metrics::new()),
+            temporary_directory: std::env::temp_dir(),
         };
         let transport =
             Transport::start(settings, listener, runtime.handle(), &Supervisor::default());
@@ -230,9 +231,40 @@ fn a_peer_that_withholds_a_large_frame_does_not_block_that_of_another() {
         connection.write_all(&vec![0; 32 << 20]).await.unwrap();
         connection
     });
+    assert_eq!(
+        [1, 2].map(|index| receiver.transport.is_receiving_catch_up(&get_key(index))),
+        [false, true]
+    );
     let sender = network.start_peer(1, &[0]);
     sender.wait_for_connection(0);
     let message = build_catch_up_message(5 << 20);
+    sender.send_to(&[0], &message);
+    assert!(receiver.receive_message().1 == message);
+}
+
+#[test]
+fn peers_that_withhold_smaller_frames_do_not_evict_a_large_one() {
+    const FAULTY_INDEXES: [u8; 9] = [2, 3, 4, 5, 6, 7, 8, 9, 10];
+    let network = TestNetwork::new();
+    let receiver = network.start_peer(0, &[]);
+    let mut endpoints = network.list_endpoints(&[1, 2]);
+    let (_, faulty_endpoint) = endpoints.pop().unwrap();
+    endpoints.extend(FAULTY_INDEXES.map(|index| (get_key(index), faulty_endpoint.clone())));
+    receiver.transport.set_peers(endpoints);
+    let withhold_frame = async |index, class| {
+        let mut connection = network.dial_as(index, index, GENESIS_HASH, class).await.unwrap();
+        connection.write_u32_le(28 << 20).await.unwrap();
+        // This exceeds the sockets' buffers, so the receiver has begun to read the frame.
+        connection.write_all(&vec![0; 12 << 20]).await.unwrap();
+        connection
+    };
+    let _stalled_connections = FAULTY_INDEXES.map(|index| {
+        [TrafficClass::Bulk, TrafficClass::CatchUp]
+            .map(|class| receiver.runtime.block_on(withhold_frame(index, class)))
+    });
+    let sender = network.start_peer(1, &[0]);
+    sender.wait_for_connection(0);
+    let message = build_catch_up_message(30 << 20);
     sender.send_to(&[0], &message);
     assert!(receiver.receive_message().1 == message);
 }

@@ -158,6 +158,13 @@ impl WorkerPool {
         });
     }
 
+    /// Discards the job of a transaction that its final round lacks, unless it has started.
+    pub fn cancel_verification(&self, id: TransactionId) {
+        for pool in [&self.foreground, &self.background] {
+            pool.send_removal(move |queue| queue.discard_proof(id));
+        }
+    }
+
     /// Lets idle workers confirm the best of `candidates`, whose transactions are stored.
     pub fn add_candidates(&self, candidates: Vec<Candidate>) {
         if !candidates.is_empty() {

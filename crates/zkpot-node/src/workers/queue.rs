@@ -148,6 +148,12 @@ impl<R> JobQueue<R> {
         self.proofs.remove_proof(id)
     }
 
+    /// Removes the proof of `id`, unless its batch has started.
+    pub fn discard_proof(&mut self, id: TransactionId) {
+        self.proofs.remove_proof(id);
+        self.demoted_proofs.remove_proof(id);
+    }
+
     /// Returns whether an idle worker would get a batch.
     pub fn has_batch(&self) -> bool {
         self.class_order.iter().any(|&class| self.count_jobs(class) > 0)
@@ -271,6 +277,15 @@ mod tests {
         let results = [3, 1, 9].map(|id| queue.remove_proof(TransactionId([id; 32])).is_some());
         assert_eq!((results, run_batches(&mut queue)), ([true, true, false], vec![vec![2, 4]]));
         assert!(queue.proofs.keys.is_empty());
+    }
+
+    #[test]
+    fn discards_a_proof_of_any_priority() {
+        let mut queue = JobQueue::new(1);
+        push_proofs(&mut queue, [1, 2], Priority::Receipt, 1);
+        push_proofs(&mut queue, [3, 4], Priority::Demoted, 1);
+        [1, 3].into_iter().for_each(|id| queue.discard_proof(TransactionId([id; 32])));
+        assert_eq!(run_batches(&mut queue), [[2], [4]]);
     }
 
     #[test]

@@ -1,5 +1,7 @@
 //! How the process ends: usage errors, signals and resource limits.
 
+mod file_system_faults;
+
 use std::fs;
 use std::io::{BufRead, BufReader, Write};
 use std::os::fd::OwnedFd;

@@ -351,8 +351,9 @@ impl Admitter {
             self.senders.charge_transaction(sender, id, transaction.proof.len(), round.context)?;
         let statement =
             round.scope.rules.get_configuration().build_statement(transaction.get_header());
-        let has_valid_length = statement.is_none_or(|statement| {
-            (round.context.is_proof_length_valid)(&statement, transaction.proof.len())
+        let digest = transaction.get_header().get_submission().map(|body| body.benchmark_digest);
+        let has_valid_length = digest.zip(statement).is_none_or(|(digest, statement)| {
+            (round.context.is_proof_length_valid)(digest, &statement, transaction.proof.len())
         });
         let accepted = AcceptedTransaction { sender, priority, has_valid_length, verdict: None };
         let mut due_at = arrival.monotonic;

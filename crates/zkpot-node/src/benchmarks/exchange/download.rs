@@ -3,14 +3,15 @@
 //! Only a whole file can be checked, so each source has a copy of its own, and a slow source cannot be
 //! told from a slow link. No source is therefore abandoned for being slow. Another one is tried beside
 //! it, and stays only if it is over twice as fast. Sources may share one link, so trials become rarer once
-//! they slow a source down, and timeouts grow with the number of sources.
+//! they slow a source down, and timeouts grow with the number of sources. A requested chunk cannot be
+//! cancelled, so the number of sources is limited, and a chunk that is arriving is not requested again.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::fs::File;
 use std::time::Duration;
 
 use tokio::time::Instant;
-use zkpot_ledger::PublicKey;
+use zkpot_ledger::{PublicKey, get_fault_limit};
 
 /// When the request for a chunk is first repeated. It doubles each time.
 const MIN_CHUNK_TIMEOUT: Duration = Duration::from_secs(5);
@@ -22,6 +23,8 @@ const TRIAL_DURATION: Duration = Duration::from_secs(5);
 const CONGESTED_TRIAL_INTERVAL: Duration = Duration::from_secs(20);
 /// A peer that was no faster is tried again after this many times the duration of its trial.
 const TRIAL_BACKOFF_FACTOR: u32 = 60;
+/// The least limit on the sources, whatever the number of peers.
+const MIN_SOURCE_LIMIT: usize = 11;
 const MIN_QUERY_INTERVAL: Duration = Duration::from_millis(100);
 const MAX_QUERY_INTERVAL: Duration = Duration::from_secs(5);
 
@@ -62,6 +65,8 @@ pub(super) struct Download {
     /// When to try the next candidate or, without one, to query the peers.
     trial_time: Instant,
     query_interval: Duration,
+    /// So many sources include a correct one. If all of them are slow, another trial would not help.
+    source_limit: usize,
 }
 
 impl Source {
@@ -72,10 +77,19 @@ impl Source {
 }
 
 impl Download {
-    pub fn new(now: Instant) -> Self {
+    pub fn new(peer_count: usize, now: Instant) -> Self {
         let (offers, candidates, sources, backoff_end_times) = Default::default();
         let query_interval = MIN_QUERY_INTERVAL;
-        Self { offers, candidates, sources, backoff_end_times, trial_time: now, query_interval }
+        let source_limit = MIN_SOURCE_LIMIT.max(get_fault_limit(peer_count + 1) + 1);
+        Self {
+            offers,
+            candidates,
+            sources,
+            backoff_end_times,
+            trial_time: now,
+            query_interval,
+            source_limit,
+        }
     }
 
     /// Returns when [`Self::poll_request`] has something to do.
@@ -83,7 +97,15 @@ impl Download {
         self.sources.values().map(Source::get_due_time).fold(self.trial_time, Instant::min)
     }
 
-    pub fn poll_request(&mut self, now: Instant) -> Option<Request> {
+    /// `is_receiving` returns whether a message of a peer, which may be its chunk, has partly arrived.
+    pub fn poll_request(
+        &mut self,
+        now: Instant,
+        is_receiving: impl Fn(PublicKey) -> bool,
+    ) -> Option<Request> {
+        if self.sources.len() >= self.source_limit && now >= self.trial_time {
+            self.trial_time = now + TRIAL_DURATION;
+        }
         // A trial starts first, because it lengthens the timeouts.
         let is_trial_due = now >= self.trial_time && !self.candidates.is_empty();
         while !is_trial_due
@@ -92,18 +114,25 @@ impl Download {
         {
             if source.request_time.replace(now).is_some() {
                 tracing::warn!(%peer, timeout = ?source.timeout, "a benchmark's chunk has not arrived");
-                source.timeout *= 2;
                 // The other peers may have been compared with this one.
-                if source.chunk_count > source.initial_max_count {
+                let is_arriving = is_receiving(peer);
+                let shared_duration =
+                    source.min_chunk_duration.saturating_mul(2 * source.max_source_count);
+                let has_slowed = !is_arriving || now - source.last_chunk_time > shared_duration;
+                if has_slowed && source.chunk_count > source.initial_max_count {
                     self.backoff_end_times.clear();
                 }
+                if is_arriving {
+                    continue;
+                }
+                source.timeout *= 2;
             }
             if source.timeout <= MAX_CHUNK_TIMEOUT {
                 return Some(Request::Chunk(peer, source.chunk_count));
             }
             self.abandon_source(peer, now);
         }
-        if now < self.trial_time {
+        if now < self.trial_time || self.sources.len() >= self.source_limit {
             return None;
         }
         let Some(peer) = self.candidates.pop_front() else {
@@ -193,10 +222,10 @@ mod tests {
     /// one of `delays_ms` for a chunk, and that offer the file in that order.
     fn simulate_download(delays_ms: &[u64]) -> (u64, u32) {
         let start_time = Instant::now();
-        let (mut now, mut download) = (start_time, Download::new(start_time));
+        let (mut now, mut download) = (start_time, Download::new(delays_ms.len(), start_time));
         let (mut arrivals, mut request_count) = (BTreeSet::new(), 0);
         loop {
-            match download.poll_request(now) {
+            match download.poll_request(now, |_| false) {
                 Some(Request::Query) => (0..delays_ms.len() as u8)
                     .for_each(|index| download.add_offer(PublicKey([index; 32]), now)),
                 Some(Request::Chunk(peer, index)) => {
@@ -234,11 +263,12 @@ mod tests {
     fn simulate_shared_link(peer_count: u8, chunk_count: u32, chunk_ms: u32) -> Duration {
         const STEP_MS: u32 = 20;
         let start_time = Instant::now();
-        let mut download = Download::new(start_time);
+        let mut download = Download::new(peer_count.into(), start_time);
         let mut queues = BTreeMap::<PublicKey, VecDeque<(u32, f64)>>::new();
         for elapsed_ms in (0..10 * chunk_count * chunk_ms).step_by(STEP_MS as usize) {
             let now = start_time + Duration::from_millis(elapsed_ms.into());
-            while let Some(request) = download.poll_request(now) {
+            while let Some(request) = download.poll_request(now, |peer| queues.contains_key(&peer))
+            {
                 match request {
                     Request::Query => (0..peer_count)
                         .for_each(|index| download.add_offer(PublicKey([index; 32]), now)),
@@ -273,12 +303,17 @@ mod tests {
         }
     }
 
-    /// A known issue: if a chunk takes over 5 s, many trials start before the first chunk arrives.
+    /// Until a chunk has arrived, a slow link looks like ten silent peers, which must not delay the file.
     #[test]
-    #[should_panic(expected = "the link is congested")]
-    fn trials_at_most_double_the_time_of_a_download_over_a_shared_link_of_1_mbit_s() {
-        let duration = simulate_shared_link(30, 7, 8_000);
-        assert!(duration <= Duration::from_secs(2 * 7 * 8), "the link is congested");
+    fn trials_cost_one_chunk_for_each_peer_over_a_shared_link_of_any_rate() {
+        for (peer_count, chunk_count) in [(3, 7), (6, 7), (30, 7), (30, CHUNK_COUNT)] {
+            for chunk_ms in [8_000, 15_000, 30_000, 120_000] {
+                let duration = simulate_shared_link(peer_count, chunk_count, chunk_ms);
+                let count = duration.as_secs_f64() * 1e3 / f64::from(chunk_ms);
+                let max_count = f64::from(chunk_count + u32::from(peer_count));
+                assert!(count <= max_count, "{count} for {peer_count} peers and {chunk_ms} ms");
+            }
+        }
     }
 
     #[test]

@@ -59,7 +59,11 @@ impl Packs {
 
     /// Removes a pack or a shard file, if it exists.
     pub fn remove_file(&self, period: Period, name: &str) -> Result<(), StorageError> {
-        match self.directory.remove_file(&format_file_name(period, name)) {
+        self.remove_named_file(&format_file_name(period, name))
+    }
+
+    pub(super) fn remove_named_file(&self, name: &str) -> Result<(), StorageError> {
+        match self.directory.remove_file(name) {
             Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
             result => Ok(result.and_then(|()| self.directory.sync())?),
         }
@@ -88,13 +92,29 @@ impl Packs {
 
     /// Writes a file with one value.
     pub(super) fn write_value_file(&self, name: &str, value: &[u8]) -> Result<(), StorageError> {
-        let mut file = ValueFileWriter::create(&self.directory, name.to_owned(), 1)?;
+        let mut file = self.create_value_file(name, 1)?;
         file.add_value(value)?;
         Ok(file.finish()?)
     }
 
     pub(super) fn read_value_file(&self, name: &str) -> Result<Option<Vec<u8>>, StorageError> {
-        read_file_value(&*self.directory, name, 0)
+        self.read_named_value(name, 0)
+    }
+
+    pub(super) fn create_value_file(
+        &self,
+        name: &str,
+        value_count: u64,
+    ) -> io::Result<ValueFileWriter> {
+        ValueFileWriter::create(&self.directory, name.to_owned(), value_count)
+    }
+
+    pub(super) fn read_named_value(
+        &self,
+        name: &str,
+        index: u64,
+    ) -> Result<Option<Vec<u8>>, StorageError> {
+        read_file_value(&*self.directory, name, index)
     }
 
     pub(super) fn get_periods(&self) -> Periods {

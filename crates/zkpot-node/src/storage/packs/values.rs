@@ -53,7 +53,7 @@ pub(super) fn read_file_value(
     Err(StorageError::describe_file_damage(name, cause))
 }
 
-pub(super) struct ValueFileWriter {
+pub(in crate::storage) struct ValueFileWriter {
     file: StagedFile,
     name: String,
     value_count: u64,

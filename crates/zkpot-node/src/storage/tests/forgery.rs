@@ -6,7 +6,7 @@ use zkpot_ledger::{SecretKey, TransactionId};
 
 use super::build_disk;
 use super::scenario::{Content, Scenario};
-use super::simulated_disk::{LOG, SimulatedDisk, WATERMARK};
+use super::simulated_disk::{INDEX, LOG, SimulatedDisk, WATERMARK};
 use crate::storage::disk::{DiskFile, SegmentedFile};
 use crate::storage::frame_reader::FrameReader;
 use crate::storage::frame_tag::FrameKey;
@@ -224,5 +224,80 @@ fn reads_a_damaged_proof_a_constant_number_of_times() {
         });
         let log_length = find_frame_offset(&payloads, payloads.len());
         assert!(damaged_count < intact_count + 4 * log_length, "{damaged_count} bytes");
+    }
+}
+
+#[test]
+fn replays_no_frame_after_a_checksum_match_within_a_proof() {
+    let scenario = create_scenario(1_500);
+    let mut payloads = list_payloads(&scenario, false);
+    let [start, end] = [0, 1].map(|index| find_frame_offset(&payloads, PROOF_BATCH + index));
+    let forged = encode_frame(end - 1_024, &encode_value(&(Key::Header(1), vec![0xff_u8])));
+    edit_proof(&mut payloads, |offset| [vec![PROOF_BYTE; end - 1_024 - offset], forged].concat());
+    // The item's length loses the bit of 1,024. A bank can give that prefix the frame's checksum.
+    let length_offset = start + HEADER_LENGTH + 1 + size_of::<(u64, TransactionId)>();
+    let disk = write_disk(&payloads);
+    disk.edit_file(LOG, |log| {
+        assert_ne!(log[length_offset + 1] & 4, 0);
+        log[length_offset + 1] ^= 4;
+        let checksum = compute_checksum(&(start as u64), &log[start + HEADER_LENGTH..end - 1_024]);
+        log[start + 8..][..4].copy_from_slice(&checksum.to_le_bytes());
+        log[end..end + HEADER_LENGTH].fill(0);
+    });
+    assert_eq!(scenario.recover_content(&disk).unwrap(), scenario.compute_expected(PROOF_BATCH));
+}
+
+#[test]
+fn keeps_the_untagged_values_after_wide_damage_if_a_start_has_had_their_index() {
+    let scenario = create_scenario(1_500);
+    let expected = scenario.compute_expected(scenario.batches.len());
+    let payloads = list_payloads(&scenario, false);
+    let start = find_frame_offset(&payloads, PROOF_BATCH);
+    for untagged_count in PROOF_BATCH + 2..=payloads.len() {
+        let disk = write_disk(&payloads[..untagged_count]);
+        let writer =
+            scenario.commit_batches(scenario.open_writer(&disk).unwrap(), untagged_count..);
+        disk.edit_file(LOG, |log| log[start..start + 512].fill(0));
+        let restarted_disk = disk.copy_after_crash();
+        [INDEX, WATERMARK].into_iter().for_each(|file| restarted_disk.edit_file(file, Vec::clear));
+        assert_eq!(scenario.recover_content(&restarted_disk).unwrap(), expected);
+        writer.get_store().update_index().unwrap();
+        writer.get_store().get_index().mark_damaged("a test");
+        writer.get_store().rebuild_index(|| true).unwrap();
+        assert_eq!(scenario.read_content(writer.get_store()).unwrap(), expected);
+    }
+}
+
+#[test]
+fn ignores_the_index_copy_of_a_longer_log() {
+    let scenario = create_scenario(256);
+    let payloads = list_payloads(&scenario, false);
+    let disk = write_disk(&payloads);
+    drop(scenario.open_writer(&disk).unwrap());
+    // A backup replaces the log, which then grows past its former length with other offsets.
+    disk.edit_file(LOG, |log| log.truncate(find_frame_offset(&payloads, 2)));
+    [INDEX, WATERMARK].into_iter().for_each(|file| disk.edit_file(file, Vec::clear));
+    let _writer = scenario.commit_batches(scenario.open_writer(&disk).unwrap(), 2..);
+    let disk = disk.copy_after_crash();
+    disk.edit_file(INDEX, Vec::clear);
+    let expected = scenario.compute_expected(scenario.batches.len());
+    assert_eq!(scenario.recover_content(&disk).unwrap(), expected);
+}
+
+#[test]
+fn starts_without_a_damaged_index_copy() {
+    let scenario = create_scenario(256);
+    let payloads = list_payloads(&scenario, false);
+    let disk = write_disk(&payloads);
+    drop(scenario.open_writer(&disk).unwrap());
+    let (file, start) =
+        (disk.find_file("index-copy").unwrap(), find_frame_offset(&payloads, PROOF_BATCH));
+    disk.edit_file(LOG, |log| log[start..start + 100].fill(0));
+    disk.edit_file(INDEX, Vec::clear);
+    let expected = scenario.compute_expected(PROOF_BATCH);
+    for offset in (0..disk.get_content(file).len()).step_by(37) {
+        let disk = disk.copy_after_crash();
+        disk.edit_file(file, |bytes| bytes[offset] ^= 1);
+        assert_eq!(scenario.recover_content(&disk).unwrap(), expected, "byte {offset}");
     }
 }

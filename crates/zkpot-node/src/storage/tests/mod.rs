@@ -14,7 +14,7 @@ pub(crate) mod simulated_disk;
 
 use self::scenario::Scenario;
 use self::simulated_disk::{EIO, ENOSPC, INDEX, LOG, SimulatedDisk, WATERMARK};
-use super::StorageError;
+use super::{Repair, StorageError};
 
 /// Returns a killed validator's disk after all batches, of which the first `indexed_count` are indexed.
 fn build_disk(scenario: &Scenario, indexed_count: usize) -> SimulatedDisk {
@@ -221,6 +221,41 @@ fn never_returns_a_wrong_value_after_a_bit_flip_in_the_index() {
     assert!(flip_count > 300, "{flip_count}");
 }
 
+/// redb panics twice on some of these, which would abort the process.
+#[test]
+fn survives_a_bit_flip_at_the_start_of_any_page_of_the_index() {
+    const PAGE_LENGTH: usize = 4_096;
+    let scenario = Scenario::new(2);
+    let disk = SimulatedDisk::default();
+    let mut writer = scenario.open_writer(&disk).unwrap();
+    for index in 0..5 {
+        writer = scenario.commit_batches(writer, index..=index);
+        writer.get_store().update_index().unwrap();
+    }
+    let _writer = scenario.commit_batches(writer, 5..);
+    let expected = scenario.compute_expected(scenario.batches.len());
+    let index = disk.get_content(INDEX);
+    let pages = index.chunks(PAGE_LENGTH).enumerate().skip(1);
+    let page_indexes = pages.filter(|(_, page)| page[0] != 0).map(|(index, _)| index);
+    let mut rebuild_count = 0;
+    for offset in page_indexes.flat_map(|index| (index * PAGE_LENGTH..).take(40)) {
+        for mask in [1, 0x40] {
+            let disk = disk.copy_after_crash();
+            disk.edit_file(INDEX, |bytes| bytes[offset] ^= mask);
+            let writer = scenario.open_writer(&disk).unwrap();
+            let _ = writer.get_store().update_index();
+            let writer = writer.commit_repair(Repair::ReplayCheckpoint).unwrap();
+            let store = writer.get_store();
+            if store.update_index().is_err() {
+                store.rebuild_index(|| true).unwrap();
+                assert_eq!(scenario.read_content(store).unwrap(), expected, "byte {offset}");
+                rebuild_count += 1;
+            }
+        }
+    }
+    assert!(rebuild_count > 0);
+}
+
 #[test]
 fn reads_no_more_at_start_when_the_ledger_is_longer() {
     let count_start_bytes = |round_count| {
@@ -240,8 +275,8 @@ fn rebuilds_an_index_whose_commit_panicked() {
     let scenario = Scenario::new(2);
     let disk = build_disk(&scenario, 5);
     let file = disk.get_files().index;
-    let commit = || super::panic_guard::invalidate_on_panic(&file, || panic!("a damaged page"));
-    assert!(std::panic::catch_unwind(std::panic::AssertUnwindSafe(commit)).is_err());
+    let result = super::panic_guard::invalidate_on_panic(&*file, || panic!("a damaged page"));
+    assert_eq!(result.unwrap(), None::<()>);
     assert!(matches!(super::Index::open(file), Err(StorageError::DamagedIndex(_))));
     let expected = scenario.compute_expected(scenario.batches.len());
     assert_eq!(scenario.recover_content(&disk).unwrap(), expected);

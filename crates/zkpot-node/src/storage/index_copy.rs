@@ -1,0 +1,131 @@
+//! A copy of the index for the part of the log whose frames have no [tag](super::frame_tag).
+//!
+//! After wide damage, no replay can tell those frames from a proof that imitates them. So a start
+//! saves the locations of their values, and a new index begins with that copy instead of with a search.
+//! Pruning deletes it with those frames. See `journal/bug-untagged-log-skipped.md`.
+//!
+//! Value 0 of the file is a [`Summary`]. Each later one has the entries of some rounds, and the last
+//! one has those of round 0, so an interrupted restoration leaves an index without a snapshot.
+
+use std::io;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use zkpot_ledger::Round;
+
+use super::disk::DiskFile;
+use super::frame_reader::FrameReader;
+use super::frame_tag::FrameKey;
+use super::index::Index;
+use super::log::encode_value;
+use super::packs::Packs;
+use super::pruning::Boundary;
+use super::{StorageError, Store};
+
+const FILE_NAME: &str = "index-copy";
+/// Bounds the entries that are in memory at once.
+const ROUNDS_PER_VALUE: Round = 128;
+
+#[derive(BorshSerialize, BorshDeserialize)]
+struct Summary {
+    /// The start and the end of the log that the copy covers.
+    boundary: Boundary,
+    log_length: u64,
+    value_count: u64,
+}
+
+impl Store {
+    /// Writes the copy if the log begins with an untagged frame, unless it has one.
+    pub(super) fn save_index_copy(&self) -> Result<(), StorageError> {
+        let (boundary, log_length) = (self.pruning_state.lock().current, self.get_log_length());
+        match read_summary(&self.packs)? {
+            // A backup has replaced the log, whose later offsets will have other frames.
+            Some(saved) if saved.log_length > log_length => {
+                self.packs.remove_named_file(FILE_NAME)?
+            }
+            Some(_) => return Ok(()),
+            None => {}
+        }
+        if !self.create_frame_reader(|_| true).lacks_tag(boundary.log_offset..log_length)? {
+            return Ok(());
+        }
+        self.update_index()?;
+        let (index, max_round) = (self.get_index(), self.head.lock().max_record_round);
+        let first_rounds = (1..=max_round + 1).step_by(ROUNDS_PER_VALUE as usize);
+        let ranges = Vec::from_iter(first_rounds.map(|first| match first + ROUNDS_PER_VALUE {
+            next if next <= max_round + 1 => first..=next - 1,
+            _ => first..=Round::MAX,
+        }));
+        let summary = Summary { boundary, log_length, value_count: ranges.len() as u64 + 2 };
+        let mut file = self.packs.create_value_file(FILE_NAME, summary.value_count)?;
+        file.add_value(&encode_value(&summary))?;
+        for rounds in ranges.into_iter().chain([0..=0]) {
+            file.add_value(&encode_value(&index.read_entries(rounds)?))?;
+        }
+        Ok(file.finish()?)
+    }
+
+    /// Deletes the copy if it covers only frames before `boundary`.
+    pub(super) fn remove_index_copy(&self, boundary: Boundary) -> Result<(), StorageError> {
+        match read_summary(&self.packs)? {
+            Some(saved) if saved.log_length <= boundary.log_offset => {
+                self.packs.remove_named_file(FILE_NAME)
+            }
+            _ => Ok(()),
+        }
+    }
+}
+
+/// Fills `index`, if it is empty, from the copy, unless the frames that it covers are all intact.
+/// `boundary` is the start of the log. `may_continue` is called after each read of the log.
+pub(super) fn restore_index_copy(
+    index: &Index,
+    packs: &Packs,
+    (log, frame_key): (&dyn DiskFile, &FrameKey),
+    boundary: Boundary,
+    may_continue: impl Fn() -> bool,
+) -> Result<(), StorageError> {
+    let Some(summary) = read_summary(packs)? else { return Ok(()) };
+    let range = boundary.log_offset..summary.log_length;
+    if index.read_snapshot()?.is_some() || range.is_empty() || log.get_length()? < range.end {
+        return Ok(());
+    }
+    let check_stop = |_, _: &_| match may_continue() {
+        true => Ok(()),
+        false => Err(io::Error::from(io::ErrorKind::Interrupted).into()),
+    };
+    // A replay also finds the values that were unreadable when the copy was written.
+    if summary.boundary == boundary
+        && FrameReader::new(log, frame_key, |_| may_continue()).read_frames(range, check_stop)?
+    {
+        return Ok(());
+    }
+    for value_index in 1..summary.value_count {
+        if read_value(packs, value_index)?.is_none() {
+            return Ok(());
+        }
+    }
+    tracing::warn!(
+        summary.log_length,
+        "restoring the index of the log's first bytes from its copy"
+    );
+    (1..summary.value_count).try_for_each(|value_index| {
+        let bytes = read_value(packs, value_index)?
+            .ok_or_else(|| index.mark_damaged("its copy has become unreadable"))?;
+        index.insert_entries(borsh::from_slice(&bytes)?)
+    })
+}
+
+fn read_summary(packs: &Packs) -> Result<Option<Summary>, StorageError> {
+    Ok(read_value(packs, 0)?.map(|bytes| borsh::from_slice(&bytes)).transpose()?)
+}
+
+/// A damaged value counts as absent.
+fn read_value(packs: &Packs, value_index: u64) -> Result<Option<Vec<u8>>, StorageError> {
+    match packs.read_named_value(FILE_NAME, value_index) {
+        Err(error @ StorageError::DamagedFile { .. }) => {
+            tracing::error!(%error);
+            Ok(None)
+        }
+        result => result,
+    }
+}
