@@ -6,6 +6,7 @@ mod forks;
 mod liars;
 mod operations;
 mod retention;
+mod slow_links;
 
 use std::collections::BTreeSet;
 use std::fs;

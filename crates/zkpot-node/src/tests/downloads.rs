@@ -96,3 +96,22 @@ fn only_a_curator_publishes_an_unscheduled_benchmark_and_only_a_public_one_of_th
         });
     }
 }
+
+#[test]
+fn a_page_ends_before_a_damaged_transaction() {
+    let cluster = TestCluster::start(1);
+    let mut transactions = [0, 1, 2].map(|bank| cluster.prove_score(bank, 1));
+    transactions.iter().for_each(|transaction| drop(cluster.submit_to(0, transaction).unwrap()));
+    transactions.sort_by_key(|transaction| transaction.get_header().compute_id());
+    cluster.finalize_round(1);
+    let path = cluster.get_path("data-0/log/000000.log");
+    let log = std::fs::read(&path).unwrap();
+    let offset = memchr::memmem::rfind(&log, &transactions[1].proof).unwrap();
+    let file = std::fs::File::options().write(true).open(path).unwrap();
+    std::os::unix::fs::FileExt::write_all_at(&file, &[!log[offset]], offset as u64).unwrap();
+    let mut stream = cluster.send_raw(b"GET /v1/records/1/transactions HTTP/1.0\r\n\r\n");
+    let mut response = Vec::new();
+    std::io::Read::read_to_end(&mut stream, &mut response).unwrap();
+    let body = borsh::to_vec(&transactions[..1]).unwrap();
+    assert!(response.ends_with(&[b"\r\n\r\n", &body[..]].concat()));
+}

@@ -3,6 +3,7 @@
 use std::convert::Infallible;
 use std::io::ErrorKind::{ConnectionReset, UnexpectedEof};
 use std::io::IoSlice;
+use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -10,6 +11,7 @@ use bytes::Bytes;
 use futures::future::{select_ok, try_join_all};
 use rand::RngExt;
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
+use tokio::net::{TcpStream, lookup_host};
 use tokio_rustls::TlsConnector;
 use tokio_rustls::client::TlsStream;
 use zkpot_consensus::{Event, TrafficClass};
@@ -28,6 +30,8 @@ use crate::ByteStream;
 const FIRST_DIAL_INTERVAL: Duration = Duration::from_millis(10);
 const MIN_RECONNECT_DELAY: Duration = Duration::from_millis(25);
 const MAX_RECONNECT_DELAY: Duration = Duration::from_secs(1);
+/// The most further IP addresses of a host that one failed handshake leads to.
+const MAX_OTHER_ADDRESS_COUNT: usize = 7;
 /// The most buffers in one vectored write.
 const MAX_SLICE_COUNT: usize = 256;
 
@@ -141,17 +145,45 @@ pub(super) async fn connect_tls(
     connector: &TlsConnector,
     preamble: Option<Preamble>,
 ) -> Result<Connection, ConnectionError> {
-    let stream = zkpot_tls::connect_tcp(address).await?;
-    set_user_timeout(&stream, WRITE_TIMEOUT)?;
-    let mut stream = context.decorate_stream(peer.public_key, stream);
     let (host, _) = address.rsplit_once(':').unwrap_or_default();
-    run_with_timeout("handshake", HANDSHAKE_TIMEOUT, async {
-        if let Some(preamble) = preamble {
-            write_value(&mut stream, preamble).await?;
+    let complete_handshake = |stream: TcpStream| async move {
+        set_user_timeout(&stream, WRITE_TIMEOUT)?;
+        let mut stream = context.decorate_stream(peer.public_key, stream);
+        run_with_timeout("handshake", HANDSHAKE_TIMEOUT, async {
+            if let Some(preamble) = preamble {
+                write_value(&mut stream, preamble).await?;
+            }
+            Ok(connector.connect(zkpot_tls::derive_server_name(host), stream).await?)
+        })
+        .await
+    };
+    let resolve_host = async { Vec::from_iter(lookup_host(address).await.into_iter().flatten()) };
+    try_host_addresses(zkpot_tls::connect_tcp(address).await?, resolve_host, complete_handshake)
+        .await
+}
+
+/// Returns the first handshake that succeeds: on `stream`, or else at another IP address of its host,
+/// because a stale one may still accept TCP. Otherwise it returns the failure on `stream`.
+async fn try_host_addresses<T, F: Future<Output = Result<T, ConnectionError>>>(
+    stream: TcpStream,
+    resolve_host: impl Future<Output = Vec<SocketAddr>>,
+    complete_handshake: impl Fn(TcpStream) -> F,
+) -> Result<T, ConnectionError> {
+    let first_address = stream.peer_addr().ok();
+    let error = match complete_handshake(stream).await {
+        Ok(connection) => return Ok(connection),
+        Err(error) => error,
+    };
+    let mut addresses = resolve_host.await;
+    addresses.retain(|address| first_address.is_some_and(|first| first != *address));
+    for address in addresses.into_iter().take(MAX_OTHER_ADDRESS_COUNT) {
+        if let Ok(stream) = zkpot_tls::connect_tcp(&address.to_string()).await
+            && let Ok(connection) = complete_handshake(stream).await
+        {
+            return Ok(connection);
         }
-        Ok(connector.connect(zkpot_tls::derive_server_name(host), stream).await?)
-    })
-    .await
+    }
+    Err(error)
 }
 
 /// Sends the queued frames until a connection fails.
@@ -263,4 +295,29 @@ pub(super) async fn connect_anonymously(
         attempts.push(Box::pin(connect_tls(context, peer, address, connector, None)));
     }
     Ok(select_ok(attempts).await?.0)
+}
+
+#[cfg(test)]
+mod tests {
+    use std::net::TcpListener;
+
+    use super::*;
+
+    #[tokio::test]
+    async fn tries_the_other_addresses_of_a_host_after_a_failed_handshake() {
+        let listeners = [(); 3].map(|()| TcpListener::bind("127.0.0.1:0").unwrap());
+        let addresses = listeners.each_ref().map(|listener| listener.local_addr().unwrap());
+        let complete_handshake = |stream: TcpStream| async move {
+            let address = stream.peer_addr()?;
+            (address == addresses[2]).then_some(address).ok_or(ConnectionError::WrongProtocol)
+        };
+        for (count, expected) in [(2, None), (3, Some(addresses[2]))] {
+            let stream = TcpStream::connect(addresses[0]).await.unwrap();
+            let resolve_host = async { addresses[..count].to_vec() };
+            assert_eq!(
+                try_host_addresses(stream, resolve_host, complete_handshake).await.ok(),
+                expected
+            );
+        }
+    }
 }

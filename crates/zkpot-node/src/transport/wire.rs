@@ -79,7 +79,7 @@ pub(super) enum ConnectionError {
 }
 
 /// Names the dialer's key in plaintext before TLS. Release 0.2 sends and requires it.
-#[derive(BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
 pub(super) struct Preamble {
     magic: [u8; 8],
     version: (u32, u32),

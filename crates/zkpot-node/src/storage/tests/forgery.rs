@@ -1,9 +1,13 @@
 //! Stored proofs whose bytes imitate frames, in damaged logs with and without frame tags.
 
+use std::io;
+use std::sync::Arc;
+
 use zkpot_consensus::Write;
 use zkpot_ledger::testing::TestConsortium;
 use zkpot_ledger::{SecretKey, TransactionId};
 
+use super::archive::{self, Archiver, Environment, assert_complete};
 use super::build_disk;
 use super::scenario::{Content, Scenario};
 use super::simulated_disk::{INDEX, LOG, SimulatedDisk, WATERMARK};
@@ -11,6 +15,7 @@ use crate::storage::disk::{DiskFile, SegmentedFile};
 use crate::storage::frame_reader::FrameReader;
 use crate::storage::frame_tag::FrameKey;
 use crate::storage::log::{Key, compute_checksum, encode_value};
+use crate::storage::{StorageError, StoreFiles, StoreWriter};
 
 const HEADER_LENGTH: usize = 12;
 /// The index of the batch that stores the proof.
@@ -202,20 +207,24 @@ fn continues_a_log_without_tags_and_finds_the_tagged_frames_after_damage() {
     assert_eq!(scenario.recover_content(&disk.copy_after_crash()).unwrap(), expected);
 }
 
-#[test]
-fn reads_a_damaged_proof_a_constant_number_of_times() {
+/// Returns items whose values are each the header of a frame that spans the remaining ones, less one byte.
+fn build_nested_items() -> Vec<u8> {
     const ITEM_COUNT: u64 = 2_000;
     const ITEM_LENGTH: u64 = 17;
-    let scenario = create_scenario((ITEM_COUNT * ITEM_LENGTH) as usize + 1);
-    // Each value is the header of a frame that spans the remaining items, less one byte.
     let encode_item = |count: u64| {
         let header = encode_value(&((count * ITEM_LENGTH).saturating_sub(1), u32::MAX));
         encode_value(&(Key::ReportingState, header))
     };
+    (0..ITEM_COUNT).rev().flat_map(encode_item).collect()
+}
+
+#[test]
+fn reads_a_damaged_proof_a_constant_number_of_times() {
+    let proof = build_nested_items();
+    let scenario = create_scenario(proof.len() + 1);
     for has_tags in [true, false] {
         let mut payloads = list_payloads(&scenario, has_tags);
-        let offset =
-            edit_proof(&mut payloads, |_| (0..ITEM_COUNT).rev().flat_map(encode_item).collect());
+        let offset = edit_proof(&mut payloads, |_| proof.clone());
         let [intact_count, damaged_count] = [0, 1].map(|mask| {
             let disk = write_disk(&payloads);
             disk.edit_file(LOG, |bytes| bytes[offset] ^= mask);
@@ -300,4 +309,67 @@ fn starts_without_a_damaged_index_copy() {
         disk.edit_file(file, |bytes| bytes[offset] ^= 1);
         assert_eq!(scenario.recover_content(&disk).unwrap(), expected, "byte {offset}");
     }
+}
+
+#[test]
+fn prunes_a_damaged_proof_in_linear_time_and_can_be_interrupted_at_every_pause() {
+    let (mut scenario, proof) = (archive::create_scenario(), build_nested_items());
+    let transaction = TestConsortium::new(1, 1, 3).sign_submission(0, 2, 50, proof.clone().into());
+    let write = Write::Transaction(2, transaction.get_header().compute_id(), transaction);
+    scenario.batches.insert(PROOF_BATCH, vec![write]);
+    for has_tags in [true, false] {
+        let initial_disk = write_disk(&list_payloads(&scenario, has_tags));
+        let log = initial_disk.get_content(LOG);
+        let offset = memchr::memmem::find(&log, &proof).unwrap();
+        // Returns the bytes that were read, unless the pruning has reached `max_pause_count`.
+        let prune_period = |mask: u8, max_pause_count: usize| {
+            let (disk, mut environment) = (initial_disk.copy_after_crash(), Environment::default());
+            let mut archiver =
+                Archiver::new(scenario.open_writer(&disk).unwrap(), &mut environment);
+            archiver.encode_period(0).unwrap();
+            disk.edit_file(LOG, |bytes| bytes[offset] ^= mask);
+            let mut pause_indexes = 0..max_pause_count;
+            archiver.pause = Box::new(move |_| pause_indexes.next().is_some());
+            match archiver.prune_periods(0) {
+                Err(StorageError::Io(error)) if error.kind() == io::ErrorKind::Interrupted => None,
+                result => result.map(|()| Some(disk.0.lock().read_byte_count)).unwrap(),
+            }
+        };
+        let intact_count = prune_period(0, usize::MAX).unwrap();
+        let damaged_count = (0..100).find_map(|count| prune_period(1, count)).unwrap();
+        assert!(damaged_count < intact_count + 4 * log.len(), "{damaged_count} bytes");
+    }
+}
+
+#[test]
+fn keeps_the_index_copy_until_the_untagged_frames_are_pruned() {
+    // The frames of rounds 1 to 4 have no tag.
+    const UNTAGGED_COUNT: usize = 13;
+    let scenario = archive::create_scenario();
+    for (period_count, has_copy) in [(0, true), (1, true), (2, false)] {
+        let disk = write_disk(&list_payloads(&scenario, false)[..UNTAGGED_COUNT]);
+        let writer =
+            scenario.commit_batches(scenario.open_writer(&disk).unwrap(), UNTAGGED_COUNT..);
+        let mut environment = Environment::default();
+        Archiver::new(writer, &mut environment).archive_periods(period_count).unwrap();
+        assert_eq!(disk.find_file("index-copy").is_ok(), has_copy);
+        disk.edit_file(INDEX, Vec::clear);
+        assert_complete(&scenario, scenario.open_writer(&disk).unwrap().get_store(), &environment);
+    }
+}
+
+#[test]
+fn starts_without_the_first_segment_the_watermark_and_the_index() {
+    let (scenario, directory) = (create_scenario(SEGMENT_LENGTH), tempfile::tempdir().unwrap());
+    let open_writer = || {
+        let log = SegmentedFile::open(directory.path().to_owned(), SEGMENT_LENGTH as u64).unwrap();
+        let files = StoreFiles { log: Arc::new(log), ..SimulatedDisk::default().get_files() };
+        StoreWriter::open(files, Arc::clone(&scenario.genesis)).unwrap()
+    };
+    let log_length = scenario.commit_batches(open_writer(), ..).get_store().get_log_length();
+    std::fs::remove_file(directory.path().join("000000.log")).unwrap();
+    let writer = open_writer();
+    assert_eq!(writer.get_store().take_replay_damage_count(), 1);
+    assert_eq!(writer.get_store().get_log_length(), log_length);
+    assert_eq!(writer.get_store().load_state().unwrap().max_reported_round, 2);
 }
