@@ -45,7 +45,10 @@ impl Store {
             Some(_) => return Ok(()),
             None => {}
         }
-        if !self.create_frame_reader(|_| true).lacks_tag(boundary.log_offset..log_length)? {
+        // An update of the index would hide a loss from the next start, before the origin file has it.
+        if self.has_lost_journal_entries
+            || !self.create_frame_reader(|_| true).lacks_tag(boundary.log_offset..log_length)?
+        {
             return Ok(());
         }
         self.update_index()?;

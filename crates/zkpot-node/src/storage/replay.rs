@@ -108,6 +108,7 @@ impl Store {
             damaged_rounds: Default::default(),
             replay_damage_count: Default::default(),
             has_transient_failure: Default::default(),
+            has_lost_journal_entries: false,
         })
     }
 

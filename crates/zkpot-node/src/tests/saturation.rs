@@ -359,7 +359,7 @@ fn a_notice_lapses_behind_short_polls_and_unread_responses() {
     let posts = requests.each_ref().map(encode_post);
     let sleep_until = |offset_ms| cluster.runtime.block_on(cluster.sleep_until_offset(offset_ms));
     let pipelines = [
-        vec!["/v1/records/2/header?wait_ms=1900"; 2],
+        vec!["/v1/records/2/header?wait_ms=1900"; 3],
         vec!["/v1/records/2/header?wait_ms=4000", "/health"],
         vec!["/openapi.json"; 30],
     ];
