@@ -27,6 +27,8 @@ Pruning deletes the copy with the last untagged frame. A copy of a longer log th
 
 The same reading found that damage to both an item's length and the next frame could lead to a checksum match within a proof. Every value before a match must now decode, which one with a wrong length does not.
 
+A model-run test of the operator's tools then found that one flipped bit in an item's key or length hid the later frames too, in 679 of 700 trials. The checksum locates a single damaged byte,
+so such a frame is now skipped by its length if correcting that byte makes every value decode. `loses_only_the_untagged_frame_with_any_one_damaged_byte`,
 `keeps_the_untagged_values_after_wide_damage_if_a_start_has_had_their_index`, `replays_no_frame_after_a_checksum_match_within_a_proof`, `ignores_the_index_copy_of_a_longer_log` and
 `starts_without_a_damaged_index_copy` show these.
 

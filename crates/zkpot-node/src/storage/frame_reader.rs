@@ -149,7 +149,8 @@ impl<'a> FrameReader<'a> {
     /// Returns the end of the damaged frame at `start`, if it has no tag and that end is unambiguous.
     ///
     /// A damaged length could point into a value. So an item must end there, and the checksum must
-    /// match at the end of no item, as it would if only the length were damaged.
+    /// match at the end of no item, as it would if only the length were damaged. If no item ends there,
+    /// one changed byte must make the checksum match and every value decode.
     ///
     /// A damaged item header could lead to a match within a value. So a match is the end only if it
     /// is the only one, every value before it decodes, and the length points to neither a valid frame
@@ -183,16 +184,30 @@ impl<'a> FrameReader<'a> {
             (offset, is_item_end) = (item_end, is_item_end || item_end == frame_end);
         }
         if matching_end.is_none() {
-            return Ok(is_item_end.then_some(frame_end));
+            let is_length_intact = is_item_end
+                || frame_end <= end
+                    && (self.read_damaged_frame(start..frame_end)?)
+                        .is_some_and(|frame| frame.is_correctable(start, has_valid_items));
+            return Ok(is_length_intact.then_some(frame_end));
         }
         let is_length_damaged = is_committed
             && (frame_end > end || (frame_end < end && self.read_frame(frame_end..end)?.is_none()));
         let Some(matching_end) = matching_end.filter(|_| is_length_damaged) else {
             return Ok(None);
         };
-        let frame = ignore_damage(Frame::read_unchecked(self.file, start..matching_end).map(Some))?;
-        let items = frame.as_ref().and_then(|frame| frame.parse_items(start).ok());
-        Ok(items.filter(|items| items.iter().all(is_decodable)).map(|_| matching_end))
+        Ok(self
+            .read_damaged_frame(start..matching_end)?
+            .filter(has_valid_items)
+            .map(|_| matching_end))
+    }
+
+    /// Returns the bytes of `range`, unless they are unreadable or too many for a frame.
+    fn read_damaged_frame(&mut self, range: Range<u64>) -> io::Result<Option<Frame>> {
+        let Ok(length) = u32::try_from(range.end - range.start) else { return Ok(None) };
+        if !(self.pause_after)(length.into()) {
+            return Err(io::ErrorKind::Interrupted.into());
+        }
+        ignore_damage(Frame::read_unchecked(self.file, range).map(Some))
     }
 
     /// Returns the end of the item at `start`, if that is the start of one which fits into `range`.
@@ -216,6 +231,10 @@ impl<'a> FrameReader<'a> {
             false => Err(io::ErrorKind::Interrupted.into()),
         }
     }
+}
+
+fn has_valid_items(frame: &Frame) -> bool {
+    frame.parse_items(0).is_ok_and(|items| items.iter().all(is_decodable))
 }
 
 pub(super) fn report_gap(Range { start, end }: Range<u64>) {

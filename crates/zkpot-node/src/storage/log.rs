@@ -128,6 +128,30 @@ impl Frame {
         encode_value(&(payload.len() as u64, compute_checksum(&offset, payload)))
     }
 
+    /// Returns whether one changed byte of the payload makes the checksum of a frame at `offset` match,
+    /// and `is_valid` accepts that frame.
+    pub fn is_correctable(mut self, offset: u64, is_valid: impl Fn(&Self) -> bool) -> bool {
+        /// The reversed polynomial of CRC-32.
+        const POLYNOMIAL: u32 = 0xedb8_8320;
+        /// A MiB has 0.06 false candidates on average, and each costs a pass over the frame.
+        const MAX_CANDIDATE_COUNT: usize = 16;
+        let (header, payload) = self.0.split_at(FRAME_HEADER_LENGTH);
+        let stored = u32::from_le_bytes(*header.last_chunk().expect("a header has a checksum"));
+        // Undoing the register's shifts from a byte to the end leaves the change of that byte.
+        let mut difference = stored ^ compute_checksum(&offset, payload);
+        let undo_shift = |bits: u32, _| (bits ^ (POLYNOMIAL * (bits >> 31))) << 1 | bits >> 31;
+        let candidates = (FRAME_HEADER_LENGTH..self.0.len()).rev().filter_map(|index| {
+            difference = (0..u8::BITS).fold(difference, undo_shift);
+            Some((index, u8::try_from(difference).ok()?))
+        });
+        candidates.take(MAX_CANDIDATE_COUNT).any(|(index, mask)| {
+            self.0[index] ^= mask;
+            let is_accepted = is_valid(&self);
+            self.0[index] ^= mask;
+            is_accepted
+        })
+    }
+
     /// Returns the bytes in `range` as a frame, without any check of its header.
     pub fn read_unchecked(file: &dyn DiskFile, range: Range<u64>) -> io::Result<Self> {
         let mut frame = Self(vec![0; (range.end - range.start) as usize]);

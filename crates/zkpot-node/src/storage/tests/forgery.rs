@@ -373,3 +373,28 @@ fn starts_without_the_first_segment_the_watermark_and_the_index() {
     assert_eq!(writer.get_store().get_log_length(), log_length);
     assert_eq!(writer.get_store().load_state().unwrap().max_reported_round, 2);
 }
+
+#[test]
+fn loses_only_the_untagged_frame_with_any_one_damaged_byte() {
+    let payloads = list_payloads(&Scenario::new(1), false);
+    let offsets =
+        Vec::from_iter((0..=payloads.len()).map(|n| find_frame_offset(&payloads, n) as u64));
+    let (disk, log_length) = (write_disk(&payloads), offsets[payloads.len()]);
+    let StoreFiles { log, frame_key, .. } = disk.get_files();
+    for (index, frame) in offsets.windows(2).enumerate() {
+        let expected = [&offsets[..index], &offsets[index + 1..payloads.len()]].concat();
+        for offset in frame[0] as usize..frame[1] as usize {
+            for mask in [1 << (offset % 8), 0xff] {
+                disk.edit_file(LOG, |bytes| bytes[offset] ^= mask);
+                let mut actual = Vec::new();
+                let mut reader = FrameReader::new(&*log, &frame_key, |_| true);
+                let result = reader.read_frames(0..log_length, |offset, _| {
+                    actual.push(offset);
+                    Ok(())
+                });
+                assert_eq!((result.unwrap(), &actual), (false, &expected), "byte {offset}");
+                disk.edit_file(LOG, |bytes| bytes[offset] ^= mask);
+            }
+        }
+    }
+}
