@@ -9,14 +9,17 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use zkpot_api::ErrorCode;
-use zkpot_client::{TransactionKind, get_time_ms};
-use zkpot_files::{Access, IfExists, write_atomically};
+use zkpot_client::{ReadError, TransactionKind, get_time_ms};
+use zkpot_files::{Access, IfExists, lock_path, write_atomically};
 use zkpot_ledger::{Header, Round, RoundBenchmark, Transaction};
 use zkpot_model::PrivateModel;
 use zkpot_train::ModelFile;
 
 use crate::next_step::{AdmittedModel, Goal, NextStep, RegistrationStatus, Situation};
 use crate::{Bank, BankError, OutcomeName, ProgressEvent, SendOptions, SendReport};
+
+/// Locked while a process chooses the seed of a model, and stores its copy for the others.
+const SEED_LOCK_NAME: &str = "seeds";
 
 /// What to do in a round, once the facts have been read.
 pub(crate) struct Plan {
@@ -45,7 +48,8 @@ impl Bank {
         options: &SendOptions,
     ) -> Result<SendReport, BankError> {
         let model_file = self.reuse_stored_model(model_file)?;
-        match self.run_synchronized(self.submit_when_admitted(&model_file, options)).await {
+        let submit = |outage| self.submit_when_admitted(&model_file, options, outage);
+        match options.run_synchronized(self, submit).await {
             Err(error) => {
                 self.resend_after_error(error, model_file.get_private_model(), options).await
             }
@@ -78,16 +82,18 @@ impl Bank {
         self.session.get_send_log().get_transaction_path(header).with_extension("submit")
     }
 
+    /// `outage` is the error of the synchronization that has just ended.
     async fn submit_when_admitted(
         &self,
         model_file: &ModelFile,
         options: &SendOptions,
+        mut outage: Option<ReadError>,
     ) -> Result<SendReport, BankError> {
         let (model, mut is_first_step) = (model_file.get_private_model(), true);
         let (mut refused_cutoff_round, mut has_registered) = (None, false);
         self.wait_for_deadline(0).await?;
         loop {
-            let round = self.session.get_next_round();
+            let (round, outage) = (self.session.get_next_round(), outage.take());
             let plan = self.plan_round(Goal::SubmitModel, round, model, refused_cutoff_round);
             // A short outage must not end a wait of many rounds.
             let plan = match std::mem::take(&mut is_first_step) {
@@ -112,7 +118,7 @@ impl Bank {
                 NextStep::Submit(commitment) => {
                     self.check_model_size(round, model)?;
                     self.store_model(commitment, model_file)?;
-                    let report = match self.submit_model(model, options).await {
+                    let report = match self.submit_after_outage(model, options, outage).await {
                         // A proof that misses its round is repeated for the next one.
                         Err(BankError::NoBenchmark(other_round)) if other_round > round => continue,
                         result => result?,
@@ -145,7 +151,9 @@ impl Bank {
         options: &SendOptions,
     ) -> Result<SendReport, BankError> {
         let model_file = self.reuse_stored_model(model_file)?;
-        let report = self.run_synchronized(self.resend_or_register(&model_file, options)).await?;
+        let report = options
+            .run_synchronized(self, |_| self.resend_or_register(&model_file, options))
+            .await?;
         self.try_prune_state(&report).await;
         Ok(report)
     }
@@ -206,6 +214,10 @@ impl Bank {
         match (self.get_client().fetch_admitted_commitment(round, bank_id).await, unrefuted) {
             (Ok(Some(commitment)), _) => admit(commitment),
             (Ok(None), _) => Ok(AdmittedModel::Unregistered { cutoff_round }),
+            // The outcome of that submission is the answer, also while no validator is reachable.
+            (Err(_), _) if self.find_sent_submission(round, situation.commitment)?.is_some() => {
+                admit(situation.commitment)
+            }
             (Err(_), Some((_, commitment))) if self.has_stored_model(commitment) => {
                 admit(commitment)
             }
@@ -242,17 +254,37 @@ impl Bank {
         self.try_synchronize().await
     }
 
-    /// Returns an equal model that was last registered or submitted, or else `model_file`.
+    /// Returns an equal model that was last registered or submitted, or that another call is about to
+    /// send, or else `model_file`.
     pub fn reuse_stored_model(&self, model_file: &ModelFile) -> Result<ModelFile, BankError> {
         self.models.unlock::<ModelFile>()?;
         let mut last_model = self.last_model.lock().expect("the lock is never held across a panic");
-        let stored = self.find_equal_model(model_file)?;
-        let unsent = last_model.take().filter(|last| have_equal_parameters(last, model_file));
+        let _lock = lock_path(&self.session.get_state_path(SEED_LOCK_NAME))?;
+        let round = self.session.get_next_round();
+        let mut stored = self.find_equal_model(model_file)?;
+        let is_equal = |other: &ModelFile| have_equal_parameters(other, model_file);
+        let unsent = last_model.take().filter(is_equal);
+        if stored.is_none() && unsent.is_none() {
+            stored = self.load_newest_model(round)?.filter(is_equal);
+        }
+        let is_new = stored.is_none() && unsent.is_none();
         let selected = last_model.insert(stored.or(unsent).unwrap_or_else(|| model_file.clone()));
-        // This fills the cache before a validator can measure the time.
-        let _ =
-            self.compute_commitment(self.session.get_next_round(), selected.get_private_model());
+        // This also fills the cache before a validator can measure the time.
+        if let Ok(commitment) = self.compute_commitment(round, selected.get_private_model())
+            && is_new
+        {
+            self.store_model(commitment, selected)?;
+        }
         Ok(selected.clone())
+    }
+
+    /// Returns the copy that was stored last, if that was in `round` or the one before it.
+    fn load_newest_model(&self, round: Round) -> Result<Option<ModelFile>, BankError> {
+        let old_copies = self.list_models_before(round.saturating_sub(1).max(1))?;
+        let copies = self.list_models_before(round + 1)?.into_iter();
+        let newest = copies.max_by_key(|(_, time)| *time);
+        let newest = newest.filter(|(name, _)| round == 1 || !old_copies.contains_key(name));
+        Ok(newest.and_then(|(name, _)| self.models.read_file(&name).ok()))
     }
 
     fn find_equal_model(&self, model_file: &ModelFile) -> Result<Option<ModelFile>, BankError> {

@@ -9,7 +9,9 @@ mod disk;
 mod error;
 mod frame_reader;
 mod frame_tag;
+mod gap_tracker;
 mod index;
+mod index_copy;
 mod log;
 mod origin;
 mod packed_reads;
@@ -18,12 +20,14 @@ mod panic_guard;
 mod pruning;
 mod replay;
 mod service;
+mod stop_file;
 #[cfg(test)]
 pub(crate) mod tests;
 mod writer;
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 
 use borsh::BorshDeserialize;
 use parking_lot::{Mutex, RwLock};
@@ -36,6 +40,7 @@ use zkpot_ledger::{
 pub(crate) use self::directory::{DataDirectory, DirectoryIdentity, IdentityFile, StoreFiles};
 pub(crate) use self::disk::DiskFile;
 pub use self::error::StorageError;
+pub(crate) use self::error::is_transient;
 use self::frame_reader::FrameReader;
 use self::frame_tag::FrameKey;
 use self::index::{Index, IndexChanges, Kind, Snapshot};
@@ -62,6 +67,10 @@ pub(crate) struct Store {
     damaged_rounds: Mutex<BTreeSet<Round>>,
     /// The next result of [`Store::take_replay_damage_count`].
     replay_damage_count: Mutex<u64>,
+    /// The next result of [`Store::take_transient_failure`].
+    has_transient_failure: AtomicBool,
+    /// Whether the start has found that journal entries of the open rounds may be missing.
+    has_lost_journal_entries: bool,
 }
 
 /// The result of the whole log, as far as the index does not have it.
@@ -92,9 +101,14 @@ impl Store {
         }
         reporting_state.reported_round = reporting_state.reported_round.min(ledger.get_round());
         reporting_state.backfilled_round = self.get_backfilled_round().min(ledger.get_round());
-        let journal = (self.read_journal()?.into_iter())
+        let mut journal: Vec<_> = (self.read_journal()?.into_iter())
             .map(|(round, value)| Ok((round, borsh::from_slice(&value)?)))
             .collect::<Result<_, StorageError>>()?;
+        for entry in self.read_stop_entries()? {
+            if journal.iter().all(|(_, other)| *other != entry) {
+                journal.push((ledger.get_round() + 1, entry));
+            }
+        }
         let mut stored_transactions = Vec::new();
         for ((round, id), location) in open_transactions {
             if round > ledger.get_round()
@@ -112,6 +126,11 @@ impl Store {
             max_reported_round,
             origin: DataOrigin::Original,
         })
+    }
+
+    /// Returns whether damage may have removed a ballot, manifest or admission of an open round.
+    pub fn has_lost_journal_entries(&self) -> bool {
+        self.has_lost_journal_entries
     }
 
     pub fn get_genesis(&self) -> &Arc<Configuration> {
@@ -176,7 +195,7 @@ impl Store {
         let read_pack = || self.packs.read_transaction(round, id);
         self.read_log_or_pack(round, read_log, read_pack).inspect_err(|error| {
             if !matches!(error, StorageError::PrunedProof { .. }) {
-                self.record_damage(round);
+                self.record_failure(round, error);
             }
         })
     }
@@ -208,7 +227,8 @@ impl Store {
     pub fn has_transaction(&self, round: Round, id: TransactionId) -> Result<bool, StorageError> {
         let read_log = || Ok(self.find_transaction(round, id)?.is_some());
         let read_pack = || Ok(self.packs.read_record(round)?.record.find_entry_index(id).is_some());
-        self.read_log_or_pack(round, read_log, read_pack).inspect_err(|_| self.record_damage(round))
+        self.read_log_or_pack(round, read_log, read_pack)
+            .inspect_err(|error| self.record_failure(round, error))
     }
 
     /// Returns the activation round of each configuration after the genesis, in ascending order.
@@ -229,7 +249,7 @@ impl Store {
         activation_round: Round,
     ) -> Result<T, StorageError> {
         self.read_permanent(activation_round, Kind::Transition, Key::Transition(activation_round))
-            .inspect_err(|_| self.record_damage(activation_round - ACTIVATION_DELAY))
+            .inspect_err(|error| self.record_failure(activation_round - ACTIVATION_DELAY, error))
     }
 
     /// Brings the index up to date, which shortens the next start and frees memory. After damage,
@@ -279,6 +299,18 @@ impl Store {
     /// Removes `round` from the next result of [`Store::take_damaged_rounds`].
     pub fn record_repair(&self, round: Round) {
         self.damaged_rounds.lock().remove(&round);
+    }
+
+    /// Returns whether a read has failed without any damage since the last call.
+    pub fn take_transient_failure(&self) -> bool {
+        self.has_transient_failure.swap(false, Ordering::SeqCst)
+    }
+
+    fn record_failure(&self, round: Round, error: &StorageError) {
+        match error.is_transient() {
+            true => self.has_transient_failure.store(true, Ordering::SeqCst),
+            false => self.record_damage(round),
+        }
     }
 
     fn record_damage(&self, round: Round) {
@@ -348,7 +380,7 @@ impl Store {
         }
         let read_log = || self.read_required(round, kind, key);
         let result = self.read_log_or_pack(round, read_log, || read_pack(&self.packs, round));
-        result.map(Some).inspect_err(|_| self.record_damage(round))
+        result.map(Some).inspect_err(|error| self.record_failure(round, error))
     }
 
     /// A location only moves from the head to the index, so this order of look-ups misses none.

@@ -7,7 +7,9 @@ use zkpot_ledger::{
     Configuration, ConfigurationTransition, FinalRecord, Round, Transaction, TransactionId,
 };
 
+use super::gap_tracker::GapTracker;
 use super::index::Index;
+use super::index_copy::restore_index_copy;
 use super::log::{Frame, Key, LogWriter, encode_value};
 use super::replay::{RecordResult, replay_record};
 use super::{Packs, PruningState, StorageError, Store, StoreFiles};
@@ -43,6 +45,8 @@ impl StoreWriter {
     pub fn open(files: StoreFiles, genesis: Arc<Configuration>) -> Result<Self, StorageError> {
         let packs = Arc::new(Packs::open(Arc::clone(&files.packs), genesis.get_periods())?);
         let replay = |index| {
+            let (log, boundary) = (&*files.log, PruningState::load(&packs, &index)?.current);
+            restore_index_copy(&index, &packs, (log, &files.frame_key), boundary, || true)?;
             let pruning_state = PruningState::load(&packs, &index)?;
             let store =
                 Store::open(&files.log, &files.frame_key, &packs, &genesis, index, pruning_state)?;
@@ -57,22 +61,31 @@ impl StoreWriter {
         }
     }
 
-    fn replay_log(files: &StoreFiles, store: Store) -> Result<Self, StorageError> {
+    fn replay_log(files: &StoreFiles, mut store: Store) -> Result<Self, StorageError> {
         let (log, watermark) = (Arc::clone(&files.log), Arc::clone(&files.watermark));
         let indexed_length = store.head.lock().indexed_length;
+        let mut gap_tracker = GapTracker::new(indexed_length);
         let (log, is_intact) = LogWriter::recover(
             log,
             &files.frame_key,
             watermark,
             indexed_length,
-            |offset, frame| store.replay_frame(offset, frame),
+            |offset, frame| {
+                gap_tracker.observe_frame(offset, frame)?;
+                store.replay_frame(offset, frame)
+            },
         )?;
         if !is_intact {
             log.sync_watermark()?;
             store.record_open_damage();
             *store.replay_damage_count.lock() += 1;
         }
-        Ok(Self { journal: store.read_journal()?, store: Arc::new(store), log })
+        let journal = store.read_journal()?;
+        store.has_lost_journal_entries = journal.len()
+            < store.head.get_mut().snapshot.journal.len()
+            || gap_tracker.may_lack_journal_entries(files.log.get_length()?);
+        store.save_index_copy()?;
+        Ok(Self { journal, store: Arc::new(store), log })
     }
 
     pub fn get_store(&self) -> &Arc<Store> {
@@ -86,6 +99,10 @@ impl StoreWriter {
         acknowledge: impl FnOnce(),
     ) -> Result<Self, StorageError> {
         if !writes.is_empty() {
+            // The journal has the first copy, and a failing disk stops the commit.
+            if let Err(error) = self.store.write_stop_entries(&writes) {
+                tracing::error!(%error, "cannot store the second copy of a stop of reporting");
+            }
             let EncodedWrites { mut frame, journal, results } = encode_writes(writes);
             let offset = self.commit_frame(&mut frame)?;
             self.journal.extend(journal);

@@ -86,7 +86,8 @@ impl WorkerPool {
         pinning: CorePinning,
         supervisor: &Supervisor,
     ) -> Result<(), NodeError> {
-        let context = Arc::new(context);
+        let checker = context.checker.get_background_checker();
+        let context = Arc::new(WorkerContext { checker, ..context });
         let background_niceness = self.niceness.saturating_add(BACKGROUND_NICENESS_OFFSET);
         for (name, dispatcher, niceness, pinning) in [
             ("verifier", &self.foreground, self.niceness, Arc::new(pinning)),
@@ -156,6 +157,13 @@ impl WorkerPool {
                 background.send_edit(move |queue| queue.push_proof(proof));
             }
         });
+    }
+
+    /// Discards the job of a transaction that its final round lacks, unless it has started.
+    pub fn cancel_verification(&self, id: TransactionId) {
+        for pool in [&self.foreground, &self.background] {
+            pool.send_removal(move |queue| queue.discard_proof(id));
+        }
     }
 
     /// Lets idle workers confirm the best of `candidates`, whose transactions are stored.
