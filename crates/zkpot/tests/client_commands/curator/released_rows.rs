@@ -10,7 +10,7 @@ use super::{spawn_agent, wait_for_event};
 use crate::cluster::{AUDITOR, Cluster, Process, Workspace, wait_until};
 use crate::governance::{OPERATOR, approve_change, get_schedule_refusal};
 use crate::holdout::CURATOR;
-use crate::rolling::{spawn_curator, start_cluster, write_files};
+use crate::rolling::{list_events, spawn_curator, start_cluster, write_files};
 
 /// Returns the `--config` option of the curator's key with the state directory `name`.
 fn select_state_directory(cluster: &Cluster, name: &str) -> String {
@@ -194,15 +194,21 @@ fn a_backup_from_before_the_release_cannot_withdraw_in_its_round_or_during_an_ou
     let (_agent, curator) = (spawn_agent(&cluster), spawn_curator(&cluster, ""));
     let digest = wait_for_event(&curator, "announced", "")["digest"].take();
     let digest = digest.as_str().unwrap();
+    let directory = cluster.devnet.get_layout().get_data_directory(0).join("benchmarks");
+    wait_until("the rows are uploaded", || directory.join(digest).exists());
+    drop(curator);
     let marker_path = format!("history/releasing/{digest}");
-    let path = cluster.get_path("curator/state").join(&marker_path);
-    wait_until("the release is signed", || path.exists());
-    // Only this marker tells the state directory from one between the upload and the release.
     for name in ["first", "second"] {
         create_backup(&cluster, "curator/state");
-        fs::remove_file(cluster.get_path("backup").join(&marker_path)).unwrap();
+        // It exists only if the curator was killed late.
+        let _ = fs::remove_file(cluster.get_path("backup").join(&marker_path));
         fs::rename(cluster.get_path("backup"), cluster.get_path(name)).unwrap();
     }
+    let curator = spawn_curator(&cluster, "");
+    wait_until("the release is signed", || {
+        cluster.get_path("curator/state").join(&marker_path).exists()
+            || !list_events(&curator, "released").is_empty()
+    });
     let withdraw = |cluster: &Cluster, name| {
         let config = select_state_directory(cluster, name);
         cluster.get_failure(format!("curator withdraw {digest} {config}"))
