@@ -35,4 +35,4 @@ Two entries leave room for only one more copy of the rows, so the other copies h
 **Wrong guess:** we expected about 3,400 MiB from the second build, and suspected the allocator. Sampling the resident size each second showed a steady 2,920 MiB, and
 spikes of a whole extra copy after each upload, which the schema index decoded only to read its first fields.
 
-**Open:** the last figure includes a third benchmark that is released while both open rounds have their own. Files near the limit of 640 MiB need more, which was not measured.
+The last figure includes a third benchmark that is released while both open rounds have their own. Larger files are in [their own entry](bug-memory-at-the-largest-benchmark.md).

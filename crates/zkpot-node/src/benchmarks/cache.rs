@@ -6,6 +6,8 @@ use zkpot_ledger::BenchmarkDigest;
 const MAX_ENTRY_COUNT: usize = 4;
 /// The total length of the entries' files. An entry with its tables takes about 2.5 times its file.
 const MAX_TOTAL_LENGTH: u64 = 1 << 30;
+/// The total length of the open rounds' files and an upload at which the process reaches 4 GiB.
+const MAX_PINNED_LENGTH: u64 = 3 << 29;
 
 /// `T` is a verifier.
 pub(super) struct VerifierCache<T> {
@@ -36,7 +38,12 @@ impl<T: Clone> VerifierCache<T> {
 
     /// Evicts entries until another of `file_length` bytes fits: first those of no open round, and never
     /// those of the first `pinned_count` open rounds. The caller drops them, which takes long.
+    /// Beyond [`MAX_PINNED_LENGTH`], only the first open round is pinned.
     pub fn evict_entries(&mut self, file_length: u64, pinned_count: usize) -> Vec<T> {
+        let open_entries = self.entries.iter().filter(|entry| self.open_digests.contains(&entry.0));
+        let pinned_length = open_entries.map(|entry| entry.1).sum::<u64>() + file_length;
+        let pinned_count =
+            if pinned_length > MAX_PINNED_LENGTH { pinned_count.min(1) } else { pinned_count };
         let mut evicted = Vec::new();
         while self.entries.len() >= MAX_ENTRY_COUNT
             || self.entries.iter().map(|entry| entry.1).sum::<u64>() + file_length
@@ -78,6 +85,18 @@ mod tests {
             }
         }
         cache.entries.iter().map(|entry| entry.2).collect()
+    }
+
+    #[test]
+    fn only_an_upload_beside_two_of_the_largest_files_evicts_an_open_round() {
+        for (length_mib, expected) in [(3, &[][..]), (500, &[]), (640, &[2])] {
+            let mut cache = VerifierCache::new();
+            for number in [1, 2] {
+                cache.open_digests.push(BenchmarkDigest([number; 32]));
+                cache.insert_entry(BenchmarkDigest([number; 32]), length_mib << 20, number);
+            }
+            assert_eq!(cache.evict_entries(length_mib << 20, 2), expected);
+        }
     }
 
     #[test]
