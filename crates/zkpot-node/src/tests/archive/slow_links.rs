@@ -9,7 +9,8 @@ use zkpot_ledger::PublicKey;
 use super::ArchiveCluster;
 use crate::{ByteStream, StreamDecorator};
 
-/// Pauses the input of each connection once, within its first long frame.
+/// Pauses the input of each connection once, within its first long frame, for longer than the two attempts
+/// of a read would wait for a silent peer.
 struct InputPause;
 
 impl StreamDecorator for InputPause {
@@ -22,7 +23,7 @@ impl StreamDecorator for InputPause {
             let (mut buffer_reader, mut buffer_writer) = duplex(8 << 20);
             let relay_input = async {
                 copy(&mut (&mut buffer_reader).take(64 << 10), &mut relay_writer).await?;
-                tokio::time::sleep(Duration::from_secs(16)).await;
+                tokio::time::sleep(Duration::from_secs(32)).await;
                 copy(&mut buffer_reader, &mut relay_writer).await
             };
             tokio::select! {
