@@ -4,7 +4,7 @@
 
 **Symptom.** A bank obtains fewer votes than a quorum, and keeps renewing them. The round is sealed at T + S.
 
-**Attempt.** Validators ignored renewals, which limits a vote to 5 s. That is the mutant `b5-renewal`. A correct bank then loses its receipt when a validator that it needs is slow, and the simulator reports that.
+**Attempt.** Validators ignored renewals, which limits a vote to 5 s. That is the mutant `b5-renewal`. A correct bank then lost its submission in `a_bank_renews_its_votes_while_it_waits_for_a_validator_that_the_others_suspect`.
 
 **Why no bound below S keeps the guarantee of admission.** Let 20 correct validators vote, while the bank does not reach 10 others. The last validator X keeps sending heartbeats, but no `Closed`.
 

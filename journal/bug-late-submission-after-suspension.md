@@ -34,6 +34,18 @@ Over f such validators keep the others from sealing, and fewer leave a quorum th
 
 **Test.** `a_round_waits_for_such_a_request_beyond_a_short_settlement_interval`.
 
+## The next round seemed not to be open
+
+**Found by** an independent, model-run test of the core. Release 0.3 has it too.
+
+**Symptom.** A quorum was suspended across a deadline, and resumed 4 s before the next. It answered `round_not_open` for 5 s, and then `late`, so an on-time submission was lost.
+
+**Cause.** Only a request that the jump could make late was deferred, not one that it could make on time.
+
+**Fix.** Both wait. A request for a round beyond the two open ones cannot be checked, and gets `recovering` if that round is open by the jumped clock.
+
+**Tests.** `a_suspension_across_a_deadline_refuses_nothing_of_the_next_round` and `a_round_that_opened_during_a_longer_suspension_is_refused_as_recovering`.
+
 ## A notice during a suspension
 
 A notice does not lapse while its validator is suspended, which was examined and kept. The validator cannot receive the request meanwhile, so the delay is its own.

@@ -17,7 +17,7 @@ The monitor also counted every request during a forward jump as punctual, so no 
 
 **Fix.** `AdoptedClock` models rule W1 from the readings that the replica gets.
 
-- A deferred `late` needs a jump that was pending without interruption from the request to the answer. The request must be late by its stamp, and by the adopted clock or a quorum's `Closed`.
+- A deferred `late` needs a jump that was pending without interruption from the request to the answer. That jump must put the request after the deadline or into its round, and the request must be late by the adopted clock or a quorum's `Closed`.
 - A request is punctual only by the adopted clock, and during a jump also by its stamp. The slowest clock that the host ever had no longer counts.
 
 All ten seeds pass. The two others of the first attempt, 3152 and 7921, were not traced.

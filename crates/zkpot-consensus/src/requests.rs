@@ -92,8 +92,11 @@ impl RequestRouter {
         let next = &rounds.get_next().scope;
         let timing = next.rules.get_configuration().timing;
         if !(1..next.get_round()).contains(&round) {
-            // If the round is open by the clock, this validator's ledger lags.
+            // If the round is open by the clock, with or without a jump, this validator's ledger lags.
+            let is_open_after_jump = (context.clock.get_jumped_wall_ms())
+                .is_some_and(|wall_ms| round > 0 && timing.get_round_at(wall_ms) == round);
             let result = Refusal::check_arrival(arrival, round, timing)
+                .or_else(|refusal| if is_open_after_jump { Ok(()) } else { Err(refusal) })
                 .and_then(|()| next.check_quorum(context));
             return Response::Refused(result.err().unwrap_or(Refusal::Recovering));
         }

@@ -57,8 +57,12 @@ impl DeferredRequest {
         let may_be_late = arrival.wall_ms >= round.scope.get_deadline_ms()
             && arrival.wall_ms > clock.remove_jump(arrival).wall_ms
             && round.scope.is_within_skew(arrival, context);
+        let opening_ms =
+            round.scope.rules.get_configuration().timing.get_deadline_ms(self.header.round - 1);
+        let may_be_open =
+            (clock.remove_jump(arrival).wall_ms + 1..=arrival.wall_ms).contains(&opening_ms);
         match self.request {
-            Request::Vote(Ok(_)) => may_be_late,
+            Request::Vote(Ok(_)) => may_be_late || may_be_open,
             Request::Admission(Ok(_)) => may_be_resumed,
             _ => false,
         }

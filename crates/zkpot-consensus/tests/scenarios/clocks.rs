@@ -118,6 +118,27 @@ fn a_suspension_across_the_deadline_admits_nothing_late() {
 }
 
 #[test]
+fn a_suspension_across_a_deadline_refuses_nothing_of_the_next_round() {
+    let mut cluster = Cluster::start(4);
+    cluster.wait_for_report(1, ROUND_DURATION);
+    cluster.run_to(ROUND_DURATION + seconds(10));
+    // The validators resume 2 s before the deadline of round 3.
+    set_offsets(&mut cluster, 0..4, 108_000);
+    let id = cluster.save(&cluster.sign_submission(0, 3));
+    assert_eq!(cluster.wait_for_report(3, seconds(1)), [id]);
+}
+
+#[test]
+fn a_round_that_opened_during_a_longer_suspension_is_refused_as_recovering() {
+    let mut cluster = Cluster::start(4);
+    set_offsets(&mut cluster, 0..4, 150_000);
+    for (round, expected) in [(3, Refusal::Recovering), (4, Refusal::RoundNotOpen { round: 4 })] {
+        let transaction = cluster.sign_submission(0, round);
+        assert_eq!(cluster.request_vote(0, &transaction), Response::Refused(expected));
+    }
+}
+
+#[test]
 fn a_suspension_that_ends_before_the_deadline_delays_no_receipt() {
     let mut cluster = Cluster::start(4);
     cluster.run_to(seconds(10));

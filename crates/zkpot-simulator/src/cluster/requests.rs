@@ -45,6 +45,8 @@ pub(super) struct RequestLog {
     pub passed_at_ms: Option<u64>,
     /// Whether it has left that queue, and the host's `Closed` must wait for it.
     pub is_accepted: bool,
+    /// Whether a jump that was pending then could put it after the deadline, or into its round.
+    depends_on_jump: bool,
     /// When it last got a vote.
     pub voted_at_ms: Option<u64>,
     pub is_answered: bool,
@@ -90,6 +92,7 @@ impl Cluster {
             arrival,
             passed_at_ms: None,
             is_accepted: false,
+            depends_on_jump: false,
             voted_at_ms: None,
             is_answered: false,
         });
@@ -115,6 +118,14 @@ impl Cluster {
         let has_closed = self.monitor.list_closed_hosts(log.request.get_round()).contains(log.host);
         log.is_accepted = log.arrival.was_round_open || !has_closed;
         log.passed_at_ms = Some(self.queue.get_time_ms());
+        if let Some(Process { adopted_clock, .. }) = &self.hosts[log.host].process {
+            let (timing, round, stamp) =
+                (self.genesis.timing, log.request.get_round(), log.arrival.stamp);
+            let rounds =
+                [adopted_clock.date_stamp(stamp), stamp.wall_ms].map(|ms| timing.get_round_at(ms));
+            log.depends_on_jump = adopted_clock.is_jumping()
+                && (rounds[1] > round || rounds[0] < round && rounds[1] == round);
+        }
         self.observe_punctuality(request_id as usize);
     }
 
@@ -213,7 +224,7 @@ impl Cluster {
     }
 
     /// Returns whether the host has waited for a jump of its clock since it got the request, and the
-    /// request is late by its stamp and by the adopted clock or a quorum's `Closed` (rule W3).
+    /// request is late by the adopted clock or a quorum's `Closed` (rule W3).
     fn may_be_deferred(&self, log: &RequestLog) -> bool {
         let deadline_ms = self.genesis.timing.get_deadline_ms(log.request.get_round());
         let (Some(process), Some(passed_at_ms)) = (&self.hosts[log.host].process, log.passed_at_ms)
@@ -222,7 +233,7 @@ impl Cluster {
         };
         let (clock, Arrival { stamp, was_round_open, .. }) = (&process.adopted_clock, log.arrival);
         clock.has_jumped_throughout(passed_at_ms, self.get_time_ms())
-            && stamp.wall_ms >= deadline_ms
+            && log.depends_on_jump
             && (clock.date_stamp(stamp) >= deadline_ms || !was_round_open)
             && log.voted_at_ms.is_none()
     }
