@@ -9,15 +9,17 @@
 | Case | Cause | Fix |
 | --- | --- | --- |
 | A backup without `origin` and `watermark` | Opening the store created the watermark, and the directory then looked like one of release 0.2. | Every release has written that file, so a start that lacks both marks the directory as a copy first. |
-| A backup of release 0.2 | It has no `origin`, like a directory that is upgraded in place. | A copy of a record is created after that record's deadline. The directory is original only if its watermark is older than that, and not younger than its modification time. |
+| A backup of release 0.2 | It has no `origin`, like a directory that is upgraded in place. | A copy of a record is created after that record's deadline. The directory is original only if its watermark is older than that, and not younger than its modification time. Otherwise it waits for all validators, or for f + 1 that run, without a timeout. |
 | Exactly a quorum on copies, and the f others had missed the round | Rule R8 accepted f answers within 10 minutes. | It always needs f + 1. `Restored` is no longer sent, so a peer of release 0.3 needs f + 1 too. |
 
 **Cost.** If exactly a quorum is restored, one operator must confirm the last round, as was already so after 10 minutes. Tests that expected such a quorum to continue by itself now expect it to wait, and then confirm.
 A directory of release 0.2 that was created within its last round also counts as a copy, which does not delay an upgrade of one validator at a time.
 
+**First attempt.** Such a copy was restored by rule R8. The tests of stored formats then failed, because a ledger of release 0.1 or 0.2 must open when all its directories are copied. Only the first case below therefore remains for it.
+
 A backup of release 0.2 stays undetected if it is written into the existing files and leaves no `origin`, or if the file system has no creation times. It is then a snapshot.
 
-**Tests.** `detects_each_way_of_copying_files_back`, `a_restored_quorum_does_not_decide_a_round_again_that_all_others_missed`, and the mutant `r8-answer-count`.
+**Tests.** `detects_each_way_of_copying_files_back`, `detects_a_backup_of_release_0_2`, `a_quorum_on_copies_of_release_0_2_waits_for_all_validators_without_a_timeout`, `a_restored_quorum_does_not_decide_a_round_again_that_all_others_missed`, and the mutant `r8-answer-count`.
 
 ## No fix is possible
 

@@ -36,7 +36,7 @@ impl OriginTracker {
         let origin =
             match (file.detect_origin(log_length, deadline_ms)?, timing.get_round_at(wall_ms)) {
                 // Like a copy, it has forgotten what it signed. A repair of the log hides that.
-                (Origin::Original, _) if store.has_lost_journal_entries() => {
+                (Origin::Original | Origin::LegacyCopy, _) if store.has_lost_journal_entries() => {
                     file.write_origin(Origin::Copied, log_length)?;
                     Origin::Copied
                 }
@@ -64,6 +64,7 @@ impl OriginTracker {
                 state.origin = DataOrigin::Confirmed;
                 state.max_reported_round = state.max_reported_round.max(round);
             }
+            Origin::LegacyCopy => state.origin = DataOrigin::LegacyCopy,
             Origin::Empty | Origin::Copied => state.origin = DataOrigin::Restored,
             Origin::EmptyAt(time_ms) => {
                 state.origin =

@@ -81,6 +81,15 @@ fn a_restored_quorum_does_not_decide_a_round_again_that_all_others_missed() {
     assert!((0..4).all(|index| cluster.get_status(index).final_round == 0));
 }
 
+#[test]
+fn a_quorum_on_copies_of_release_0_2_waits_for_all_validators_without_a_timeout() {
+    let mut cluster = roll_back_disks(6, Duration::ZERO);
+    start_validators(&mut cluster, 0..6, DataOrigin::LegacyCopy);
+    assert_blocked(&mut cluster, 0..6, 2 * LONG_OUTAGE, RollbackSuspicion::MissedDeadline);
+    start_validators(&mut cluster, 6..7, DataOrigin::LegacyCopy);
+    cluster.wait_for_report(LAST_ROUND + 1, seconds(20));
+}
+
 /// Expected to fail: see `journal/bug-undetected-restores.md`.
 #[test]
 #[should_panic(expected = "the round was decided again")]

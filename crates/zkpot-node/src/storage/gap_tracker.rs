@@ -1,6 +1,6 @@
 //! Decides whether the gaps of a replayed log can have held journal entries of the open rounds.
 
-use zkpot_ledger::Round;
+use zkpot_ledger::{ACTIVATION_DELAY, Round};
 
 use super::StorageError;
 use super::log::{Frame, Key};
@@ -8,32 +8,29 @@ use super::log::{Frame, Key};
 pub(super) struct GapTracker {
     /// The end offset of the last frame.
     log_length: u64,
-    /// Whether the last gap can have held an entry that is still needed.
-    is_gap_relevant: bool,
-    /// The round of the last record after that gap.
-    record_round: Option<Round>,
+    /// The last round of which a gap can have held an entry, or 0.
+    max_lost_round: Round,
 }
 
 impl GapTracker {
     pub fn new(start_offset: u64) -> Self {
-        Self { log_length: start_offset, is_gap_relevant: false, record_round: None }
+        Self { log_length: start_offset, max_lost_round: 0 }
     }
 
     pub fn observe_frame(&mut self, offset: u64, frame: &Frame) -> Result<(), StorageError> {
         if offset > self.log_length {
-            (self.is_gap_relevant, self.record_round) = (true, None);
+            self.max_lost_round = Round::MAX;
         }
         self.log_length = offset + frame.get_length();
-        if self.is_gap_relevant {
+        if self.max_lost_round > 0 {
             for item in frame.parse_items(offset)? {
                 match item.key {
-                    // The two rounds that were open at the gap are final.
-                    Key::Record(round) => {
-                        self.is_gap_relevant &=
-                            self.record_round.replace(round) != round.checked_sub(1);
+                    // Its round was not final at the gap. A record shows nothing, as it may be a repair.
+                    Key::Journal(round) => {
+                        self.max_lost_round = self.max_lost_round.min(round + ACTIVATION_DELAY - 1);
                     }
                     // The whole journal follows, or else its writer has stored that it is restored.
-                    Key::ReplayCheckpoint => self.is_gap_relevant = false,
+                    Key::ReplayCheckpoint => self.max_lost_round = 0,
                     _ => {}
                 }
             }
@@ -41,8 +38,8 @@ impl GapTracker {
         Ok(())
     }
 
-    /// Returns whether entries may be missing from a log that has `log_length` bytes.
-    pub fn may_lack_journal_entries(&self, log_length: u64) -> bool {
-        self.is_gap_relevant || log_length > self.log_length
+    /// Returns whether a log of `log_length` bytes may lack entries of the rounds after `final_round`.
+    pub fn may_lack_journal_entries(&self, log_length: u64, final_round: Round) -> bool {
+        self.max_lost_round > final_round || log_length > self.log_length
     }
 }

@@ -35,6 +35,8 @@ pub(crate) enum Origin {
     Original,
     /// The directory was empty at a start at this Unix time in milliseconds.
     EmptyAt(u64),
+    /// The directory is a copy of one that release 0.1 or 0.2 wrote.
+    LegacyCopy,
 }
 
 #[derive(BorshSerialize, BorshDeserialize)]
@@ -71,9 +73,10 @@ impl OriginFile {
             return Ok(match self.read_watermark_length() {
                 _ if log_length == 0 => Origin::Empty,
                 // Releases up to 0.2 did not write the file.
-                Some(..MARKED_WATERMARK_LENGTH) if !self.is_watermark_copied(deadline_ms)? => {
-                    Origin::Original
+                Some(..MARKED_WATERMARK_LENGTH) if self.is_watermark_copied(deadline_ms)? => {
+                    Origin::LegacyCopy
                 }
+                Some(..MARKED_WATERMARK_LENGTH) => Origin::Original,
                 _ => Origin::Copied,
             });
         }

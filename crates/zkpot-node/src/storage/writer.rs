@@ -81,9 +81,10 @@ impl StoreWriter {
             *store.replay_damage_count.lock() += 1;
         }
         let journal = store.read_journal()?;
-        store.has_lost_journal_entries = journal.len()
-            < store.head.get_mut().snapshot.journal.len()
-            || gap_tracker.may_lack_journal_entries(files.log.get_length()?);
+        let head = store.head.get_mut();
+        let final_round = head.max_record_round.max(head.snapshot.ledger.get_round());
+        store.has_lost_journal_entries = journal.len() < head.snapshot.journal.len()
+            || gap_tracker.may_lack_journal_entries(files.log.get_length()?, final_round);
         store.save_index_copy()?;
         Ok(Self { journal, store: Arc::new(store), log })
     }

@@ -207,7 +207,7 @@ fn keeps_a_stop_of_reporting_whose_journal_entry_is_damaged() {
 }
 
 #[test]
-fn only_damage_after_the_last_but_one_record_counts_as_a_loss_of_journal_entries() {
+fn only_damage_since_the_open_rounds_could_have_opened_counts_as_a_loss_of_journal_entries() {
     let scenario = Scenario::new(3);
     let offsets = list_frame_offsets(&scenario);
     let has_lost_entries = |disk: &SimulatedDisk| {
@@ -216,14 +216,24 @@ fn only_damage_after_the_last_but_one_record_counts_as_a_loss_of_journal_entries
     for indexed_count in [0, scenario.batches.len()] {
         assert!(!has_lost_entries(&build_disk(&scenario, indexed_count)));
     }
-    // Batch 5 has record 2.
+    // Batch 4 has the last entry of round 2, so round 4 was not open before it.
     for (index, frame) in offsets.windows(2).enumerate() {
         let disk = build_disk(&scenario, 0);
         disk.edit_file(LOG, |bytes| bytes[frame[1] - 1] ^= 1);
-        assert_eq!(has_lost_entries(&disk), index >= 5, "batch {index}");
+        assert_eq!(has_lost_entries(&disk), index >= 4, "batch {index}");
         scenario.open_writer(&disk).unwrap().commit_repair(Repair::ReplayCheckpoint).unwrap();
         assert!(!has_lost_entries(&disk), "batch {index}");
     }
+    // Repairs of old records do not show that the rounds of a gap have ended.
+    let disk = build_disk(&scenario, 0);
+    let mut repairs = scenario.batches.iter().flatten().filter_map(|write| match write {
+        Write::Record { record, .. } => Some(Repair::Record(Box::new((**record).clone()), None)),
+        _ => None,
+    });
+    let writer = scenario.open_writer(&disk).unwrap();
+    repairs.try_fold(writer, StoreWriter::commit_repair).unwrap();
+    disk.edit_file(LOG, |bytes| bytes[offsets[9] - 1] ^= 1);
+    assert!(has_lost_entries(&disk));
     // With an index, a start reads only the entries of round 4, which are in batch 8.
     let disk = build_disk(&scenario, scenario.batches.len());
     disk.edit_file(LOG, |bytes| bytes[offsets[8]..offsets[9]].fill(0));

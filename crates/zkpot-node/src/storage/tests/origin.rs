@@ -57,9 +57,6 @@ fn detects_each_way_of_copying_files_back() {
         "cp snapshot/log/* data/log",
         "rm -r data snapshot/origin; mv snapshot data",
         "rm -r data snapshot/origin snapshot/watermark; mv snapshot data",
-        // Backups of release 0.2.
-        "rm -r data snapshot/origin; truncate -s 12 snapshot/watermark; mv snapshot data",
-        "rm -r data snapshot/origin; truncate -s 12 snapshot/watermark; cp -r snapshot data",
         "rm data/log/*",
         "echo damage > data/origin",
     ] {
@@ -77,5 +74,15 @@ fn accepts_a_directory_whose_content_is_unchanged_or_that_an_older_release_wrote
         "rm data/origin; truncate -s 12 data/watermark",
     ] {
         assert_eq!(detect_after_script(script), Origin::Original, "{script}");
+    }
+}
+
+#[test]
+fn detects_a_backup_of_release_0_2() {
+    for script in [
+        "rm -r data snapshot/origin; truncate -s 12 snapshot/watermark; mv snapshot data",
+        "rm -r data snapshot/origin; truncate -s 12 snapshot/watermark; cp -r snapshot data",
+    ] {
+        assert_eq!(detect_after_script(script), Origin::LegacyCopy, "{script}");
     }
 }
