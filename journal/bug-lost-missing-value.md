@@ -24,4 +24,4 @@ other categories, which stood for a huge number: 130 of 2,000 later rows changed
 The test is `test_stated_missing_value_applies_to_a_categorical_column`.
 
 **Not fixed.** A split on a set of categories does not show whether training had missing values. An unnamed sentinel there shares one code with every unseen category, and either reading is
-wrong for the other. It stays unseen, and the report lists it under `unnamed_categories`.
+wrong for the other. It stays unseen, and the report lists it under `unnamed_categories`. `test_unnamed_missing_value_applies_to_a_set_of_categories` is expected to fail.

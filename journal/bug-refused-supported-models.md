@@ -17,3 +17,4 @@ The export selects columns by index, and omits unused inputs and steps.
 
 **CatBoost's labels.** An independent, model-run test found CatBoost in a pipeline refused with Boolean or float labels, which its ONNX export rejects. The exported copy now gets integer labels.
 The test is `test_catboost_in_a_pipeline_takes_any_binary_labels`.
+A threshold wrapper around `LinearSVC` is still refused, at a `Gather` node of its export. No fix was tried, and `test_tuned_threshold_applies_to_a_linear_svc` is expected to fail.

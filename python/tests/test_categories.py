@@ -223,3 +223,13 @@ def test_stated_missing_value_applies_to_a_categorical_column(is_named):
     model = Model.from_estimator(booster, benchmark, missing_value=-999)
     actual = model.predict(Benchmark.from_rows(rows, schema_from=benchmark))
     assert (actual == (booster.predict(matrix) > 0.5)).all()
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it shares unseen categories' code")
+def test_unnamed_missing_value_applies_to_a_set_of_categories():
+    rows = generate_coded_rows([-999, 0, 1, 2]).astype({"code": int})
+    options = {"missing": -999, "feature_types": ["q", "c"]}
+    classifier = clone(CLASSIFIERS["xgboost"]).set_params(**options).fit(*split_labels(rows))
+    benchmark = Benchmark.from_rows(rows[rows["code"] >= 0], "fraud", categorical_columns=["code"])
+    model = Model.from_estimator(classifier, benchmark, categories={"code": None})
+    assert (model.predict(Benchmark.from_rows(rows, schema_from=benchmark)) == rows["fraud"]).all()

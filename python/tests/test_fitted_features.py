@@ -316,3 +316,8 @@ def test_rare_sentinel_requires_the_missing_value_of_an_onnx_booster(tmp_path):
     arguments = [tmp_path / "model.onnx", "--benchmark", tmp_path / "rows.zkb"]
     command = [COMMAND, "model", "import", *arguments, "--output", tmp_path / "model"]
     assert "--missing-value" in subprocess.run(command, capture_output=True, text=True).stderr
+
+
+@pytest.mark.xfail(strict=True, raises=InputError, reason="a Gather node of its export is invalid")
+def test_tuned_threshold_applies_to_a_linear_svc(benchmark):
+    Model.from_estimator(TunedThresholdClassifierCV(LinearSVC()).fit(FEATURES, LABELS), benchmark)
