@@ -4,6 +4,7 @@
 set -euo pipefail
 cd "$(dirname "$0")/../.."
 
+.ci/install-packages opensc softhsm2
 repository=$PWD
 directory=$(mktemp -d)
 trap 'wait; rm -rf "$directory"' EXIT

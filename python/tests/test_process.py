@@ -96,6 +96,31 @@ def test_forked_child_gets_an_error_instead_of_a_deadlock(benchmark):
         pool.apply_async(Benchmark.load, ["benchmark.zkb"]).get(timeout=30)
 
 
+def test_forked_child_exits_although_its_parent_has_a_token_key(devnet, tmp_path):
+    module = "/usr/lib/softhsm/libsofthsm2.so"
+    (tmp_path / "tokens").mkdir()
+    (tmp_path / "softhsm.conf").write_text("directories.tokendir = tokens")
+    uri = f"pkcs11:token=zkpot;object=bank?module-path={module}&pin-value=123456"
+    genesis = devnet.directory / "genesis.zkc"
+    (tmp_path / "bank.toml").write_text(f'genesis = "{genesis}"\nkey = "{uri}"')
+    program = """
+import os, signal, sys, zkpot
+bank = zkpot.Bank("bank.toml")
+if os.fork() == 0:
+    signal.alarm(60)
+    sys.exit(0)
+sys.exit(os.waitstatus_to_exitcode(os.wait()[1]))
+"""
+    login = f"--module {module} --token-label zkpot --login --pin 123456"
+    environment = os.environ | {"SOFTHSM2_CONF": "softhsm.conf"}
+    for command in [
+        "softhsm2-util --init-token --free --label zkpot --pin 123456 --so-pin 654321",
+        f"pkcs11-tool {login} --keypairgen --key-type EC:edwards25519 --label bank --id 01",
+    ]:
+        subprocess.run(command.split(), cwd=tmp_path, env=environment, check=True)
+    subprocess.run([sys.executable, "-c", program], cwd=tmp_path, env=environment, check=True)
+
+
 def test_command_has_the_exit_statuses_of_the_executable(devnet):
     for arguments, expected in [(["--version"], 0), (["key", "show", "absent"], 1), (["key"], 2)]:
         for program in [COMMAND], [sys.executable, "-m", "zkpot"]:

@@ -211,7 +211,7 @@ impl Bank {
         let transaction = result.expect("only dropping this future cancels the proof")?;
         let key = self.session.get_key()?;
         let transaction = transaction.bind_to_cutoff(key, cutoff_record_hash);
-        key.check_signatures().map_err(SessionError::from)?;
+        key.check_signature(&transaction.signed_header.signature).map_err(SessionError::from)?;
         Ok((transaction, start_time + pad_proving_time(&shape, row_count, start_time.elapsed())))
     }
 

@@ -20,6 +20,7 @@ use zkpot_files::{
 use zkpot_ledger::{
     Body, BodyKind, ChainError, Header, InclusionProof, PublicKey, Round, Signer, Transaction,
 };
+use zkpot_secrets::TrackedSigner;
 use zkpot_submission::Answer;
 
 use crate::{
@@ -91,14 +92,15 @@ impl<'a> SendLog<'a> {
             return self.settle_other_sender(header, timeout).await;
         }
         let was_closed = header.round < self.session.get_client().get_open_round();
-        key.check_signatures()?;
+        key.check_signature(&transaction.signed_header.signature)?;
         self.store_transaction(transaction)?;
         let nonce: u64 = rand::rng().random();
         let marker_path = self.get_path(header, &format!("{nonce:016x}.{UNANSWERED_EXTENSION}"));
         write_atomically(&marker_path, &[], Access::Public, IfExists::Fail)?;
 
-        let result = self.session.get_client().submit(key, transaction, options).await;
-        let signing_result = key.check_signatures();
+        let signer = TrackedSigner::new(key);
+        let result = self.session.get_client().submit(&signer, transaction, options).await;
+        let signing_result = signer.check_signatures();
         match result.as_ref().map(|report| (&report.outcome, report.is_settled_by_record)) {
             Ok((SubmitOutcome::Saved(proof), _)) => self.store_receipt(header, proof)?,
             Ok((SubmitOutcome::Unknown { .. }, _)) => {}

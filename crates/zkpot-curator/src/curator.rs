@@ -433,7 +433,7 @@ impl Curator {
         let (client, key) = (self.session.get_client(), self.session.get_key()?);
         let chain_id = client.get_configuration(round).chain_id;
         let transaction = Transaction::sign(key, chain_id, round, body, Default::default());
-        key.check_signatures().map_err(SessionError::from)?;
+        key.check_signature(&transaction.signed_header.signature).map_err(SessionError::from)?;
         let report = client.submit(key, &transaction, &SubmitOptions::default()).await;
         let cause = match report.map_err(SessionError::from)?.outcome {
             SubmitOutcome::Saved(_) => {

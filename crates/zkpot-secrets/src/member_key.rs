@@ -2,6 +2,7 @@
 
 use std::fmt;
 use std::path::{Path, PathBuf};
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Mutex, MutexGuard};
 
 use serde::{Deserialize, Serialize};
@@ -11,6 +12,9 @@ use zkpot_tls::Identity;
 
 use crate::token::{self, TokenKey};
 use crate::{Keyring, TokenError};
+
+/// What a token's failure yields. Its scalar is not reduced, so it is invalid for every key.
+const FAILED_SIGNATURE: Signature = Signature([0xff; 64]);
 
 /// Why a key is unavailable.
 #[derive(Debug, thiserror::Error)]
@@ -47,7 +51,7 @@ impl KeyLocation {
             Self::File(path) => keyring.read_file::<SecretKey>(path)?.into(),
             Self::Token(uri) => MemberKey(Storage::Token {
                 key: Arc::new(TokenKey::open(uri, keyring.may_prompt())?),
-                failure: Mutex::default(),
+                failure: LastFailure::default(),
             }),
         })
     }
@@ -83,14 +87,15 @@ impl fmt::Debug for KeyLocation {
 /// Signs transactions and TLS handshakes.
 ///
 /// A [`Signer`] cannot fail, but a token can. It then yields a signature that no validator accepts,
-/// so call [`MemberKey::check_signatures`] before storing one, and to explain a refusal.
+/// so call [`MemberKey::check_signature`] before storing one, and use a [`TrackedSigner`] to explain
+/// a refusal.
 #[derive(Debug)]
 pub struct MemberKey(Storage);
 
 #[derive(Debug)]
 enum Storage {
     Memory(Box<SecretKey>),
-    Token { key: Arc<TokenKey>, failure: Mutex<Option<TokenError>> },
+    Token { key: Arc<TokenKey>, failure: LastFailure },
 }
 
 impl MemberKey {
@@ -107,11 +112,11 @@ impl MemberKey {
         }
     }
 
-    /// Fails if the token has failed to sign since the last call.
-    pub fn check_signatures(&self) -> Result<(), TokenError> {
+    /// Fails if the token has failed to make `signature`.
+    pub fn check_signature(&self, signature: &Signature) -> Result<(), TokenError> {
         match &self.0 {
             Storage::Memory(_) => Ok(()),
-            Storage::Token { failure, .. } => lock_failure(failure).take().map_or(Ok(()), Err),
+            Storage::Token { failure, .. } => failure.check_signature(signature),
         }
     }
 }
@@ -134,16 +139,78 @@ impl Signer for MemberKey {
         match &self.0 {
             Storage::Memory(key) => key.sign_digest(digest),
             Storage::Token { key, failure } => {
-                key.sign_message(&digest.0).unwrap_or_else(|error| {
-                    *lock_failure(failure) = Some(error);
-                    // Its scalar is not reduced, so it is invalid for every key.
-                    Signature([0xff; 64])
-                })
+                key.sign_message(&digest.0).unwrap_or_else(|error| failure.record_error(error))
             }
         }
     }
 }
 
-fn lock_failure(failure: &Mutex<Option<TokenError>>) -> MutexGuard<'_, Option<TokenError>> {
-    failure.lock().expect("the lock is never held across a panic")
+/// Signs for one operation, and notes its failures apart from those of concurrent operations.
+#[derive(Debug)]
+pub struct TrackedSigner<'a> {
+    key: &'a MemberKey,
+    has_failed: AtomicBool,
+}
+
+impl<'a> TrackedSigner<'a> {
+    /// Starts without a failure.
+    pub fn new(key: &'a MemberKey) -> Self {
+        Self { key, has_failed: AtomicBool::new(false) }
+    }
+
+    /// Fails if the token has failed to make any signature of this signer.
+    pub fn check_signatures(&self) -> Result<(), TokenError> {
+        match self.has_failed.load(Ordering::Relaxed) {
+            true => self.key.check_signature(&FAILED_SIGNATURE),
+            false => Ok(()),
+        }
+    }
+}
+
+impl Signer for TrackedSigner<'_> {
+    fn get_public_key(&self) -> PublicKey {
+        self.key.get_public_key()
+    }
+
+    fn sign_digest(&self, digest: &Digest) -> Signature {
+        let signature = self.key.sign_digest(digest);
+        self.has_failed.fetch_or(signature == FAILED_SIGNATURE, Ordering::Relaxed);
+        signature
+    }
+}
+
+/// The last error of a token. No check removes it, because several operations may need it.
+#[derive(Debug, Default)]
+struct LastFailure(Mutex<Option<Arc<TokenError>>>);
+
+impl LastFailure {
+    fn record_error(&self, error: TokenError) -> Signature {
+        *self.lock_error() = Some(Arc::new(error));
+        FAILED_SIGNATURE
+    }
+
+    fn check_signature(&self, signature: &Signature) -> Result<(), TokenError> {
+        let error = self.lock_error().clone().filter(|_| *signature == FAILED_SIGNATURE);
+        error.map(TokenError::Shared).map_or(Ok(()), Err)
+    }
+
+    fn lock_error(&self) -> MutexGuard<'_, Option<Arc<TokenError>>> {
+        self.0.lock().expect("the lock is never held across a panic")
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn each_failed_signature_is_reported_and_no_other() {
+        let failure = LastFailure::default();
+        let signatures = [(); 2].map(|()| failure.record_error(TokenError::WrongPin));
+        for signature in signatures {
+            assert!(failure.check_signature(&Signature([1; 64])).is_ok());
+            let error = failure.check_signature(&signature).unwrap_err();
+            assert_eq!(error.to_string(), TokenError::WrongPin.to_string());
+        }
+    }
 }

@@ -17,8 +17,16 @@ pub(super) struct BenchmarkLookup {
     pub benchmark: Option<Option<ScheduledBenchmark>>,
 }
 
-/// Reads the benchmarks of `rounds`, which only records state if there are curators.
-pub(super) async fn fetch_benchmarks(client: Client, rounds: Vec<Round>) -> Vec<BenchmarkLookup> {
+/// Reads the benchmarks of `rounds`, which only records state if there are curators. It first learns
+/// the configurations of those after `synchronized_round`.
+pub(super) async fn fetch_benchmarks(
+    client: Client,
+    rounds: Vec<Round>,
+    synchronized_round: Round,
+) -> Vec<BenchmarkLookup> {
+    if rounds.iter().any(|round| *round > synchronized_round) {
+        let _ = tokio::time::timeout(LOOKUP_TIMEOUT, client.synchronize()).await;
+    }
     let mut lookups =
         Vec::from_iter(rounds.into_iter().map(|round| BenchmarkLookup { round, benchmark: None }));
     let reads = async {

@@ -16,7 +16,8 @@ use std::time::Duration;
 
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep_until};
-use zkpot_client::{TransactionKind, get_time_ms};
+use zkpot_api::ErrorCode;
+use zkpot_client::{ReadError, SessionError, TransactionKind, get_time_ms};
 use zkpot_ledger::{BankId, ConfigurationHash, Round, ScheduledBenchmark, Signer, TransactionId};
 
 pub use self::event::{Event, Step};
@@ -67,7 +68,11 @@ pub struct Agent {
     /// The first of `unchecked_rounds` when it was last stored.
     stored_first_round: Option<Round>,
     missed_rounds: MissedRounds,
-    /// The reads that decide whether rounds with a curator were missed.
+    /// The last round whose configuration a quorum has confirmed.
+    synchronized_round: Round,
+    /// Whether the validators have refused the key for the last check of a round.
+    is_check_denied: bool,
+    /// The reads that decide whether rounds with a curator or an unconfirmed configuration were missed.
     benchmark_lookups: JoinSet<Vec<BenchmarkLookup>>,
     /// Known once any configuration has listed one of the agent's keys.
     bank_id: Option<BankId>,
@@ -102,6 +107,8 @@ impl Agent {
             unchecked_rounds,
             stored_first_round: None,
             missed_rounds: MissedRounds::default(),
+            synchronized_round: 0,
+            is_check_denied: false,
             benchmark_lookups: JoinSet::new(),
             bank_id,
             awaited_cutoff_round: None,
@@ -112,7 +119,7 @@ impl Agent {
     }
 
     /// Runs until `last_round` is final and checked. A failed step is reported and repeated, so only
-    /// a failure of `report_event` ends it earlier.
+    /// a failure of `report_event` ends it earlier, or a key that is still refused one round later.
     pub async fn run_rounds<E>(
         mut self,
         last_round: Round,
@@ -130,7 +137,7 @@ impl Agent {
             }
         }
         while self.open_round.round <= last_round
-            || self.unchecked_rounds.range(..=last_round).next().is_some()
+            || self.is_check_pending(last_round)
             || !self.benchmark_lookups.is_empty()
         {
             tokio::select! {
@@ -152,6 +159,12 @@ impl Agent {
         Ok(())
     }
 
+    fn is_check_pending(&self, last_round: Round) -> bool {
+        let is_abandoned =
+            self.is_check_denied && self.open_round.round > last_round.saturating_add(1);
+        !is_abandoned && self.unchecked_rounds.range(..=last_round).next().is_some()
+    }
+
     /// While `bank_id` is unknown, so is the first round of the membership, and the rounds stay queued.
     fn report_missed_rounds(&mut self, last_round: Round) {
         let Some(bank_id) = self.bank_id else { return };
@@ -161,19 +174,26 @@ impl Agent {
             round <= last_round && self.is_eligible(bank_id, round) && !self.has_receipt(round)
         });
         let client = self.context.bank.get_client();
-        let (undecided, missed): (Vec<_>, Vec<_>) =
-            rounds.into_iter().partition(|round| client.get_configuration(*round).has_curators());
+        let (undecided, missed): (Vec<_>, Vec<_>) = rounds.into_iter().partition(|round| {
+            *round > self.synchronized_round || client.get_configuration(*round).has_curators()
+        });
         if !undecided.is_empty() {
-            self.benchmark_lookups.spawn(fetch_benchmarks(client.clone(), undecided));
+            self.benchmark_lookups.spawn(fetch_benchmarks(
+                client.clone(),
+                undecided,
+                self.synchronized_round,
+            ));
         }
         self.unreported_events
             .splice(0..0, missed.into_iter().map(|round| Event::MissedRound { round }));
     }
 
-    /// Reports each round as missed, unless a record shows that it admitted no model of this bank.
+    /// Reports each round as missed, unless the ledger shows that it admitted no model of this bank.
     fn finish_lookups(&mut self, lookups: Vec<BenchmarkLookup>) {
         for BenchmarkLookup { round, benchmark } in lookups {
-            if benchmark.is_none_or(|benchmark| self.may_admit_model(benchmark)) {
+            if benchmark.is_none_or(|benchmark| self.may_admit_model(benchmark))
+                && self.bank_id.is_some_and(|bank_id| self.is_eligible(bank_id, round))
+            {
                 self.unreported_events.push(Event::MissedRound { round });
             }
         }
@@ -192,11 +212,7 @@ impl Agent {
         let configuration = self.context.bank.get_client().get_configuration(round);
         let may_admit = configuration.has_curators()
             || self.may_admit_model(configuration.get_benchmark(round));
-        may_admit
-            && configuration
-                .banks
-                .get(bank_id as usize)
-                .is_some_and(|bank| bank.public_key.is_some())
+        may_admit && self.context.is_member(bank_id, round)
     }
 
     /// Returns whether any process has stored the receipt of a submission to `round`.
@@ -313,6 +329,9 @@ impl Agent {
 
     fn finish_step(&mut self, Completion { step, round, input_version, result }: Completion) {
         self.running_steps.remove(&(step, round));
+        if step == Step::CheckInclusion {
+            self.is_check_denied = result.as_ref().is_err_and(is_denial);
+        }
         let StepReport { is_complete, is_round_excused, refused_cutoff_round, events } = result
             .unwrap_or_else(|error| {
                 self.report_error(step, round, error);
@@ -333,6 +352,9 @@ impl Agent {
             self.bank_id = self.bank_id.or_else(|| find_bank_id(&self.context.bank));
         }
 
+        if is_complete && step == Step::Synchronize {
+            self.synchronized_round = round;
+        }
         let is_open = round == self.open_round.round;
         if is_complete && step == Step::CheckInclusion {
             self.unchecked_rounds.remove(&round);
@@ -404,6 +426,16 @@ impl Agent {
             Err(error) => self.report_error(Step::ReadModel, round, error),
         }
     }
+}
+
+fn is_denial(error: &BankError) -> bool {
+    let BankError::Session(SessionError::Read(
+        ReadError::Denied(cause) | ReadError::Failed { cause, .. },
+    )) = error
+    else {
+        return false;
+    };
+    cause.get_code() == Some(ErrorCode::Unauthorized)
 }
 
 /// Returns the id of the bank that has, or has had, the configured key.

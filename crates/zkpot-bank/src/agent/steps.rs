@@ -10,7 +10,9 @@ use tokio::time::timeout;
 use zkpot_api::ErrorCode;
 use zkpot_client::{ReadError, SessionError, TransactionKind};
 use zkpot_files::list_directory;
-use zkpot_ledger::{ACTIVATION_DELAY, Digest, Round, RoundBenchmark, Signer, TransactionId};
+use zkpot_ledger::{
+    ACTIVATION_DELAY, BankId, Digest, Round, RoundBenchmark, Signer, TransactionId,
+};
 use zkpot_model::{ModelShape, PrivateModel};
 use zkpot_train::ModelFile;
 
@@ -193,7 +195,7 @@ impl StepContext {
         Ok(StepReport {
             is_round_excused: is_unregistered
                 && plan.situation.admitted_model == Some(AdmittedModel::Unknown)
-                && cutoff_round <= Some(self.start_round),
+                && cutoff_round.is_none_or(|cutoff| !self.could_register(round, cutoff)),
             refused_cutoff_round: cutoff_round.filter(|_| is_unregistered),
             ..StepReport::from_send_report(report, Event::Submission)
         })
@@ -256,13 +258,23 @@ impl StepContext {
         }
     }
 
+    /// Returns whether the agent ran for the whole `cutoff_round`, and the bank of `round` was a member.
+    fn could_register(&self, round: Round, cutoff_round: Round) -> bool {
+        cutoff_round > self.start_round
+            && self.bank.get_id(round).is_ok_and(|id| self.is_member(id, cutoff_round))
+    }
+
+    pub fn is_member(&self, bank_id: BankId, round: Round) -> bool {
+        let configuration = self.bank.get_client().get_configuration(round);
+        configuration.banks.get(bank_id as usize).is_some_and(|bank| bank.public_key.is_some())
+    }
+
     fn explain_skipped_round(&self, Plan { situation, .. }: &Plan) -> StepReport {
         let round = situation.round;
         let report_error = |error| Event::from_error(round, Step::Submit, &error);
         let event = match situation.admitted_model {
-            // The agent ran for the whole cut-off round, so its registration has failed.
             Some(AdmittedModel::Unregistered { cutoff_round })
-                if cutoff_round > self.start_round =>
+                if self.could_register(round, cutoff_round) =>
             {
                 return StepReport::complete([report_error(BankError::Unregistered(cutoff_round))]);
             }

@@ -26,7 +26,7 @@ const MAX_PING_INTERVAL: Duration = Duration::from_secs(30);
 const MAX_RECONNECT_DELAY: Duration = Duration::from_secs(20);
 /// A connection whose request or ping has been unanswered for this long gets no further submission. A
 /// firewall may have dropped it, and a new one costs only two round trips.
-const MAX_REUSABLE_SILENCE: Duration = Duration::from_secs(2);
+pub(crate) const MAX_REUSABLE_SILENCE: Duration = Duration::from_secs(2);
 
 /// An event of one connection of a submission.
 #[derive(Debug)]

@@ -2,12 +2,13 @@
 
 use std::sync::{Arc, MutexGuard};
 
-use tokio::time::timeout;
+use tokio::sync::oneshot;
+use tokio::time::{sleep, timeout};
 use zkpot_ledger::{ConfigurationHash, DirectRequest, DirectResponse};
 use zkpot_submission::REQUEST_TIMEOUT;
 
 use super::{Endpoint, RequestError};
-use crate::connection::{Attachment, Channel, Status, post_request};
+use crate::connection::{Attachment, Channel, MAX_REUSABLE_SILENCE, Status, post_request};
 
 /// One submission's exclusive use of a channel. Dropping it returns the channel to its endpoint.
 #[derive(Debug)]
@@ -51,9 +52,26 @@ impl Endpoint {
             self.open_channel();
         }
         let answer = self.lock_channel().as_ref()?.probe_configuration();
-        let result = timeout(REQUEST_TIMEOUT, answer).await;
+        let probe = async {
+            tokio::select! {
+                biased;
+                result = answer => result,
+                Some(repeated_answer) = self.replace_silent_channel() => repeated_answer.await,
+            }
+        };
+        let result = timeout(REQUEST_TIMEOUT, probe).await;
         // Whatever has dropped the stream has probably dropped the idle connections too.
         result.inspect_err(|_| self.close_idle_connections()).ok()?.ok()
+    }
+
+    /// Repeats a probe on a new connection, if the idle channel has just become unresponsive.
+    async fn replace_silent_channel(&self) -> Option<oneshot::Receiver<ConfigurationHash>> {
+        // The channel's task starts to measure the silence slightly later.
+        sleep(MAX_REUSABLE_SILENCE.mul_f64(1.1)).await;
+        (self.lock_channel().as_ref()?.get_status() == Status::Unresponsive).then_some(())?;
+        self.close_idle_connections();
+        self.open_channel();
+        Some(self.lock_channel().as_ref()?.probe_configuration())
     }
 
     pub(crate) fn close_channel(&self) {

@@ -6,7 +6,7 @@ mod uri;
 use std::fmt;
 use std::path::PathBuf;
 use std::sync::atomic::{AtomicBool, Ordering};
-use std::sync::{LazyLock, Mutex, PoisonError, RwLock};
+use std::sync::{Arc, LazyLock, Mutex, OnceLock, PoisonError, RwLock};
 
 use cryptoki::context::Pkcs11;
 use cryptoki::error::{Error, RvError};
@@ -32,11 +32,21 @@ const POINT_PREFIX: [u8; 2] = [0x04, 0x20];
 /// Whether [`stop_token_calls`] has been called. A background thread holds it while it uses a token.
 static IS_STOPPED: RwLock<bool> = RwLock::new(false);
 static HAS_REFUSED_PIN: AtomicBool = AtomicBool::new(false);
+/// The process that has started the token thread.
+static PROCESS_ID: OnceLock<u32> = OnceLock::new();
+
+/// Returns whether this process lacks the token thread, because it is a fork of the one that has it.
+fn is_forked_child() -> bool {
+    PROCESS_ID.get().is_some_and(|id| *id != std::process::id())
+}
 
 /// Waits for the running calls into tokens, and makes later ones fail. A process calls it before its
 /// exit, which runs the modules' destructors while other threads may still sign handshakes.
 pub fn stop_token_calls() {
-    *IS_STOPPED.write().unwrap_or_else(PoisonError::into_inner) = true;
+    // The parent's thread may have held the lock at the fork.
+    if !is_forked_child() {
+        *IS_STOPPED.write().unwrap_or_else(PoisonError::into_inner) = true;
+    }
 }
 
 /// Runs `call` on a thread that never ends. A module may attach destructors to each thread that uses it,
@@ -47,6 +57,10 @@ fn run_on_token_thread<T: Send>(
     static POOL: LazyLock<Result<ThreadPool, ThreadPoolBuildError>> = LazyLock::new(|| {
         ThreadPoolBuilder::new().num_threads(1).thread_name(|_| "pkcs11".into()).build()
     });
+    if is_forked_child() {
+        return Err(TokenError::Operation("a forked child cannot use its parent's token".into()));
+    }
+    PROCESS_ID.get_or_init(std::process::id);
     POOL.as_ref().map_err(|error| TokenError::Operation(error.to_string()))?.install(call)
 }
 
@@ -80,6 +94,8 @@ pub enum TokenError {
     WrongPin,
     #[error("the PKCS #11 token failed: {0}")]
     Operation(String),
+    #[error(transparent)]
+    Shared(Arc<TokenError>),
 }
 
 impl From<Error> for TokenError {
@@ -156,6 +172,11 @@ impl TokenKey {
 
 impl Drop for TokenKey {
     fn drop(&mut self) {
+        if is_forked_child() {
+            // The session is the parent's.
+            let state = self.state.get_mut().unwrap_or_else(PoisonError::into_inner);
+            return std::mem::forget(state.1.take());
+        }
         let _ = run_on_token_thread(|| {
             let is_stopped = IS_STOPPED.read().unwrap_or_else(PoisonError::into_inner);
             // Closing the session is a call into the token.

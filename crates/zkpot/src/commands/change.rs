@@ -124,7 +124,9 @@ impl Arguments {
             Self::Sign { files, key, output } => {
                 let key = KeyLocation::from(key).open_key(get_keyring())?;
                 let draft = files.read_draft(Some(&key))?;
-                key.check_signatures()?;
+                for approval in &draft.signed_change.approvals {
+                    key.check_signature(&approval.signature)?;
+                }
                 (draft, Some(output), None)
             }
             Self::Merge { files, output } => (files.read_draft(None)?, Some(output), None),

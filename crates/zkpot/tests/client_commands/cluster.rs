@@ -39,6 +39,10 @@ pub struct Process {
 }
 
 impl Process {
+    pub fn get_process_id(&self) -> rustix::process::Pid {
+        rustix::process::Pid::from_child(&self.child)
+    }
+
     /// Returns the complete lines of JSON that it has printed so far.
     pub fn read_lines(&self) -> Vec<Value> {
         let text = fs::read_to_string(self.output_file.path()).unwrap();

@@ -177,3 +177,16 @@ fn a_passphrase_encrypts_an_earlier_copy_and_opens_it() {
     cluster.run_command(format!("decrypt {} --output plain {PASSPHRASE}", copy.display())).unwrap();
     assert_eq!(fs::read(cluster.get_path("plain")).unwrap(), expected);
 }
+
+#[test]
+fn model_evaluate_encrypts_the_stored_copies_once_it_has_needed_the_passphrase() {
+    let cluster = Cluster::start_with(Workspace::with_generated_data(), 1, |_| {});
+    cluster.write_secret("passphrase", "first");
+    let bank = select_bank(0);
+    cluster.run_command(format!("model register model-0 {bank}")).unwrap();
+    assert_eq!(list_plain_secrets(&cluster.get_path("bank-0/state")).len(), 1);
+    cluster.run_command(format!("encrypt model-0 {PASSPHRASE}")).unwrap();
+    let command = format!("model evaluate model-0 --benchmark public {bank} {PASSPHRASE}");
+    cluster.run_command(command).unwrap();
+    assert_eq!(list_plain_secrets(&cluster.get_path("bank-0/state")), [] as [PathBuf; 0]);
+}

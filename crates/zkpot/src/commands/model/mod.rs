@@ -204,8 +204,9 @@ pub struct EvaluateArguments {
 
 impl EvaluateArguments {
     fn evaluate_model(self) -> anyhow::Result<ModelReport> {
-        let metric = self.metric_arguments.fetch_metric()?;
+        // The session encrypts the stored copies only if a file has already needed the passphrase.
         let model_file = read_model_file(&self.model)?;
+        let metric = self.metric_arguments.fetch_metric()?;
         let rows = ScoringRows::read_benchmark(&self.benchmark)?;
         let evaluation = rows.evaluate_model(&model_file)?;
         if let Some(path) = &self.predictions {
