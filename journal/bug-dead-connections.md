@@ -12,3 +12,17 @@ HTTP connections are reused for 20 s. A timeout on one closes the validator's ot
 **Tests.** `a_connection_with_an_unanswered_request_or_probe_is_not_reused` and `repeats_an_idempotent_request_if_the_idle_connection_is_silent`.
 
 **Cost.** A handshake after 20 s without a read, and with a validator that is over 2 s behind. The first request on a dropped connection still waits for its timeout.
+
+## The first request on a dropped connection
+
+**Found by** a later independent, model-run test of the bank's clients.
+
+**Symptom.** After one silent drop, `submit` with its default 10 s of retries was refused without a new connection. A Python `Bank` that started 8 s before the deadline missed the round.
+
+**Cause.** A request's timeout exceeded the whole time for retries, and the probe of a stream waited 10 s.
+
+**Fix.** With a limited retry time, a connection that has been silent for 5 s plus the upload time is replaced at half of that time, if the new request is still on time. A probe is repeated on a new connection after 4 s.
+
+**Test.** `a_dropped_connection_is_replaced_before_the_request_timeout`. The test of renewals relied on 9 s without a replacement, and now takes 5 s, which still span two renewals.
+
+**Cost.** One more handshake and upload to a validator that is silent for 5 s. With at most 5 s of retries, nothing is replaced.

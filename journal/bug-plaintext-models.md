@@ -20,3 +20,6 @@ encrypts plain copies once a passphrase was needed. `save` reads the passphrase 
 another key's passphrase file then locked out an agent whose key and model were plain. Encrypting the copy of a plain file protects little,
 so an unneeded passphrase file now counts only for a Python model that has no file. The test is
 `test_an_unneeded_passphrase_file_locks_no_copy`.
+
+**`model evaluate`.** A later model-run test found that `model evaluate --config` left the stored copies plain, because it opened the session before the model had needed the passphrase.
+It now reads the model first. The test is `model_evaluate_encrypts_the_stored_copies_once_it_has_needed_the_passphrase`.

@@ -18,3 +18,6 @@ status 3 after a wrong PIN, which the units do not restart. The URI's paths are 
 **A second crash.** An independent, model-run test of this fix saw 2 of 334 commands crash on overloaded cores. The backtrace was that of
 OpenSSL's thread-local destructor, in a worker that had signed and ended while `exit` ran OpenSSL's cleanup. All calls into tokens now run
 on one thread that never ends, so a process uses one token at a time. No deterministic test shows this race.
+
+**A hang in a forked child.** A later model-run test saw a forked child of Python hang at its exit, because the key's destructor waited for that thread, which a child lacks.
+A child now leaves its parent's session alone, and its calls into tokens fail. The test is `test_forked_child_exits_although_its_parent_has_a_token_key`.

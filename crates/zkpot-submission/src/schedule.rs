@@ -112,7 +112,7 @@ impl Schedule {
     /// Returns when to replace a connection that has been silent since `silence_start_time`, so that
     /// half of a short `retry_timeout` remains for the new one.
     pub fn get_early_timeout_time(&self, silence_start_time: Duration) -> Option<Duration> {
-        let min_silence = MAX_RETRY_DELAY + (self.request_timeout - REQUEST_TIMEOUT);
+        let min_silence = self.request_timeout - REQUEST_TIMEOUT / 2;
         let time = (silence_start_time + min_silence).max(self.retry_end_time / 2);
         // The old connection may hold the arrival time, so the new one must be on time itself.
         (time < self.retry_end_time.min(self.deadline)

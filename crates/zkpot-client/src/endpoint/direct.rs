@@ -64,10 +64,10 @@ impl Endpoint {
         result.inspect_err(|_| self.close_idle_connections()).ok()?.ok()
     }
 
-    /// Repeats a probe on a new connection, if the idle channel has just become unresponsive.
+    /// Repeats a probe on a new connection, if the idle channel stays unresponsive.
     async fn replace_silent_channel(&self) -> Option<oneshot::Receiver<ConfigurationHash>> {
-        // The channel's task starts to measure the silence slightly later.
-        sleep(MAX_REUSABLE_SILENCE.mul_f64(1.1)).await;
+        // This discards the first probe's answer, so a slow validator gets longer than for a reuse.
+        sleep(2 * MAX_REUSABLE_SILENCE).await;
         (self.lock_channel().as_ref()?.get_status() == Status::Unresponsive).then_some(())?;
         self.close_idle_connections();
         self.open_channel();

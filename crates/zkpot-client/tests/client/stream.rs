@@ -258,7 +258,7 @@ async fn a_dropped_connection_is_replaced_before_the_request_timeout() {
         let (network, client) = Network::connect_client().await;
         network.lock_connections().iter_mut().for_each(|connection| connection.is_silent = true);
         if is_probed {
-            let read = tokio::time::timeout(Duration::from_secs(3), client.synchronize());
+            let read = tokio::time::timeout(Duration::from_secs(5), client.synchronize());
             assert!(read.await.unwrap().unwrap().has_quorum());
         } else {
             let transaction = network.consortium.sign_submission(0, 1, 1, vec![0].into());
@@ -309,8 +309,9 @@ async fn submit_with_slow_signer(
 
 #[tokio::test(start_paused = true)]
 async fn the_renewal_of_a_vote_is_signed_once() {
+    // It spans two renewals, and ends before the silent connections would be replaced.
     let (_, signature_count) =
-        submit_with_slow_signer(2, Duration::ZERO, Duration::from_secs(9)).await;
+        submit_with_slow_signer(2, Duration::ZERO, Duration::from_secs(5)).await;
     // The vote requests, the two voters' renewals, and the withdrawals.
     assert_eq!(signature_count, VALIDATOR_COUNT + 2 + VALIDATOR_COUNT);
 }
