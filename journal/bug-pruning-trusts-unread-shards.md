@@ -20,3 +20,6 @@ against its own manifest. A validator checks each piece that it serves, so the h
 **Cost.** By calculation, each of 31 validators downloads and uploads 25/11 of a period before it deletes it: about 4 GB a day with 600 banks, at a quarter of
 `uplink_mbit_s`. After an addition or a removal it does so for the whole history. Validators that claim shards without serving them now stop pruning, as they
 already could by claiming none. So `workloads/pruning.toml` prunes only until its two liars begin.
+
+**Not a bug.** A model's reading noted that a long read-back delays the validator's next census. Rule H6 takes a census between periods, and a pass starts no further period after 10 s.
+The peers' censuses are answered by another thread meanwhile.

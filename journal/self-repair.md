@@ -60,3 +60,8 @@ genesis names the predecessor's last record and balances. The field uses the exi
 
 promtool passes for a rule whose metric does not exist, so the live check also compares each rule's names with the scraped ones.
 Neither Debian 12 nor conda-forge had Grafana, and there was no container engine.
+
+## Short pages after damage
+
+A model-run test saw two different pages of one round's transactions right after damage to a log. A page ends before the first transaction that its validator cannot read, as the API documents.
+`a_page_ends_before_a_damaged_transaction` shows that the shorter page is a prefix of the longer one.

@@ -82,14 +82,13 @@ impl BenchmarkStore {
         let scheduled = Vec::from_iter(self.inventory.borrow().scheduled.keys().copied());
         for &digest in open_digests.iter().chain(&scheduled) {
             let was_known = self.get_summary(digest).is_some();
-            match (was_known, self.contains_benchmark(digest)) {
-                (true, false) => self.forget_file(digest),
-                (false, true) if self.read_summary(digest).is_some() => {
-                    if self.list_open().contains(&digest) {
-                        self.inbox.send_event(Event::BenchmarkAvailable(digest));
-                    }
-                }
-                _ => {}
+            let is_stored = self.contains_benchmark(digest);
+            if was_known && !is_stored {
+                self.forget_file(digest);
+            }
+            let has_appeared = is_stored && !was_known && self.read_summary(digest).is_some();
+            if has_appeared && self.list_open().contains(&digest) {
+                self.inbox.send_event(Event::BenchmarkAvailable(digest));
             }
         }
     }
