@@ -6,7 +6,7 @@
 | --- | --- | --- |
 | An agent that started before its bank joined reported `missed_round` instead of `awaiting_holdout`. | It assumed that it could have registered in any cut-off round since its start. | The bank must also have been a member in that round. |
 | A paused agent reported missed rounds after its bank's removal. | It decided before its next synchronization. | A round whose configuration no quorum has confirmed is decided after a synchronization of at most 5 s. |
-| An agent whose key was rotated did not exit at `--last-round`. | It repeated the check of the old key's last round, which validators refuse. | It exits if that check is still refused after one more round. The round stays unchecked, for a start with the new key. |
+| An agent whose key was rotated did not exit at `--last-round`. | It repeated the check of the old key's last round, which validators refuse. | It exits if that check is still refused by more than f validators after one more round. A first version trusted one outdated validator's refusal. The round stays unchecked, for a start with the new key. |
 
 **Tests.** `crates/zkpot/tests/client_commands/agent_membership.rs`, for the last two. The first was checked only with the finder's script.
 

@@ -21,8 +21,10 @@ HTTP connections are reused for 20 s. A timeout on one closes the validator's ot
 
 **Cause.** A request's timeout exceeded the whole time for retries, and the probe of a stream waited 10 s.
 
-**Fix.** With a limited retry time, a connection that has been silent for 5 s plus the upload time is replaced at half of that time, if the new request is still on time. A probe is repeated on a new connection after 4 s.
+**Fix.** A probe is repeated on a new connection after 4 s. The test is `a_probe_is_repeated_on_a_new_connection_before_the_request_timeout`.
 
-**Test.** `a_dropped_connection_is_replaced_before_the_request_timeout`. The test of renewals relied on 9 s without a replacement, and now takes 5 s, which still span two renewals.
+**Cost.** One more handshake with a validator that is silent for 4 s.
 
-**Cost.** One more handshake and upload to a validator that is silent for 5 s. With at most 5 s of retries, nothing is replaced.
+**Open: the request.** Replacing a connection after 5 s of silence fixed `submit`, but a model-run test showed that it aborted slow uploads, and counted a slow token's time as silence. It was undone.
+Behind a proxy that buffers, the client cannot tell a slow upload from a dropped one. A second connection beside the first would halve a slow uplink.
+`tests/known_bugs/clients/silent_drop_costs_the_round.py` shows the bug.

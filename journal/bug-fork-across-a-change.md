@@ -30,3 +30,12 @@ Anyone who knows the genesis hash can have headers compared, on a quarter of one
 After a real fork has been resolved, anyone who holds a header of the abandoned history can raise the alert again. Before, only a validator could.
 
 **Test.** `a_fork_is_detected_on_both_sides_if_it_drops_the_new_key_of_the_survivor`.
+
+Since a backup without `origin` counts as a copy, the first finder's script no longer forks. With `validator confirm` added to it, it passed 5 of 5 runs.
+`fails_and_the_survivor_alerts_after_a_fork_that_drops_a_new_bank` covers that case with processes.
+
+## Open: the keys of both sides were replaced
+
+An independent, model-run test of the comparison found that no alert is raised if the forgotten rounds replaced the survivor and all restored validators. Neither side then has the other as a peer.
+A fix would compare with every former validator at its last address, indefinitely, and offer it only the headers up to its last round. That was not attempted, because the transport dials only peers.
+`tests/known_bugs/operator/fork_across_replaced_peers.py` shows it.

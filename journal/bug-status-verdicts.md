@@ -12,3 +12,6 @@
 `a_round_is_stalled_only_after_the_settlement_interval_while_a_quorum_is_ready`.
 
 **Cost.** A stall with a ready quorum fails the command up to one settlement interval later. Two JSON fields can be `null`.
+
+**A regression.** An independent, model-run test of this fix saw an expired holdout on a healthy ledger. After a slow read, or with a slow clock, the latest record was later than the open round,
+and stated nothing about it. The open round now follows the last final one. The test is `the_open_round_follows_the_last_final_one_whatever_the_clock_says`.

@@ -85,9 +85,16 @@ pub(crate) async fn explain_result(
 ) -> Result<Explanation, ReadError> {
     let proof = match client.wait_for_result(header).await {
         // A former member may not poll for an entry.
-        Err(ReadError::Denied(_)) => {
+        Err(denial @ ReadError::Denied(_)) => {
             client.wait_for_round(header.round).await?;
-            client.fetch_result(header).await?
+            client.fetch_result(header).await.map_err(|error| match error {
+                ReadError::Failed { cause, .. }
+                    if cause.get_code() == Some(zkpot_api::ErrorCode::Unauthorized) =>
+                {
+                    denial
+                }
+                error => error,
+            })?
         }
         result => result?,
     };

@@ -123,9 +123,7 @@ impl Recipient {
         let (phase, command) = match (self.phase, input) {
             (Ready | Late | Failed(_), Input::Poll) if is_due => self.start_request(context),
             (Connecting(_) | Awaiting(..), Input::Poll) if is_due => {
-                let silence = self.silence_start_time.map_or(Duration::MAX, |time| now - time);
-                let timeout = self.get_timeout(schedule).min(silence);
-                let cause = format!("timeout of {} s", timeout.as_secs());
+                let cause = format!("timeout of {} s", self.get_timeout(schedule).as_secs());
                 self.timeout_count += 1;
                 self.handle_input(Input::Closed(RequestError::Unanswered(cause)), context);
                 (self.phase, Some(Command::Disconnect))
@@ -198,11 +196,7 @@ impl Recipient {
         match self.phase {
             Phase::Ready => Some(Duration::ZERO),
             Phase::Late => context.has_witnesses.then_some(Duration::ZERO),
-            Phase::Connecting(time) | Phase::Awaiting(_, time) => {
-                let early_time = (self.silence_start_time.filter(|_| self.timeout_count == 0))
-                    .and_then(|start_time| context.schedule.get_early_timeout_time(start_time));
-                may_retry.then_some(early_time.unwrap_or(time).min(time))
-            }
+            Phase::Connecting(time) | Phase::Awaiting(_, time) => may_retry.then_some(time),
             Phase::Failed(time) => match self.get_prospect(context) {
                 Prospect::NeedsWitnesses if !context.has_enough_votes => None,
                 Prospect::Impossible => None,

@@ -109,17 +109,6 @@ impl Schedule {
         }
     }
 
-    /// Returns when to replace a connection that has been silent since `silence_start_time`, so that
-    /// half of a short `retry_timeout` remains for the new one.
-    pub fn get_early_timeout_time(&self, silence_start_time: Duration) -> Option<Duration> {
-        let min_silence = self.request_timeout - REQUEST_TIMEOUT / 2;
-        let time = (silence_start_time + min_silence).max(self.retry_end_time / 2);
-        // The old connection may hold the arrival time, so the new one must be on time itself.
-        (time < self.retry_end_time.min(self.deadline)
-            && self.is_on_time_at(time + MAX_RETRY_DELAY))
-        .then_some(time)
-    }
-
     /// Returns when to contact a validator again after its failure number `failure_count`, from 1.
     /// The delay is at most half the time left, so that a last retry precedes the deadline.
     pub fn get_retry_time(&self, failure_count: u32, now: Duration) -> Duration {

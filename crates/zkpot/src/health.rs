@@ -37,7 +37,7 @@ pub async fn collect_report(client: &Client) -> Report {
     let final_round =
         latest.as_ref().map(|latest| latest.as_ref().map_or(0, |header| header.round));
     let timing = client.get_chain().get_newest().timing;
-    let open_round = timing.get_round_at(time_ms);
+    let open_round = find_open_round(timing.get_round_at(time_ms), final_round);
     let is_ready = |row: &&ValidatorRow| row.availability == Some(Availability::Ready);
     let ready_count = validators.iter().filter(is_ready).count();
     let quorum_size = get_quorum_size(validators.len());
@@ -131,6 +131,12 @@ async fn query_consortium(
         }
     };
     join(queries, read).await
+}
+
+/// A slow read or clock can make `clock_round` final, and no later record states its benchmark.
+fn find_open_round(clock_round: Round, final_round: Option<Round>) -> Round {
+    let next_round = final_round.filter(|round| *round > 0).map_or(0, |round| round + 1);
+    clock_round.max(next_round)
 }
 
 /// Returns `None` if a record after `latest` can still change the terms of `round`.
@@ -402,5 +408,16 @@ impl fmt::Display for Report {
             ),
             None => writeln!(formatter, "Unhealthy: fewer than a quorum are ready"),
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::find_open_round;
+
+    #[test]
+    fn the_open_round_follows_the_last_final_one_whatever_the_clock_says() {
+        let cases = [(0, Some(0)), (5, None), (5, Some(2)), (5, Some(5)), (5, Some(8))];
+        assert_eq!(cases.map(|(clock, last)| find_open_round(clock, last)), [0, 5, 5, 6, 9]);
     }
 }

@@ -16,7 +16,6 @@ use std::time::Duration;
 
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep_until};
-use zkpot_api::ErrorCode;
 use zkpot_client::{ReadError, SessionError, TransactionKind, get_time_ms};
 use zkpot_ledger::{BankId, ConfigurationHash, Round, ScheduledBenchmark, Signer, TransactionId};
 
@@ -428,14 +427,9 @@ impl Agent {
     }
 }
 
+/// Returns whether more than f validators refuse the key. Fewer may be faulty or outdated.
 fn is_denial(error: &BankError) -> bool {
-    let BankError::Session(SessionError::Read(
-        ReadError::Denied(cause) | ReadError::Failed { cause, .. },
-    )) = error
-    else {
-        return false;
-    };
-    cause.get_code() == Some(ErrorCode::Unauthorized)
+    matches!(error, BankError::Session(SessionError::Read(ReadError::Denied(_))))
 }
 
 /// Returns the id of the bank that has, or has had, the configured key.

@@ -253,22 +253,11 @@ async fn a_connection_with_an_unanswered_request_or_probe_is_not_reused() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_dropped_connection_is_replaced_before_the_request_timeout() {
-    for is_probed in [false, true] {
-        let (network, client) = Network::connect_client().await;
-        network.lock_connections().iter_mut().for_each(|connection| connection.is_silent = true);
-        if is_probed {
-            let read = tokio::time::timeout(Duration::from_secs(5), client.synchronize());
-            assert!(read.await.unwrap().unwrap().has_quorum());
-        } else {
-            let transaction = network.consortium.sign_submission(0, 1, 1, vec![0].into());
-            let [retry_timeout, timeout] =
-                [10, 11].map(|seconds| Some(Duration::from_secs(seconds)));
-            let options = SubmitOptions { retry_timeout, timeout };
-            let report = client.submit(&network.consortium.bank_keys[0], &transaction, &options);
-            assert!(matches!(report.await.unwrap().outcome, SubmitOutcome::Saved(_)));
-        }
-    }
+async fn a_probe_is_repeated_on_a_new_connection_before_the_request_timeout() {
+    let (network, client) = Network::connect_client().await;
+    network.lock_connections().iter_mut().for_each(|connection| connection.is_silent = true);
+    let read = tokio::time::timeout(Duration::from_secs(5), client.synchronize());
+    assert!(read.await.unwrap().unwrap().has_quorum());
 }
 
 /// A key whose signatures each block for `delay`, as those of a token do.
@@ -309,9 +298,8 @@ async fn submit_with_slow_signer(
 
 #[tokio::test(start_paused = true)]
 async fn the_renewal_of_a_vote_is_signed_once() {
-    // It spans two renewals, and ends before the silent connections would be replaced.
     let (_, signature_count) =
-        submit_with_slow_signer(2, Duration::ZERO, Duration::from_secs(5)).await;
+        submit_with_slow_signer(2, Duration::ZERO, Duration::from_secs(9)).await;
     // The vote requests, the two voters' renewals, and the withdrawals.
     assert_eq!(signature_count, VALIDATOR_COUNT + 2 + VALIDATOR_COUNT);
 }

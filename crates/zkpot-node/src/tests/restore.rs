@@ -152,11 +152,19 @@ fn a_validator_that_kept_a_round_shows_the_evidence_when_a_quorum_replaces_it() 
     cluster.pass_deadline(3);
     cluster.start_nodes(1..4);
     let next = cluster.finalize_round(3);
+    let endpoint = cluster.connect_to(1);
+    let read = endpoint.fetch_header(zkpot_client::RoundSelector::Number(2), super::TIMEOUT);
+    let replacement = cluster.runtime.block_on(read).unwrap().header;
     cluster.start_node(0);
     wait_until(|| cluster.fetch_text("/metrics").1.contains("zkpot_conflicting_record 1\n"));
     // A peer's comparison can supply the evidence of round 2 first.
+    let earlier = [record.record.header.clone(), replacement];
     let expected = [record.record.header, next.record.header];
-    wait_until(|| fetch_conflicting_headers(&cluster, 0) == expected);
+    wait_until(|| {
+        let actual = fetch_conflicting_headers(&cluster, 0);
+        assert!(actual == expected || actual == earlier, "{actual:?}");
+        actual == expected
+    });
 }
 
 #[test]

@@ -3,6 +3,7 @@
 use std::fs;
 use std::io::{Read, Write};
 use std::net::TcpStream;
+use std::os::unix::fs::symlink;
 
 use axum::routing::get;
 use axum::{Json, Router};
@@ -10,13 +11,14 @@ use serde_json::{Value, json};
 use tokio::net::TcpListener;
 use tokio::runtime::Runtime;
 use zkpot_api::{Availability, GatewayStatus, HistoryStatus, paths};
-use zkpot_client::get_time_ms;
+use zkpot_client::{Endpoint, get_time_ms};
 use zkpot_devnet::PortLease;
 use zkpot_files::{FileFormat, IfExists};
 use zkpot_ledger::testing::TestConsortium;
 use zkpot_ledger::{BootId, Timing};
 
 use crate::cluster::{AUDITOR, Cluster, Workspace, wait_until};
+use crate::governance::approve_change;
 use crate::rolling::{spawn_curator, start_cluster};
 
 /// Returns the report on one ready validator that has no record, and `text` in every text field.
@@ -96,6 +98,13 @@ fn fails_without_a_curator_unless_a_benchmark_is_scheduled() {
 fn the_curators_metrics_show_a_failure_for_as_long_as_it_lasts() {
     let (cluster, lease) = (start_cluster(1, 3000, 0), PortLease::acquire_any().unwrap());
     let port = lease.get_port();
+    // The curator could create a directory again that is moved during one of its steps.
+    fs::rename(cluster.get_path("incoming"), cluster.get_path("directory")).unwrap();
+    let link_input_directory = |target: &str| {
+        symlink(target, cluster.get_path("link")).unwrap();
+        fs::rename(cluster.get_path("link"), cluster.get_path("incoming")).unwrap();
+    };
+    link_input_directory("directory");
     let _curator = spawn_curator(&cluster, &format!("--metrics-address 127.0.0.1:{port}"));
     let wait_for_gauge = |value: u8| {
         wait_until(&format!("zkpot_curator_failing is {value}"), || {
@@ -107,9 +116,47 @@ fn the_curators_metrics_show_a_failure_for_as_long_as_it_lasts() {
         });
     };
     wait_for_gauge(0);
-    let [input_directory, moved_directory] = ["incoming", "moved"].map(|n| cluster.get_path(n));
-    fs::rename(&input_directory, &moved_directory).unwrap();
+    link_input_directory("genesis.zkc");
     wait_for_gauge(1);
-    fs::rename(&moved_directory, &input_directory).unwrap();
+    link_input_directory("directory");
     wait_for_gauge(0);
+}
+
+#[test]
+fn fails_and_the_survivor_alerts_after_a_fork_that_drops_a_new_bank() {
+    let mut cluster = Cluster::start();
+    let key = cluster.generate_key("new.key");
+    let edit = format!("[[edits]]\nadd_bank = {{ name = 'new', public_key = '{key}' }}");
+    approve_change(&cluster, "change", &edit, 3);
+    let command = "change submit change --config operator-0/operator.toml --wait";
+    let round = cluster.run_command(command).unwrap()["round"].as_u64().unwrap();
+    let wait_for_report = |cluster: &Cluster, index: usize| {
+        wait_until("the validator reports a round after the change's activation", || {
+            let (Ok(report) | Err(report)) = cluster.run_command(format!("status {AUDITOR}"));
+            report["validators"][index]["reported_round"].as_u64() > Some(round + 2)
+        });
+    };
+    wait_for_report(&cluster, 3);
+    cluster.devnet.supervisor.kill_validators(&[0, 1, 2, 3]).unwrap();
+    // This client then knows only the new history.
+    fs::remove_dir_all(cluster.get_path("auditor/state")).unwrap();
+    for index in 0..3 {
+        fs::remove_dir_all(cluster.devnet.get_layout().get_data_directory(index)).unwrap();
+        let path = cluster.devnet.get_layout().get_validator_config_path(index);
+        let command = format!("validator confirm --config {} --last-round 0", path.display());
+        cluster.run_command(command).unwrap();
+        cluster.devnet.supervisor.start_validator(index).unwrap();
+    }
+    wait_for_report(&cluster, 0);
+    cluster.devnet.supervisor.start_validator(3).unwrap();
+    let survivor = Endpoint::new(cluster.devnet.get_genesis().validators[3].clone(), None);
+    let runtime = Runtime::new().unwrap();
+    wait_until("the survivor raises the alert", || {
+        let metrics = runtime.block_on(survivor.fetch_metrics());
+        metrics.is_ok_and(|text| text.contains("zkpot_conflicting_record 1\n"))
+    });
+    wait_until("the status shows the conflict", || {
+        let result = cluster.run_command(format!("status {AUDITOR}"));
+        result.is_err_and(|report| report["conflicting_round"].is_u64())
+    });
 }
