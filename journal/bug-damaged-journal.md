@@ -19,5 +19,5 @@ without a saved submission. Likewise they could contradict the ballots of a deci
 **Tests.** `validators_with_damaged_journals_wait_for_one_that_kept_the_admission`, `only_damage_since_the_open_rounds_could_have_opened_counts_as_a_loss_of_journal_entries` and `keeps_a_stop_of_reporting_whose_journal_entry_is_damaged`.
 
 **What remains.** Like one on an empty disk, such a validator can contradict a ballot that no responder has seen, so it counts among the f faults. Only abstaining from both open rounds prevents that.
-With f validators down, those rounds need its ballots, so one flipped bit would stop a reachable quorum.
+With f validators down, those rounds need its ballots, so one flipped bit would stop a reachable quorum. This is a trade-off: a fix exists at that cost.
 `a_validator_without_its_journal_does_not_contradict_a_ballot_that_no_responder_has` is expected to fail.

@@ -16,4 +16,4 @@ The other validators get the same messages until X votes, so they cannot seal ea
 A faulty bank without such a validator could be bounded if every validator reported which requests it still awaits. That needs a new message, and removes no delay once a single validator lies, so it was not built.
 A consortium that prefers earlier records to long backlogs lowers `settlement_interval_seconds`.
 
-**Test.** `a_bank_that_keeps_renewing_its_votes_delays_the_record_by_a_few_vote_timeouts_at_most` is expected to fail.
+**Test.** `a_bank_that_keeps_renewing_its_votes_delays_the_record_by_a_few_vote_timeouts_at_most` is expected to fail. It shows a bank without such a validator.

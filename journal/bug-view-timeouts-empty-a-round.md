@@ -4,6 +4,8 @@
 
 **Symptom.** Each faulty proposer costs a view timeout of at least 1 s. If that delays a record by two rounds, a later round opens after its deadline and stays empty. With 31 validators it needs rounds under about 15 s.
 
+No option removes the delay without another cost. That is a trade-off, not a proof that none exists.
+
 | Option | Why it was not built |
 | --- | --- |
 | Decide in fewer views | Any deterministic agreement has a run with f + 1 rounds of messages. A shorter timeout also nullifies correct proposers. |

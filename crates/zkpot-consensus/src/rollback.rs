@@ -33,8 +33,8 @@ pub(crate) struct RollbackGuard {
     is_provisional: bool,
     /// Whether the operator's confirmation exempts the current recovery.
     is_confirmed: bool,
-    /// Whether the current recovery is that of a [`DataOrigin::LegacyCopy`], and so has no timeout.
-    is_legacy_copy: bool,
+    /// Whether the current recovery is that of a [`DataOrigin::Legacy`], and so has no timeout.
+    is_legacy: bool,
     /// Recovery does not end before this round is final.
     max_reported_round: Round,
     started_at: Duration,
@@ -54,7 +54,7 @@ pub(crate) struct RollbackGuard {
 impl RollbackGuard {
     pub fn new(state: &DurableState, now: Timestamp) -> Self {
         let (is_restored, directory_age) = match state.origin {
-            DataOrigin::Original | DataOrigin::LegacyCopy | DataOrigin::Confirmed => {
+            DataOrigin::Original | DataOrigin::Legacy | DataOrigin::Confirmed => {
                 (false, Duration::ZERO)
             }
             DataOrigin::Restored => (true, Duration::ZERO),
@@ -66,7 +66,7 @@ impl RollbackGuard {
                 && state.ledger.get_round().max(state.max_reported_round) == 0
                 && now.wall_ms < state.ledger.get_configuration().timing.start_time_ms,
             is_confirmed: state.origin == DataOrigin::Confirmed,
-            is_legacy_copy: state.origin == DataOrigin::LegacyCopy,
+            is_legacy: state.origin == DataOrigin::Legacy,
             max_reported_round: state.max_reported_round,
             started_at: now.monotonic,
             directory_age,
@@ -129,7 +129,7 @@ impl RollbackGuard {
         let expected_ms = previous.project_to(now).wall_ms;
         let has_jumped =
             wall_ms.saturating_sub(expected_ms) > convert_to_ms(context.parameters.max_clock_skew);
-        self.is_legacy_copy &= context.is_recovering;
+        self.is_legacy &= context.is_recovering;
         // Rule R9: a process that is resumed from a snapshot of its memory sees no start.
         let is_resumed = is_long_gap(previous.wall_ms, wall_ms, scope);
         if is_resumed {
@@ -202,7 +202,7 @@ impl RollbackGuard {
             || scope.validators.iter().all(is_counted)
             || scope.count_validators(has_recovered) > fault_limit
                 && clock.is_past(self.peers_settled_at)
-            || !self.is_legacy_copy && self.has_waited(lag, context);
+            || !self.is_legacy && self.has_waited(lag, context);
 
         self.suspicion = if self.is_restored && !self.is_provisional {
             Some(RollbackSuspicion::Restored)

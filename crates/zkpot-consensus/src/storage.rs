@@ -120,9 +120,9 @@ pub enum DataOrigin {
         /// The time since the first start on it.
         age: Duration,
     },
-    /// The disk is a copy of one of release 0.1 or 0.2, whose validators could all be moved at once.
-    /// It counts as a snapshot after a long outage.
-    LegacyCopy,
+    /// Release 0.1 or 0.2 wrote the disk, so a copy cannot be detected. It counts as a snapshot after a
+    /// long outage.
+    Legacy,
     /// The operator has confirmed that no round after `max_reported_round` was reported.
     Confirmed,
 }

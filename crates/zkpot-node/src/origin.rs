@@ -31,27 +31,25 @@ impl OriginTracker {
         allow_late_start: bool,
     ) -> Result<Self, StorageError> {
         let timing = store.get_genesis().timing;
-        let (log_length, (last_round, _)) = (store.get_log_length(), store.get_last_record());
-        let deadline_ms = timing.get_deadline_ms(last_round.max(1));
-        let origin =
-            match (file.detect_origin(log_length, deadline_ms)?, timing.get_round_at(wall_ms)) {
-                // Like a copy, it has forgotten what it signed. A repair of the log hides that.
-                (Origin::Original | Origin::LegacyCopy, _) if store.has_lost_journal_entries() => {
-                    file.write_origin(Origin::Copied, log_length)?;
-                    Origin::Copied
-                }
-                // During round 1 there is no record that the directory could have lost. An earlier time
-                // may be that of a clock that is not set yet, so the replica decides when round 1 opens.
-                (Origin::Empty | Origin::EmptyAt(_), 1) => Origin::Original,
-                (Origin::Empty | Origin::EmptyAt(_), _) if allow_late_start => Origin::Confirmed(0),
-                (origin @ Origin::EmptyAt(time_ms), _)
-                    if (timing.start_time_ms..=wall_ms).contains(&time_ms) =>
-                {
-                    origin
-                }
-                (Origin::Empty | Origin::EmptyAt(_), _) => Origin::EmptyAt(wall_ms),
-                (origin, _) => origin,
-            };
+        let log_length = store.get_log_length();
+        let origin = match (file.detect_origin(log_length)?, timing.get_round_at(wall_ms)) {
+            // Like a copy, it has forgotten what it signed. A repair of the log hides that.
+            (Origin::Original | Origin::Legacy, _) if store.has_lost_journal_entries() => {
+                file.write_origin(Origin::Copied, log_length)?;
+                Origin::Copied
+            }
+            // During round 1 there is no record that the directory could have lost. An earlier time
+            // may be that of a clock that is not set yet, so the replica decides when round 1 opens.
+            (Origin::Empty | Origin::EmptyAt(_), 1) => Origin::Original,
+            (Origin::Empty | Origin::EmptyAt(_), _) if allow_late_start => Origin::Confirmed(0),
+            (origin @ Origin::EmptyAt(time_ms), _)
+                if (timing.start_time_ms..=wall_ms).contains(&time_ms) =>
+            {
+                origin
+            }
+            (Origin::Empty | Origin::EmptyAt(_), _) => Origin::EmptyAt(wall_ms),
+            (origin, _) => origin,
+        };
         Ok(Self { file, store, origin, start_ms: wall_ms })
     }
 
@@ -64,7 +62,7 @@ impl OriginTracker {
                 state.origin = DataOrigin::Confirmed;
                 state.max_reported_round = state.max_reported_round.max(round);
             }
-            Origin::LegacyCopy => state.origin = DataOrigin::LegacyCopy,
+            Origin::Legacy => state.origin = DataOrigin::Legacy,
             Origin::Empty | Origin::Copied => state.origin = DataOrigin::Restored,
             Origin::EmptyAt(time_ms) => {
                 state.origin =

@@ -84,9 +84,9 @@ fn a_restored_quorum_does_not_decide_a_round_again_that_all_others_missed() {
 #[test]
 fn a_quorum_on_copies_of_release_0_2_waits_for_all_validators_without_a_timeout() {
     let mut cluster = roll_back_disks(6, Duration::ZERO);
-    start_validators(&mut cluster, 0..6, DataOrigin::LegacyCopy);
+    start_validators(&mut cluster, 0..6, DataOrigin::Legacy);
     assert_blocked(&mut cluster, 0..6, 2 * LONG_OUTAGE, RollbackSuspicion::MissedDeadline);
-    start_validators(&mut cluster, 6..7, DataOrigin::LegacyCopy);
+    start_validators(&mut cluster, 6..7, DataOrigin::Legacy);
     cluster.wait_for_report(LAST_ROUND + 1, seconds(20));
 }
 

@@ -8,7 +8,7 @@
 use std::fs::{self, File, Metadata};
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
-use std::time::{Duration, UNIX_EPOCH};
+use std::time::UNIX_EPOCH;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use zkpot_files::{Access, FileFormat, IfExists, write_atomically_with};
@@ -35,8 +35,8 @@ pub(crate) enum Origin {
     Original,
     /// The directory was empty at a start at this Unix time in milliseconds.
     EmptyAt(u64),
-    /// The directory is a copy of one that release 0.1 or 0.2 wrote.
-    LegacyCopy,
+    /// Release 0.1 or 0.2 wrote the directory, so nothing shows whether it is a copy.
+    Legacy,
 }
 
 #[derive(BorshSerialize, BorshDeserialize)]
@@ -66,17 +66,13 @@ impl OriginFile {
         Self { path: directory.join(ORIGIN_FILE), watermark_path: directory.join(WATERMARK_FILE) }
     }
 
-    /// Returns the origin of a directory whose log has `log_length` bytes. `deadline_ms` is that of its
-    /// last record's round, or else of round 1.
-    pub fn detect_origin(&self, log_length: u64, deadline_ms: u64) -> Result<Origin, StorageError> {
+    /// Returns the origin of a directory whose log has `log_length` bytes.
+    pub fn detect_origin(&self, log_length: u64) -> Result<Origin, StorageError> {
         if !fs::exists(&self.path)? {
             return Ok(match self.read_watermark_length() {
                 _ if log_length == 0 => Origin::Empty,
                 // Releases up to 0.2 did not write the file.
-                Some(..MARKED_WATERMARK_LENGTH) if self.is_watermark_copied(deadline_ms)? => {
-                    Origin::LegacyCopy
-                }
-                Some(..MARKED_WATERMARK_LENGTH) => Origin::Original,
+                Some(..MARKED_WATERMARK_LENGTH) => Origin::Legacy,
                 _ => Origin::Copied,
             });
         }
@@ -112,15 +108,6 @@ impl OriginFile {
                 .set_len(MARKED_WATERMARK_LENGTH)?;
         }
         Ok(())
-    }
-
-    /// Returns whether the watermark's file is too new to be the one of the directory's first start. A
-    /// copy of a record is created after that record's `deadline_ms`, and may keep an earlier
-    /// modification time.
-    fn is_watermark_copied(&self, deadline_ms: u64) -> Result<bool, StorageError> {
-        let metadata = fs::metadata(&self.watermark_path)?;
-        let max_time = metadata.modified()?.min(UNIX_EPOCH + Duration::from_millis(deadline_ms));
-        Ok(metadata.created().is_ok_and(|time| time > max_time))
     }
 
     fn read_watermark_length(&self) -> Option<u64> {

@@ -112,6 +112,8 @@ fn a_quorum_that_starts_with_unset_clocks_waits_for_the_others() -> TestResult {
         }
         cluster.run_for(300_000)?;
         cluster.apply_action(Action::Restart(HostSet::ALL))?;
+        cluster.run_for(ROUND_MS)?;
+        assert!(quorum.iter().all(|host| cluster.is_recovering(host)));
         cluster.stop_hosts(select_host(0))?;
         cluster.confirm_ledger(0);
         cluster.finish_without(HostSet::EMPTY)?;

@@ -2,7 +2,7 @@
 
 use std::path::Path;
 use std::process::Command;
-use std::time::{Duration, SystemTime, UNIX_EPOCH};
+use std::time::Duration;
 
 use zkpot_ledger::{ConfigurationHash, PublicKey};
 
@@ -14,11 +14,11 @@ const IDENTITY: DirectoryIdentity =
 const STEP_DELAY: Duration = Duration::from_millis(20);
 
 /// Opens `data` like a start, extends its log like a commit, and returns the detected origin.
-fn start_and_commit(parent: &Path, deadline_ms: u64) -> Origin {
+fn start_and_commit(parent: &Path) -> Origin {
     let directory = DataDirectory::open(&parent.join("data"), IDENTITY).unwrap();
     let log = directory.open_store_files(&zkpot_ledger::SecretKey::from_seed([1; 32])).unwrap().log;
     let length = log.get_length().unwrap();
-    let origin = directory.get_origin_file().detect_origin(length, deadline_ms).unwrap();
+    let origin = directory.get_origin_file().detect_origin(length).unwrap();
     log.write_at(length, &[1]).unwrap();
     directory.get_origin_file().write_origin(Origin::Original, length + 1).unwrap();
     origin
@@ -32,13 +32,11 @@ fn detect_after_script(script: &str) -> Origin {
         let status = Command::new("sh").args(["-ec", script]).current_dir(&parent).status();
         assert!(status.unwrap().success(), "{script}");
     };
-    assert_eq!(start_and_commit(parent.path(), 0), Origin::Empty);
-    std::thread::sleep(STEP_DELAY);
-    let deadline_ms = SystemTime::now().duration_since(UNIX_EPOCH).unwrap().as_millis() as u64;
+    assert_eq!(start_and_commit(parent.path()), Origin::Empty);
     run_script("cp -a data snapshot");
-    assert_eq!(start_and_commit(parent.path(), deadline_ms), Origin::Original);
+    assert_eq!(start_and_commit(parent.path()), Origin::Original);
     run_script(script);
-    start_and_commit(parent.path(), deadline_ms)
+    start_and_commit(parent.path())
 }
 
 #[test]
@@ -65,24 +63,24 @@ fn detects_each_way_of_copying_files_back() {
 }
 
 #[test]
-fn accepts_a_directory_whose_content_is_unchanged_or_that_an_older_release_wrote() {
+fn accepts_a_directory_whose_content_is_unchanged() {
     for script in [
         "tar -cf backup.tar --atime-preserve data",
         "cp -al data links",
         "mv data other; mv other data",
         "chmod -R g+rw data; chown -R $(id -u) data; touch data/*",
-        "rm data/origin; truncate -s 12 data/watermark",
     ] {
         assert_eq!(detect_after_script(script), Origin::Original, "{script}");
     }
 }
 
 #[test]
-fn detects_a_backup_of_release_0_2() {
+fn trusts_neither_a_directory_of_release_0_2_nor_its_backup() {
     for script in [
+        "rm data/origin; truncate -s 12 data/watermark",
         "rm -r data snapshot/origin; truncate -s 12 snapshot/watermark; mv snapshot data",
         "rm -r data snapshot/origin; truncate -s 12 snapshot/watermark; cp -r snapshot data",
     ] {
-        assert_eq!(detect_after_script(script), Origin::LegacyCopy, "{script}");
+        assert_eq!(detect_after_script(script), Origin::Legacy, "{script}");
     }
 }
