@@ -187,7 +187,7 @@ impl<'a> FrameReader<'a> {
             let is_length_intact = is_item_end
                 || frame_end <= end
                     && (self.read_damaged_frame(start..frame_end)?)
-                        .is_some_and(|frame| frame.is_correctable(start, has_valid_items));
+                        .is_some_and(|frame| frame.can_be_corrected(start, has_valid_items));
             return Ok(is_length_intact.then_some(frame_end));
         }
         let is_length_damaged = is_committed

@@ -130,7 +130,7 @@ impl Frame {
 
     /// Returns whether one changed byte of the payload makes the checksum of a frame at `offset` match,
     /// and `is_valid` accepts that frame.
-    pub fn is_correctable(mut self, offset: u64, is_valid: impl Fn(&Self) -> bool) -> bool {
+    pub fn can_be_corrected(mut self, offset: u64, is_valid: impl Fn(&Self) -> bool) -> bool {
         /// The reversed polynomial of CRC-32.
         const POLYNOMIAL: u32 = 0xedb8_8320;
         /// A MiB has 0.06 false candidates on average, and each costs a pass over the frame.
