@@ -19,7 +19,10 @@ An upgrade from release 0.2 that stops a quorum at once needs all validators, or
 **Failed attempts for release 0.2.** The watermark's creation time was compared with the last record's deadline, and a later one made the directory restored.
 The tests of stored formats failed, because such a ledger must open when all its directories are copied. An independent, model-run test then passed the comparison with a backup from round 1, and with one that had been refreshed in place.
 
-**Tests.** `detects_each_way_of_copying_files_back`, `trusts_neither_a_directory_of_release_0_2_nor_its_backup`, `a_quorum_on_copies_of_release_0_2_waits_for_all_validators_without_a_timeout`, `a_restored_quorum_does_not_decide_a_round_again_that_all_others_missed`, and the mutant `r8-answer-count`.
+A further test had such a backup release an empty validator by rule R8, which then released the backup. `AnswerContext` now marks its answer, which counts for R8 only once all validators have answered.
+A requester of release 0.3 cannot read that mark.
+
+**Tests.** `a_copy_of_release_0_2_releases_a_restored_validator_only_with_all_others`, `detects_each_way_of_copying_files_back`, `trusts_neither_a_directory_of_release_0_2_nor_its_backup`, `a_quorum_on_copies_of_release_0_2_waits_for_all_validators_without_a_timeout`, `a_restored_quorum_does_not_decide_a_round_again_that_all_others_missed`, and the mutant `r8-answer-count`.
 
 ## No fix keeps a reachable quorum running
 

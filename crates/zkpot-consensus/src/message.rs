@@ -121,7 +121,8 @@ impl Message {
     /// `wire_version` has dropped it. A peer of such a version is never provisional, and its clock is
     /// taken to agree with the host's, `wall_ms`.
     pub fn derive_preceding_message(&self, wire_version: u32, wall_ms: u64) -> Option<Self> {
-        let message = Self::AnswerContext(AnswerContext { wall_ms, is_provisional: false });
+        let message =
+            Self::AnswerContext(AnswerContext { wall_ms, is_provisional: false, is_legacy: false });
         (matches!(self, Self::RecoveryAnswer(..)) && wire_version < message.get_wire_version())
             .then_some(message)
     }
@@ -295,6 +296,8 @@ pub struct AnswerContext {
     pub wall_ms: u64,
     /// Whether its disk was empty, and only that clock says that round 1 has yet to open (rule R8).
     pub is_provisional: bool,
+    /// Whether it is in its first recovery on a directory of release 0.1 or 0.2, which may be a copy.
+    pub is_legacy: bool,
 }
 
 /// What one peer knows that a starting validator may have forgotten.

@@ -90,6 +90,10 @@ impl RollbackGuard {
         self.is_provisional
     }
 
+    pub fn is_legacy(&self) -> bool {
+        self.is_legacy
+    }
+
     /// Returns false while there is evidence that an answer could omit a reported round.
     pub fn may_answer(&self) -> bool {
         matches!(self.suspicion, None | Some(RollbackSuspicion::MissedDeadline))
@@ -165,10 +169,11 @@ impl RollbackGuard {
         must_recover
     }
 
-    /// `scope` is the next round's.
+    /// `is_legacy` tells the responders that may run on a copy of release 0.2. `scope` is the next round's.
     pub fn update_suspicion(
         &mut self,
         answers: &AnswerTimes,
+        is_legacy: impl Fn(&PublicKey) -> bool,
         scope: &RoundScope,
         context: &mut Context,
     ) {
@@ -180,9 +185,13 @@ impl RollbackGuard {
         let has_answered = |key: &PublicKey| answers.contains_key(key);
         let is_counted = |key: &PublicKey| key == own_key || has_answered(key);
 
+        let have_all_answered = scope.validators.iter().all(is_counted);
+        let is_trusted =
+            |key: &PublicKey| has_answered(key) && (have_all_answered || !is_legacy(key));
+
         // Rule R8 [M]: any f validators may all have missed a reported round.
         if self.is_restored && !self.is_provisional {
-            self.is_restored = scope.count_validators(has_answered) <= fault_limit
+            self.is_restored = scope.count_validators(is_trusted) <= fault_limit
                 && !self.is_older_than_deadline(answers, scope, context);
         }
 
@@ -199,7 +208,7 @@ impl RollbackGuard {
                 && !is_ahead
         };
         let is_outage_accepted = self.is_confirmed
-            || scope.validators.iter().all(is_counted)
+            || have_all_answered
             || scope.count_validators(has_recovered) > fault_limit
                 && clock.is_past(self.peers_settled_at)
             || !self.is_legacy && self.has_waited(lag, context);

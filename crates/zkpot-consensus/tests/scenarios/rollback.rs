@@ -90,6 +90,22 @@ fn a_quorum_on_copies_of_release_0_2_waits_for_all_validators_without_a_timeout(
     cluster.wait_for_report(LAST_ROUND + 1, seconds(20));
 }
 
+#[test]
+fn a_copy_of_release_0_2_releases_a_restored_validator_only_with_all_others() {
+    let mut cluster = roll_back_disks(5, Duration::ZERO);
+    start_validators(&mut cluster, 0..1, DataOrigin::Legacy);
+    start_validators(&mut cluster, 1..3, Original);
+    start_validators(&mut cluster, 3..5, Restored);
+    assert_blocked(&mut cluster, 3..5, LONG_OUTAGE, RollbackSuspicion::Restored);
+    start_validators(&mut cluster, 5..7, Original);
+    cluster.wait_for_report(LAST_ROUND + 1, seconds(20));
+
+    (0..7).for_each(|index| cluster.stop(index));
+    start_validators(&mut cluster, 0..6, DataOrigin::Legacy);
+    start_validators(&mut cluster, 6..7, Restored);
+    cluster.run_until(seconds(20), |cluster| (0..7).all(|i| cluster.get_status(i).has_quorum));
+}
+
 /// Expected to fail: see `journal/bug-undetected-restores.md`.
 #[test]
 #[should_panic(expected = "the round was decided again")]

@@ -163,7 +163,8 @@ fn send_forgeries(cluster: &mut Cluster, history: &ForgedHistory, step: u64) {
             if matches!(message, Message::RecoveryAnswer(..)) {
                 // Without a context, the victim discards the answer as provisional.
                 // The latest possible clock makes the answer count for rule R9.
-                let context = AnswerContext { wall_ms: u64::MAX, is_provisional: false };
+                let context =
+                    AnswerContext { wall_ms: u64::MAX, is_provisional: false, is_legacy: false };
                 cluster.impersonate_validator(host, VICTIM, Message::AnswerContext(context));
             }
             cluster.impersonate_validator(host, VICTIM, message);
