@@ -17,7 +17,9 @@ when each lost its index and one bit of a frame's length. Release 0.3 recovered 
 
 **Wide damage.** A model's reading of that fix found that wider damage to a frame's header still hid the later untagged frames from a new index. A start now copies the index of an untagged log to
 `packs/index-copy`, while it is intact. A new index begins with that copy unless all those frames are valid, so no untagged frame is ever looked for again, and damage costs only the values that it touches.
-Pruning deletes the copy with the last untagged frame. A copy of a longer log than the present one is deleted, because a backup has replaced that log.
+Pruning deletes the copy with the last untagged frame. A start replaces a copy that is damaged, or whose checksum of the last 256 bytes that it covers does not match the log.
+The first version compared only lengths and read only the copy's summary. A model-run test of it rolled an upgrade back, and a later rebuild adopted the state of forgotten rounds.
+`ignores_the_index_copy_of_another_log_that_is_at_least_as_long` and `replaces_a_damaged_index_copy_at_the_next_start` show these.
 
 | Option | Why not |
 | --- | --- |

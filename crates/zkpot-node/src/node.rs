@@ -43,6 +43,7 @@ const PEER_THREAD_COUNTS: ThreadCounts = ThreadCounts { workers: 2, max_blocking
 /// One of them accepts connections, and one samples arrival times.
 const MAX_API_BLOCKING_THREAD_COUNT: usize = 10;
 const BACKGROUND_API_THREAD_COUNTS: ThreadCounts = ThreadCounts { workers: 1, max_blocking: 2 };
+const BLOCKING_THREAD_LIFETIME: Duration = Duration::from_secs(365 * 24 * 3_600);
 const RUNTIME_SHUTDOWN_TIMEOUT: Duration = Duration::from_secs(5);
 const MAX_FILE_DESCRIPTOR_COUNT: u64 = 1 << 16;
 
@@ -405,7 +406,8 @@ fn log_start(
 
 fn configure_runtime(name: &str, thread_counts: ThreadCounts) -> Builder {
     let mut builder = Builder::new_multi_thread();
-    builder.thread_name(name).enable_all();
+    // If no thread can be created, Tokio leaves a blocking job to those that still exist.
+    builder.thread_name(name).thread_keep_alive(BLOCKING_THREAD_LIFETIME).enable_all();
     builder.worker_threads(thread_counts.workers).max_blocking_threads(thread_counts.max_blocking);
     builder
 }

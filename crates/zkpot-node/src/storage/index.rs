@@ -29,7 +29,7 @@ use zkpot_ledger::{LedgerState, Round, TransactionId};
 use super::StorageError;
 use super::disk::DiskFile;
 use super::log::{Location, compute_checksum, encode_value, is_missing_data};
-use super::panic_guard::invalidate_on_panic;
+use super::panic_guard::GuardedThread;
 use super::pruning::PruningState;
 
 const CACHE_LENGTH: usize = 8 << 20;
@@ -112,6 +112,7 @@ pub(super) struct Index {
     /// `None` after a panic in [`Self::change_database`], which locks it for writing.
     database: RwLock<Option<Database>>,
     file: Arc<dyn DiskFile>,
+    thread: GuardedThread,
     is_damaged: Arc<AtomicBool>,
     /// Audits and catch-up read one round's transactions after another.
     last_read_transactions: Mutex<Option<(Round, TransactionLocations)>>,
@@ -123,7 +124,8 @@ impl Index {
         let is_damaged = Arc::<AtomicBool>::default();
         let backend = Backend { file: Arc::clone(&file), is_damaged: Arc::clone(&is_damaged) };
         let (database, last_read_transactions) = Default::default();
-        let index = Self { database, file, is_damaged, last_read_transactions };
+        let thread = GuardedThread::start()?;
+        let index = Self { database, file, thread, is_damaged, last_read_transactions };
         index.change_database(|database| {
             *database = Some(
                 Database::builder().set_cache_size(CACHE_LENGTH).create_with_backend(backend)?,
@@ -355,10 +357,13 @@ impl Index {
         let mut slot = self.database.write();
         self.guard_redb(|| {
             let mut database = slot.take();
-            let outcome =
-                invalidate_on_panic(&*self.file, move || (change(&mut database), database));
-            let (result, database) = (outcome.map_err(redb::Error::Io)?)
-                .ok_or_else(|| redb::Error::Corrupted("redb panicked".into()))?;
+            let operation = move || (change(&mut database), database);
+            // Even if the file cannot be marked, the thread must not be used again.
+            let Ok(Some((result, database))) =
+                self.thread.invalidate_on_panic(&*self.file, operation)
+            else {
+                return Err(redb::Error::Corrupted("redb panicked".into()));
+            };
             *slot = database;
             result
         })

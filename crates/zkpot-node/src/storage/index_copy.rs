@@ -16,7 +16,7 @@ use super::disk::DiskFile;
 use super::frame_reader::FrameReader;
 use super::frame_tag::FrameKey;
 use super::index::Index;
-use super::log::encode_value;
+use super::log::{compute_checksum, encode_value, ignore_damage};
 use super::packs::Packs;
 use super::pruning::Boundary;
 use super::{StorageError, Store};
@@ -24,6 +24,8 @@ use super::{StorageError, Store};
 const FILE_NAME: &str = "index-copy";
 /// Bounds the entries that are in memory at once.
 const ROUNDS_PER_VALUE: Round = 128;
+/// This many last bytes of the covered log identify it. They are few, because damage to them voids the copy.
+const TAIL_LENGTH: u64 = 256;
 
 #[derive(BorshSerialize, BorshDeserialize)]
 struct Summary {
@@ -31,18 +33,38 @@ struct Summary {
     boundary: Boundary,
     log_length: u64,
     value_count: u64,
+    tail_checksum: Option<u32>,
+}
+
+impl Summary {
+    /// Returns `None` if the bytes are unreadable.
+    fn compute_tail_checksum(&self, log: &dyn DiskFile) -> io::Result<Option<u32>> {
+        let offset = self.log_length.saturating_sub(TAIL_LENGTH).max(self.boundary.log_offset);
+        let mut tail = vec![0; (self.log_length - offset) as usize];
+        ignore_damage(
+            log.read_at(offset, &mut tail).map(|()| Some(compute_checksum(&offset, &tail))),
+        )
+    }
+
+    /// Returns whether all values are intact, and `log` is the one that they describe. It is not once a
+    /// backup has replaced it, however long it has grown since.
+    fn is_usable(&self, packs: &Packs, log: &dyn DiskFile) -> Result<bool, StorageError> {
+        for value_index in 1..self.value_count {
+            if read_value(packs, value_index)?.is_none() {
+                return Ok(false);
+            }
+        }
+        Ok(self.tail_checksum.is_some() && self.compute_tail_checksum(log)? == self.tail_checksum)
+    }
 }
 
 impl Store {
-    /// Writes the copy if the log begins with an untagged frame, unless it has one.
+    /// Writes the copy if the log begins with an untagged frame, unless it has a usable one.
     pub(super) fn save_index_copy(&self) -> Result<(), StorageError> {
         let (boundary, log_length) = (self.pruning_state.lock().current, self.get_log_length());
         match read_summary(&self.packs)? {
-            // A backup has replaced the log, whose later offsets will have other frames.
-            Some(saved) if saved.log_length > log_length => {
-                self.packs.remove_named_file(FILE_NAME)?
-            }
-            Some(_) => return Ok(()),
+            Some(saved) if saved.is_usable(&self.packs, &*self.log)? => return Ok(()),
+            Some(_) => self.packs.remove_named_file(FILE_NAME)?,
             None => {}
         }
         // An update of the index would hide a loss from the next start, before the origin file has it.
@@ -58,7 +80,9 @@ impl Store {
             next if next <= max_round + 1 => first..=next - 1,
             _ => first..=Round::MAX,
         }));
-        let summary = Summary { boundary, log_length, value_count: ranges.len() as u64 + 2 };
+        let value_count = ranges.len() as u64 + 2;
+        let mut summary = Summary { boundary, log_length, value_count, tail_checksum: None };
+        summary.tail_checksum = summary.compute_tail_checksum(&*self.log)?;
         let mut file = self.packs.create_value_file(FILE_NAME, summary.value_count)?;
         file.add_value(&encode_value(&summary))?;
         for rounds in ranges.into_iter().chain([0..=0]) {
@@ -89,7 +113,7 @@ pub(super) fn restore_index_copy(
 ) -> Result<(), StorageError> {
     let Some(summary) = read_summary(packs)? else { return Ok(()) };
     let range = boundary.log_offset..summary.log_length;
-    if index.read_snapshot()?.is_some() || range.is_empty() || log.get_length()? < range.end {
+    if index.read_snapshot()?.is_some() || range.is_empty() || !summary.is_usable(packs, log)? {
         return Ok(());
     }
     let check_stop = |_, _: &_| match may_continue() {
@@ -101,11 +125,6 @@ pub(super) fn restore_index_copy(
         && FrameReader::new(log, frame_key, |_| may_continue()).read_frames(range, check_stop)?
     {
         return Ok(());
-    }
-    for value_index in 1..summary.value_count {
-        if read_value(packs, value_index)?.is_none() {
-            return Ok(());
-        }
     }
     tracing::warn!(
         summary.log_length,
@@ -119,7 +138,7 @@ pub(super) fn restore_index_copy(
 }
 
 fn read_summary(packs: &Packs) -> Result<Option<Summary>, StorageError> {
-    Ok(read_value(packs, 0)?.map(|bytes| borsh::from_slice(&bytes)).transpose()?)
+    Ok(read_value(packs, 0)?.and_then(|bytes| borsh::from_slice(&bytes).ok()))
 }
 
 /// A damaged value counts as absent.

@@ -410,3 +410,30 @@ fn keeps_the_untagged_values_after_wide_damage_before_the_first_start() {
     let expected = scenario.compute_expected(scenario.batches.len());
     assert!(scenario.recover_content(&disk).unwrap() == expected, "the later frames are hidden");
 }
+
+#[test]
+fn ignores_the_index_copy_of_another_log_that_is_at_least_as_long() {
+    let payloads = list_payloads(&create_scenario(256), false);
+    let disk = write_disk(&payloads);
+    drop(create_scenario(256).open_writer(&disk).unwrap());
+    // An earlier release continues a backup, and never sees the copy.
+    let scenario = create_scenario(300);
+    let other_disk = write_disk(&list_payloads(&scenario, false));
+    for file in [LOG, WATERMARK, INDEX] {
+        disk.edit_file(file, |bytes| *bytes = other_disk.get_content(file));
+    }
+    let expected = scenario.compute_expected(scenario.batches.len());
+    assert_eq!(scenario.recover_content(&disk).unwrap(), expected);
+}
+
+#[test]
+fn replaces_a_damaged_index_copy_at_the_next_start() {
+    let scenario = create_scenario(256);
+    let disk = write_disk(&list_payloads(&scenario, false));
+    drop(scenario.open_writer(&disk).unwrap());
+    let get_copy = || disk.get_content(disk.find_file("index-copy").unwrap());
+    let expected = get_copy();
+    disk.edit_file(disk.find_file("index-copy").unwrap(), |bytes| bytes[expected.len() / 2] ^= 1);
+    drop(scenario.open_writer(&disk).unwrap());
+    assert!(get_copy() == expected);
+}

@@ -224,6 +224,25 @@ fn never_returns_a_wrong_value_after_a_bit_flip_in_the_index() {
 /// redb panics twice on some of these, which would abort the process.
 #[test]
 fn survives_a_bit_flip_at_the_start_of_any_page_of_the_index() {
+    const CHILD_VARIABLE: &str = "ZKPOT_TEST_FLIPS_INDEX_BITS";
+    const SUCCESS_STATUS: i32 = 42;
+    // The harness cannot end a process in which a thread is parked in the panic hook.
+    if std::env::var_os(CHILD_VARIABLE).is_some() {
+        let result = std::panic::catch_unwind(flip_bits_in_index_pages);
+        std::process::exit(result.map_or(1, |()| SUCCESS_STATUS));
+    }
+    let name = "storage::tests::survives_a_bit_flip_at_the_start_of_any_page_of_the_index";
+    let mut command = std::process::Command::new(std::env::current_exe().unwrap());
+    command
+        .args(["--exact", "--nocapture", name])
+        .env(CHILD_VARIABLE, "1")
+        .env("RUST_BACKTRACE", "0");
+    let output = command.output().unwrap();
+    let errors = String::from_utf8_lossy(&output.stderr);
+    assert_eq!(output.status.code(), Some(SUCCESS_STATUS), "{errors}");
+}
+
+fn flip_bits_in_index_pages() {
     const PAGE_LENGTH: usize = 4_096;
     let scenario = Scenario::new(2);
     let disk = SimulatedDisk::default();
@@ -275,7 +294,11 @@ fn rebuilds_an_index_whose_commit_panicked() {
     let scenario = Scenario::new(2);
     let disk = build_disk(&scenario, 5);
     let file = disk.get_files().index;
-    let result = super::panic_guard::invalidate_on_panic(&*file, || panic!("a damaged page"));
+    let thread = super::panic_guard::GuardedThread::start().unwrap();
+    let get_thread_id =
+        || thread.invalidate_on_panic(&*file, || std::thread::current().id()).unwrap();
+    assert_eq!(get_thread_id(), get_thread_id(), "a commit must not need a new thread");
+    let result = thread.invalidate_on_panic(&*file, || panic!("a damaged page"));
     assert_eq!(result.unwrap(), None::<()>);
     assert!(matches!(super::Index::open(file), Err(StorageError::DamagedIndex(_))));
     let expected = scenario.compute_expected(scenario.batches.len());
