@@ -26,8 +26,12 @@ So after that refusal `zkpot submit` proves the admitted copy, if its parameters
 `submit_uses_the_admitted_copy_of_a_model_with_another_seed`.
 
 That left the file refused from another state directory. A `Model` now remembers the files that it has created, and rewrites those that still hold it when it takes another seed.
-Nothing is lost, because a registration of the old seed would have its own copy. A loaded file is never rewritten. The test is
+A loaded file is never rewritten. The test is
 `test_file_saved_before_a_second_registration_is_the_registered_model`.
+
+**A regression of that fix.** An independent, model-run test registered a saved model on one ledger, and submitted it to a second one that knew equal parameters. That call replaced the
+registered file. Only a seed that no bank has been given, and that came from no file, is now replaced in files. Another program may still have registered it, so the old model is first written
+to `PATH.replaced-N`. The tests are the one above and `test_registered_file_keeps_its_seed_in_a_call_on_another_bank`.
 
 **A saved copy was reported as refused.** An independent, model-run test repeated `zkpot submit` in an outage, after the copy had been saved. The copy was looked up only after
 `unregistered_commitment`. Any failure now first looks for a sent copy in the round. The test is `the_receipt_of_a_copy_with_another_seed_answers_a_repeated_call_in_an_outage`.

@@ -62,12 +62,28 @@ def test_file_saved_before_a_second_registration_is_the_registered_model(
     model.save(replaced_path)
     replaced_path.write_text("another file")
     model.save(path, passphrase=passphrase)
+    original = Model.load(path, passphrase=passphrase)
     Bank(config).register(model)
+    backup_path = tmp_path / "model.zkm.replaced-1"
+    assert backup_path.read_bytes().startswith(b"ZKPOTMOD") == (passphrase is None)
+    original.save(backup_path, passphrase=passphrase)
     assert replaced_path.read_text() == "another file"
     assert path.read_bytes().startswith(b"ZKPOTMOD") == (passphrase is None)
     first.save(tmp_path / "first.zkm")
     # A loaded model accepts only a file with its own seed.
     Model.load(tmp_path / "first.zkm").save(path, passphrase=passphrase)
+
+
+def test_registered_file_keeps_its_seed_in_a_call_on_another_bank(devnet, benchmark, tmp_path):
+    first_bank, second_bank = devnet.open_bank(), devnet.open_bank()
+    model, paths = create_model(benchmark), [tmp_path / "before.zkm", tmp_path / "after.zkm"]
+    second_bank.register(create_model(benchmark))
+    model.save(paths[0])
+    first_bank.register(model)
+    model.save(paths[1])
+    expected = paths[0].read_bytes()
+    second_bank.register(model)
+    assert [path.read_bytes() for path in paths] == [expected, expected]
 
 
 @pytest.mark.parametrize("operation", [Bank.submit, Bank.register])

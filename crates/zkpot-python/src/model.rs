@@ -46,8 +46,9 @@ pub struct Model {
     passphrase: Option<Passphrase>,
     /// Whether the model has been loaded or saved.
     has_file: bool,
-    /// The files that `save` has created for this model.
-    created_files: Vec<CreatedFile>,
+    /// The files that `save` has created for this model. It is `None` if the seed came from a file
+    /// or has been given to a bank, because a ledger may then have registered it.
+    created_files: Option<Vec<CreatedFile>>,
 }
 
 #[derive(Clone)]
@@ -63,6 +64,13 @@ impl CreatedFile {
             Some(passphrase) => passphrase.write_file(model, &self.path, if_exists),
             None => model.write_file(&self.path, if_exists),
         }
+    }
+
+    /// Writes `model` to the first free path among `PATH.replaced-1`, `PATH.replaced-2` and so on.
+    fn write_backup(&self, model: &ModelFile) -> Result<(), FileError> {
+        let mut paths = (1u64..).map(|n| self.path.with_added_extension(format!("replaced-{n}")));
+        let path = paths.find(|path| !path.exists()).expect("the range is unbounded");
+        Self { path, ..self.clone() }.write_model(model, IfExists::Fail)
     }
 
     /// Returns whether the file still holds `model`, and is encrypted as it was.
@@ -98,15 +106,17 @@ impl Model {
 
     /// Returns `file`, which differs at most in its seed, as a model with the same passphrase. The
     /// files that `save` has created get that seed too, because no round would admit their own.
+    /// Each gets a backup first, because another program may have registered it on another ledger.
     pub fn replace_file(&self, file: ModelFile) -> Result<Self, Error> {
         if file.get_private_model() != self.file.get_private_model() {
-            for created in &self.created_files {
+            for created in self.created_files.iter().flatten() {
                 if created.has_model(&self.file)? {
+                    created.write_backup(&self.file)?;
                     created.write_model(&file, IfExists::Replace)?;
                 }
             }
         }
-        Ok(Self { file: file.into(), ..self.clone() })
+        Ok(Self { file: file.into(), created_files: None, ..self.clone() })
     }
 }
 
@@ -168,7 +178,7 @@ impl Model {
                     file: model_file.into(),
                     passphrase: None,
                     has_file: false,
-                    created_files: Vec::new(),
+                    created_files: Some(Vec::new()),
                 },
                 to_json(&report),
                 validation_rows,
@@ -186,7 +196,7 @@ impl Model {
                 file,
                 passphrase: keyring.get_last_passphrase(),
                 has_file: true,
-                created_files: Vec::new(),
+                created_files: None,
             })
         })
     }
@@ -212,11 +222,12 @@ impl Model {
                 && have_equal_parameters(&stored, &file)
                 && (is_seed_replaceable || stored.get_private_model() == file.get_private_model())
             {
+                let has_same_seed = stored.get_private_model() == file.get_private_model();
                 return Ok(Self {
                     file: stored.into(),
                     passphrase: keyring.get_last_passphrase(),
                     has_file: true,
-                    created_files,
+                    created_files: created_files.filter(|_| has_same_seed),
                 });
             }
             prepare_output_path(&path)?;
@@ -227,7 +238,9 @@ impl Model {
             let mut created = CreatedFile { path, passphrase: passphrase.clone() };
             created.write_model(&file, IfExists::Fail)?;
             created.path = created.path.canonicalize().map_err(describe_io(&created.path))?;
-            created_files.push(created);
+            if let Some(created_files) = &mut created_files {
+                created_files.push(created);
+            }
             Ok(Self { file, passphrase, has_file: true, created_files })
         })
     }
