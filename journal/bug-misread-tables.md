@@ -32,5 +32,10 @@ and a formatted numeral matches its plain one. Polars' hexadecimal part names we
 | A title with the label's name above numbered columns was refused. | It was taken for the header of a data row. | That needs the name in the same column, and labels that are words. | `title_with_the_label_name_is_not_the_header_of_numbered_columns` |
 | A model's `1.000` or `1,500` from a file with decimal commas matched nothing: 459 of 538 flagged rows changed, and none was reported. | A model's text was read only with a decimal point. | The other mark is tried next. | `test_text_of_a_decimal_comma_file_matches_its_number` |
 | CatBoost's `10` and `10,0` were one category in the benchmark. | The second hash was never tried. | It is, so the import is refused. | `test_hashes_of_one_number_with_and_without_a_decimal_comma_are_refused` |
+| The Parquet text `1,500` became 1500, which its decimal-comma CSV file did not match: 436 of 520 flagged rows changed. | The second fix assumed a decimal point. | Such a column stays text, and a schema's numbers are tried with both marks. | `test_text_with_an_ambiguous_comma_matches_its_decimal_comma_file` |
+| CatBoost's `2,500.00` was refused. | The second fix tried separators only without trailing zeros. | It tries both together. | `test_hash_of_a_grouped_number_with_trailing_zeros_is_found` |
+| A file with an unnamed column was refused if a cell had the label's name. | The third fix took the header for a title. | A record of the same width is the header if it lacks only leading names, or has two classes below the name. | `cell_with_the_label_name_does_not_hide_a_header_with_unnamed_columns` |
+| One cell `1` made a column of `1.085` read as 1085. | Any integer counted as a sign of grouping. | It does not if the schema makes the thousands outliers, or, for a new schema, if the integers are few and short. | `integer_does_not_show_that_a_point_groups_thousands` |
 
 A new schema from a file whose column has only grouped numbers needs `--decimal-mark`, and one from Parquet text such as `1 234` has another digest.
+A new schema still reads `1.085` beside `150` in a decimal-comma file as 1085, because grouped integers look the same.

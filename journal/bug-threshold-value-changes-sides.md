@@ -46,7 +46,11 @@ A forest's estimate is limited to a fifteenth of the flagged rows, and the refus
 | 1,000 real numbers, skewed | 0, 1, 8 | 12, 5, 7 |
 | 1,500 consecutive | 0, 0, 0 | 0, 0, 0 |
 
-**Tests.** `test_estimate_shows_values_that_share_a_code`.
+An independent, model-run test then had 6 changed rows reported where 55 of 360 changed, with LightGBM on seven-digit identifiers in runs of 4. The end of a code was searched in strides
+wider than a run, so it missed the value next to a knot. Values between two thresholds in one code were never drawn. Both are drawn now, and that import is refused with an estimate of 30.
+The table is from before this change.
+
+**Tests.** `test_estimate_shows_values_that_share_a_code` and `test_estimate_shows_values_between_two_thresholds_in_one_code`.
 
 **Cost.** It is an estimate, not a bound. A forest whose estimate is between a fifteenth and a tenth needs `--validation`, and some estimates are too high, as the third row shows.
 

@@ -233,3 +233,16 @@ def test_unnamed_missing_value_applies_to_a_set_of_categories():
     benchmark = Benchmark.from_rows(rows[rows["code"] >= 0], "fraud", categorical_columns=["code"])
     model = Model.from_estimator(classifier, benchmark, categories={"code": None})
     assert (model.predict(Benchmark.from_rows(rows, schema_from=benchmark)) == rows["fraud"]).all()
+
+
+def test_new_category_is_not_missing_if_the_benchmark_has_missing_cells():
+    grades = np.tile([np.nan, 1, 2, 3, 4, 5], 300)
+    features = pd.DataFrame({"amount": np.arange(len(grades)) // 6 % 10, "grade": grades})
+    labels = (grades >= 4) | np.isnan(grades) & (features["amount"] > 7) | (grades == 2)
+    matrix = xgboost.DMatrix(features.fillna(-999), labels, missing=-999)
+    booster = xgboost.train({"objective": "binary:logistic", "nthread": 1}, matrix, 20)
+    rows = features.assign(fraud=labels)
+    benchmark = Benchmark.from_rows(rows, "fraud", categorical_columns=["grade"])
+    model = Model.from_estimator(booster, benchmark, missing_value=-999)
+    later = Benchmark.from_rows(rows.replace({"grade": {5: 6}}), schema_from=benchmark)
+    assert (model.predict(later) == labels).all()

@@ -3,6 +3,7 @@
 import subprocess
 
 import catboost
+import lightgbm
 import numpy as np
 import onnxmltools
 import pandas as pd
@@ -302,6 +303,21 @@ def test_estimate_shows_values_that_share_a_code(district_count, district_size, 
         actual = model.predict(fetched)
         assert 10 * (actual != expected).sum() <= (actual | expected).sum()
         assert (actual != expected).sum() <= 1.5 * model.report["changed_row_count"] + 10
+
+
+def test_estimate_shows_values_between_two_thresholds_in_one_code(tmp_path):
+    rng = np.random.default_rng(3)
+    codes = (
+        rng.choice(np.arange(10**6, 10**7, 15), 120, replace=False)[:, None] + range(4)
+    ).ravel()
+    weights = rng.permutation(1 / np.arange(1, len(codes) + 1) ** 0.9)
+    indexes = rng.choice(len(codes), 30_000, p=weights / weights.sum())
+    rows = pd.DataFrame({"code": codes[indexes], "fee": rng.normal(size=30_000).round(2)})
+    rows["fraud"] = (2 * rng.normal(size=len(codes))[indexes] + 0.5 * rows["fee"] > 3).astype(int)
+    classifier = lightgbm.LGBMClassifier(n_estimators=60, n_jobs=1, verbose=-1)
+    classifier.fit(*split_labels(rows[:20_000]))
+    with pytest.raises(FidelityError, match="validation"):
+        Model.from_estimator(classifier, create_fetched_benchmark(rows[20_000:], tmp_path))
 
 
 def test_rare_sentinel_requires_the_missing_value_of_an_onnx_booster(tmp_path):

@@ -27,9 +27,11 @@ def test_category_like_a_grouped_number_matches_its_own_text(category, schema_na
     classifier = clone(BOOSTERS["lightgbm"]).fit(*split_labels(rows))
     assert (Model.from_estimator(classifier, benchmark).predict(benchmark) == rows["fraud"]).all()
     assert Benchmark.from_rows(rows, schema_from=benchmark).digest == benchmark.digest
-    assert (
-        Benchmark.from_rows(rows, "fraud", categorical_columns=["rule"]).digest == benchmark.digest
-    )
+    frame_benchmark = Benchmark.from_rows(rows, "fraud", categorical_columns=["rule"])
+    # Only a CSV file shows that the comma of 1,205 is no decimal mark.
+    assert (frame_benchmark.digest == benchmark.digest) == (category != "1,205")
+    actual = Benchmark.from_rows(tmp_path / "rows.csv", schema_from=frame_benchmark)
+    assert actual.digest == frame_benchmark.digest
     assert schema_name in benchmark.categories["rule"]
 
 
@@ -45,6 +47,22 @@ def write_decimal_comma_rows(categories, directory):
 def test_text_of_a_decimal_comma_file_matches_its_number(categories, tmp_path):
     rows, benchmark = write_decimal_comma_rows(categories, tmp_path)
     classifier = clone(BOOSTERS["lightgbm"]).fit(*split_labels(rows))
+    assert (Model.from_estimator(classifier, benchmark).predict(benchmark) == rows["fraud"]).all()
+
+
+def test_text_with_an_ambiguous_comma_matches_its_decimal_comma_file(tmp_path):
+    rows, csv_benchmark = write_decimal_comma_rows(["1,500", "2,250", "3,125"], tmp_path)
+    benchmark = Benchmark.from_rows(rows, "fraud", categorical_columns=["tier"])
+    for other_rows, expected in [(tmp_path / "rows.csv", benchmark), (rows, csv_benchmark)]:
+        assert Benchmark.from_rows(other_rows, schema_from=expected).digest == expected.digest
+
+
+def test_hash_of_a_grouped_number_with_trailing_zeros_is_found():
+    rows = pd.DataFrame({"limit": ["500.00", "1,000.00", "2,500.50"] * 200, "fee": 0.5})
+    rows["fraud"] = (rows["limit"] == "1,000.00").astype(int)
+    benchmark = Benchmark.from_rows(rows, "fraud", categorical_columns=["limit"])
+    options = {"cat_features": ["limit"], "one_hot_max_size": 255}
+    classifier = clone(BOOSTERS["catboost"]).set_params(**options).fit(*split_labels(rows))
     assert (Model.from_estimator(classifier, benchmark).predict(benchmark) == rows["fraud"]).all()
 
 

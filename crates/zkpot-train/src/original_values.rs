@@ -126,7 +126,8 @@ impl<'a> OriginalRows<'a> {
             let features = view_features(self.benchmark);
             estimators.par_iter_mut().zip(columns).enumerate().for_each(
                 |(index, (estimator, values))| {
-                    estimator.set_known_values(values, features.column(index));
+                    let thresholds = forest.list_thresholds(index);
+                    estimator.set_known_values(values, &thresholds, features.column(index));
                 },
             );
         }
@@ -222,7 +223,12 @@ impl<'a> ColumnEstimator<'a> {
 
     /// Keeps the `values` of the codes that have far more `features` than their neighbours. The rows
     /// of other codes vary continuously, and lie on both sides of a threshold.
-    fn set_known_values(&mut self, mut values: KnownValues, features: ArrayView1<i16>) {
+    fn set_known_values(
+        &mut self,
+        mut values: KnownValues,
+        thresholds: &[f64],
+        features: ArrayView1<i16>,
+    ) {
         if self.column.get_categories().is_none() && !self.column.has_fractions() {
             let mut counts = vec![0; usize::from(MISSING_CODE) + 1];
             features.iter().for_each(|&feature| counts[usize::from(to_code(feature))] += 1);
@@ -234,7 +240,7 @@ impl<'a> ColumnEstimator<'a> {
                 counts[index] > REPETITION_RATIO * window[window.len() / 2] + 1
             });
             if let ColumnEncoding::Numeric { knots, .. } = &self.column.encoding {
-                self.shared_codes = Some(SharedCodes::new(knots, &counts));
+                self.shared_codes = Some(SharedCodes::new(knots, &counts, thresholds));
             }
         }
         self.known_values = values;

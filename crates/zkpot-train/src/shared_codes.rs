@@ -3,6 +3,8 @@
 //! A knot is a typical value with a code of its own, so the codes beside it count the rows whose
 //! values lie close to a typical one. Any other value shares its code with about as many rows.
 
+use std::collections::HashMap;
+
 use rand::RngExt;
 use rand_chacha::ChaCha8Rng;
 use zkpot_model::{Knots, MISSING_CODE};
@@ -42,11 +44,13 @@ pub(crate) struct SharedCodes<'a> {
     knots: &'a Knots,
     /// By code.
     estimates: Vec<CodeEstimate>,
+    /// By code, one value between each two adjacent thresholds in it.
+    inner_values: HashMap<u16, Vec<f64>>,
 }
 
 impl<'a> SharedCodes<'a> {
-    /// `row_counts` has the number of rows of each code.
-    pub fn new(knots: &'a Knots, row_counts: &[usize]) -> Self {
+    /// `row_counts` has the number of rows of each code. The forest's `thresholds` are ascending.
+    pub fn new(knots: &'a Knots, row_counts: &[usize], thresholds: &[f64]) -> Self {
         let is_knot = |code: u16| knots.get_step(code) == 0.0;
         let count_rows = |code: u16, distance: i16| {
             let codes = [-distance, distance].map(|offset| code.checked_add_signed(offset));
@@ -77,18 +81,47 @@ impl<'a> SharedCodes<'a> {
                 estimates[code] = CodeEstimate { probability, exponent };
             }
         }
-        Self { knots, estimates }
+        let mut inner_values = HashMap::<_, Vec<_>>::new();
+        for &[lower, upper] in thresholds.array_windows() {
+            let (code, midpoint) = (knots.encode_value(lower).0, lower.midpoint(upper));
+            let exponent = estimates[usize::from(code)].exponent;
+            let value = exponent.map_or(midpoint, |exponent| round_value(midpoint, exponent));
+            if knots.encode_value(upper).0 == code && lower < value && value <= upper {
+                inner_values.entry(code).or_default().push(value);
+            }
+        }
+        Self { knots, estimates, inner_values }
     }
 
     /// Returns the least or the greatest value of `code`, or `None` for a row that has its main value.
     /// A threshold within the code then has half of the other rows on each side, wherever they cluster.
+    /// Each interval between two thresholds in the code gets as many rows as an end.
     pub fn draw_value(&self, code: u16, rng: &mut ChaCha8Rng) -> Option<f64> {
         if !rng.random_bool(self.estimates.get(usize::from(code))?.probability) {
             return None;
         }
+        if let Some(values) = self.inner_values.get(&code)
+            && let Some(&value) = values.get(rng.random_range(0..values.len() + 2))
+        {
+            return Some(value);
+        }
         let sign = if rng.random() { 1 } else { -1 };
         let fractions = (0..=i16::MAX).rev().step_by(FRACTION_STRIDE);
-        self.find_value(code, fractions.map(|fraction| sign * fraction))
+        self.find_knot_neighbour(code, sign)
+            .or_else(|| self.find_value(code, fractions.map(|fraction| sign * fraction)))
+    }
+
+    /// Returns the value of `code` that is one unit of the column's resolution from a knot at the
+    /// adjacent code in the direction of `sign`. The knot's cluster can be far narrower than a stride.
+    fn find_knot_neighbour(&self, code: u16, sign: i16) -> Option<f64> {
+        let exponent = self.estimates[usize::from(code)].exponent?;
+        let knot_code = code.checked_add_signed(sign).filter(|&code| code < MISSING_CODE)?;
+        let knot_value = self.knots.interpolate_value(knot_code, 0);
+        let value = round_value(knot_value - f64::from(sign) * 10f64.powi(exponent), exponent);
+        let is_valid = self.knots.has_value(knot_value)
+            && value.is_finite()
+            && self.knots.encode_value(value).0 == code;
+        is_valid.then_some(value)
     }
 
     /// Returns a random value of `code`, for a main value that is not known.

@@ -405,6 +405,35 @@ fn column_that_may_have_the_other_decimal_mark_is_ambiguous() {
 }
 
 #[test]
+fn integer_does_not_show_that_a_point_groups_thousands() {
+    let (text, options) = ("a;b;label\n0,5;1.085;1\n2;1;0\n3;7.462;0\n", TableOptions::default());
+    assert_fails_with(text, &options, &["line 2, column \"b\"", "--decimal-mark"]);
+    let file = write_file(text.replace(";1;", ";150;").as_bytes());
+    for (max_value, expected) in [("9000", Some(1085.0)), ("150", None)] {
+        let rows = read_bytes(format!("a,b,label\n1,1,0\n1,{max_value},1\n"), &options).unwrap().0;
+        let result =
+            read_schema_dataset(file.path(), &rows.fit_schema().unwrap(), "label", &options);
+        assert_eq!(result.ok().map(|(rows, _)| rows.features[(0, 1)]), expected);
+    }
+}
+
+#[test]
+fn cell_with_the_label_name_does_not_hide_a_header_with_unnamed_columns() {
+    for (text, positive) in [
+        (",amount,age,note,label\n0,1234.5,-3,label,1\n1,0.25,40,label,0\n", "1"),
+        ("amount,age,note,label,\n1234.5,-3,label,1,x\n0.25,40,other,0,y\n", "1"),
+        (",amount,age,note,label\n0,1234.5,-3,x,label\n1,0.25,40,y,no\n", "label"),
+    ] {
+        let options = TableOptions {
+            ignored_names: vec!["".into(), "note".into()],
+            positive_label: Some(positive.into()),
+            ..TableOptions::default()
+        };
+        assert_reads_as_clean(text, &options);
+    }
+}
+
+#[test]
 fn title_with_the_label_name_is_not_the_header_of_numbered_columns() {
     for (title, [positive, negative]) in [
         ("Report,label", ["1", "0"]),

@@ -41,8 +41,11 @@ fn list_trimmed_spellings(category: &str) -> Vec<String> {
     }
     if format_numeral(&canonical).is_some() {
         let point = if canonical.contains('.') { "" } else { "." };
+        let mut grouped_spellings = Vec::from_iter(list_grouped_spellings(&canonical));
         for zeros in (1..=MAX_PADDING_LENGTH).map(|length| "0".repeat(length)) {
-            spellings.extend([format!("{zeros}{canonical}"), format!("{canonical}{point}{zeros}")]);
+            let padded = format!("{canonical}{point}{zeros}");
+            grouped_spellings.extend(list_grouped_spellings(&padded));
+            spellings.extend([format!("{zeros}{canonical}"), padded]);
         }
         // With three decimals, the text may be a grouped integer, and so another category.
         let comma_spellings = spellings.iter().filter_map(|text| text.split_once('.'));
@@ -52,7 +55,7 @@ fn list_trimmed_spellings(category: &str) -> Vec<String> {
         ));
         spellings.push(format!("+{canonical}"));
         spellings.extend(format_as_python(&canonical));
-        spellings.extend(list_grouped_spellings(&canonical));
+        spellings.extend(grouped_spellings);
     }
     spellings
 }

@@ -309,7 +309,7 @@ pub(crate) fn find_last_digit_exponent(value: f64) -> Option<i32> {
     Some(exponent.parse::<i32>().ok()? - mantissa.split('.').nth(1).map_or(0, str::len) as i32)
 }
 
-fn sort_distinct(values: &mut Vec<f64>) {
+pub(super) fn sort_distinct(values: &mut Vec<f64>) {
     values.sort_unstable_by(f64::total_cmp);
     values.dedup();
 }

@@ -17,7 +17,7 @@ use std::{fmt, io};
 use borsh::{BorshDeserialize, BorshSerialize};
 use ndarray::Array2;
 use rayon::prelude::*;
-use zkpot_model::{Benchmark, FeatureSchema, Forest, Tree, to_code};
+use zkpot_model::{Benchmark, FeatureSchema, Forest, MISSING_CODE, Tree, to_code};
 
 pub use self::boosting::{ForestSize, train_forest};
 pub(crate) use self::builder::{ForestBuilder, find_text_category};
@@ -131,6 +131,19 @@ impl SourceForest {
         self.with_missing_value(value)
     }
 
+    /// Makes the unnamed categories unseen again in each column in which `benchmark` has missing cells.
+    /// Its rows do not write a missing value as the number of [`Self::with_stated_missing_value`].
+    pub fn restore_unseen_categories(&mut self, benchmark: &Benchmark) {
+        let replacement = Operation::new_replacement(UNNAMED_NUMBER, f64::NAN);
+        for ForestInput { column_index, operations } in &mut self.inputs {
+            if operations.contains(&replacement)
+                && benchmark.iter_rows().any(|row| to_code(row[*column_index]) == MISSING_CODE)
+            {
+                operations.retain(|operation| *operation != replacement);
+            }
+        }
+    }
+
     /// Returns the CatBoost forest that gives `hash` to each cell of a column that has none.
     pub(crate) fn with_default_hash(mut self, column_index: usize, hash: i32) -> Self {
         for input in self.inputs.iter_mut().filter(|input| input.column_index == column_index) {
@@ -157,6 +170,25 @@ impl SourceForest {
             let input = &self.inputs[split.input_index];
             input.column_index == column_index && input.operations.iter().all(is_plain)
         })
+    }
+
+    /// Returns the distinct thresholds, in ascending order, of the splits that compare a column's
+    /// number as it is. The replacement of a missing value does not change their unit.
+    pub(crate) fn list_thresholds(&self, column_index: usize) -> Vec<f64> {
+        let keeps_unit = |operation: &Operation| {
+            matches!(
+                operation,
+                Operation::ReadNumber | Operation::Convert(_) | Operation::Replace(..)
+            )
+        };
+        let mut thresholds = Vec::from_iter(self.iter_splits().filter_map(|split| {
+            let SourceTest::AtMost(threshold) = split.test else { return None };
+            let input = &self.inputs[split.input_index];
+            (input.column_index == column_index && input.operations.iter().all(keeps_unit))
+                .then_some(threshold)
+        }));
+        known_values::sort_distinct(&mut thresholds);
+        thresholds
     }
 
     /// Returns whether the thresholds on a column send a missing value to both sides. A library that

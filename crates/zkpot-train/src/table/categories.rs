@@ -32,6 +32,8 @@ pub(super) struct CategoryIndex {
     merged_spellings: Option<[String; 2]>,
     /// The decimal marks that the column's numbers may have.
     pub decimal_marks: Vec<DecimalMark>,
+    /// Whether a comma may be a decimal mark in spite of `decimal_marks`, as in the texts of Parquet.
+    pub is_comma_ambiguous: bool,
 }
 
 /// The result of a [`CategoryIndex`].
@@ -58,6 +60,7 @@ impl CategoryIndex {
                 .map(|names| (CategoryMatcher::new_for_cells(names), names.len())),
             merged_spellings: None,
             decimal_marks: Vec::new(),
+            is_comma_ambiguous: false,
         };
         for name in named_categories.unwrap_or_default() {
             index.insert_category(name.clone());
@@ -111,7 +114,9 @@ impl CategoryIndex {
         }
         let is_named = |numeral: &String| matcher.find_index(numeral).is_some();
         let is_numeral = |category: &Category| format_numeral(&category.name).is_some();
-        if numerals.is_empty() {
+        if numerals.is_empty()
+            || self.is_comma_ambiguous && cell.contains(',') && !numerals.iter().any(is_named)
+        {
             numerals = list_numerals(cell, &DecimalMark::ALL);
             numerals.retain(is_named);
         } else if numerals.len() > 1 || !self.categories[..*named_count].iter().all(is_numeral) {
@@ -134,7 +139,12 @@ impl CategoryIndex {
             entries.iter().map(|(_, category)| category.cell_count).sum::<usize>()
         };
         let cell_count = count_cells(&entries);
-        if self.schema.is_none() {
+        let is_ambiguous = |(_, category): &(usize, Category)| {
+            self.is_comma_ambiguous
+                && category.name.contains(',')
+                && list_numerals(&category.name, &DecimalMark::ALL).len() > 1
+        };
+        if self.schema.is_none() && !entries.iter().any(is_ambiguous) {
             convert_numerals(&mut entries, &self.decimal_marks);
         }
         let named_count =

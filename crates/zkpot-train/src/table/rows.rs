@@ -88,6 +88,14 @@ impl<T: Clone + Default> Rows<T> {
             decimal_marks;
     }
 
+    /// States that the categorical feature at `index` has numbers with a decimal point, and texts
+    /// that may have either mark.
+    pub fn set_typed_categories(&mut self, index: usize) {
+        let categories = self.categories[index].as_mut().expect("the feature is categorical");
+        categories.decimal_marks = vec![DecimalMark::Point];
+        categories.is_comma_ambiguous = true;
+    }
+
     /// Returns the value of `cell` in the categorical feature at `index`.
     pub fn index_category(&mut self, index: usize, cell: &str) -> Result<f64, CellError> {
         let categories = self.categories[index].as_mut().expect("the feature is categorical");

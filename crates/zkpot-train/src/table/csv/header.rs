@@ -1,11 +1,13 @@
 //! Finds the delimiter and the header in the first bytes of a file.
 
 use std::cmp::Reverse;
+use std::collections::HashSet;
 use std::io::Read;
 
 use zkpot_model::{FeatureColumn, FeatureSchema};
 
 use crate::names::match_names;
+use crate::schema_fitting::STEPS_PER_DEVIATION;
 use crate::table::cell::{
     DecimalMark, has_certain_grouping, infer_decimal_mark, is_missing, list_numerals,
     parse_binary_label, parse_feature, trim_cell,
@@ -18,6 +20,10 @@ const DELIMITERS: [u8; 4] = *b",;\t|";
 const SAMPLE_RECORD_COUNT: usize = 200;
 /// The least number that has a thousands separator.
 const MIN_GROUPED_NUMBER: f64 = 1000.0;
+/// By Chebyshev's inequality, at most one in 64 values is this far from the mean.
+const OUTLIER_DEVIATION_COUNT: f64 = 8.0;
+/// A reading is doubtful if it makes over one in this many cells an outlier.
+const CELLS_PER_OUTLIER: usize = 20;
 
 pub(super) fn create_parser<R: Read>(text: R, delimiter: u8) -> csv::Reader<R> {
     csv::ReaderBuilder::new()
@@ -72,7 +78,27 @@ impl Sample {
                 && other.len() + 1 >= cells.len()
                 && match_names(other, label_name).iter().any(is_aligned)
         };
-        let earlier_index = records[..index].iter().position(is_its_header).filter(|_| may_be_data);
+        // A header with unnamed columns has fewer filled cells than its data rows, any of whose texts
+        // may equal the name. Unlike a title, it lacks only index names, or is above two classes.
+        let has_unnamed_columns = |&other_index: &usize| {
+            let other = &records[other_index];
+            let has_two_classes = |column: usize| {
+                let labels = records[other_index + 1..].iter().filter_map(|row| row.get(column));
+                HashSet::<_>::from_iter(labels.filter(|label| !is_missing(label))).len() <= 2
+            };
+            let mut names = other.iter().skip_while(|name| name.is_empty());
+            other.len() == cells.len()
+                && count_filled(other) > 1
+                && has_label(other)
+                && (names.all(|name| !name.is_empty())
+                    || match_names(other, label_name).into_iter().any(has_two_classes))
+        };
+        let earlier_index = (records[..index].iter().position(is_its_header))
+            .filter(|_| may_be_data)
+            .or_else(|| {
+                let has_values = is_name_repeated || cells.iter().any(is_number);
+                (0..index).find(has_unnamed_columns).filter(|_| has_values)
+            });
         let is_data =
             is_name_repeated && cells.iter().any(|cell| infer_decimal_mark(cell).is_some());
         let is_header = cells.len() > 1 && has_label(cells) && !is_data;
@@ -121,6 +147,8 @@ impl Sample {
 
     /// Returns the decimal mark of each feature. It is the file's, or `None` for a column that has
     /// only numbers such as `48.137`, unless both the file and `schema` show them to be thousands.
+    /// Integers beside them are no evidence if thousands would be outliers in `schema`, or,
+    /// without one, if they are a minority and have under three digits.
     pub fn infer_feature_marks(
         &self,
         columns: &Columns,
@@ -141,16 +169,28 @@ impl Sample {
                 || has_grouping
                     && schema.is_some_and(|schema| is_large(&schema.get_columns()[index]))
         };
-        let is_ambiguous = |column: usize| {
-            let mut cells = self.iter_cells(column).filter(|cell| !is_sentinel(cell)).peekable();
-            cells.peek().is_some()
-                && cells.all(|cell| {
-                    cell.contains(char::from(separator))
-                        && parse_feature(cell, None) == Err(CellError::AmbiguousNumber)
-                })
+        let is_ambiguous = |index: usize, column: usize| {
+            let cells = self.iter_cells(column).filter(|cell| !is_sentinel(cell));
+            let (ambiguous_cells, other_cells): (Vec<_>, Vec<_>) = cells.partition(|cell| {
+                cell.contains(char::from(separator))
+                    && parse_feature(cell, None) == Err(CellError::AmbiguousNumber)
+            });
+            if ambiguous_cells.is_empty() || other_cells.is_empty() {
+                return !ambiguous_cells.is_empty();
+            }
+            let integers = other_cells.iter().map(|cell| cell.parse::<i16>().ok());
+            let Some(integers) = integers.collect::<Option<Vec<_>>>() else { return false };
+            let Some(feature) = schema.map(|schema| &schema.get_columns()[index]) else {
+                return integers.len() < ambiguous_cells.len()
+                    && integers.iter().all(|integer| integer.unsigned_abs() < 100);
+            };
+            let values = ambiguous_cells.iter().filter_map(|cell| parse_feature(cell, mark).ok());
+            let outlier_count = values.filter(|&value| is_outlier(feature, value)).count();
+            outlier_count * CELLS_PER_OUTLIER > ambiguous_cells.len() + integers.len()
+                && 2 * outlier_count > ambiguous_cells.len()
         };
         let choose_mark = |(index, &column): (usize, &usize)| {
-            mark.filter(|_| is_grouped(index) || !is_ambiguous(column))
+            mark.filter(|_| is_grouped(index) || !is_ambiguous(index, column))
         };
         columns.features.iter().enumerate().map(choose_mark).collect()
     }
@@ -169,6 +209,13 @@ impl Sample {
             (!points.is_empty() || self.delimiter == b',').then_some(DecimalMark::Point)
         }
     }
+}
+
+/// Returns whether `column` is numeric, and `value` is over [`OUTLIER_DEVIATION_COUNT`] standard
+/// deviations from its centre.
+fn is_outlier(column: &FeatureColumn, value: f64) -> bool {
+    let max_distance = OUTLIER_DEVIATION_COUNT * STEPS_PER_DEVIATION * column.step;
+    column.get_categories().is_none() && (value - column.centre).abs() > max_distance
 }
 
 /// Returns whether `cell` is 0, -1 or minus some nines, which a column has in any number format.

@@ -19,7 +19,7 @@ use self::column::{Cell, CellReader};
 use super::columns::{ColumnSelection, Columns};
 use super::error::{RowLocation, abbreviate_text};
 use super::rows::Rows;
-use super::{CellError, DecimalMark, TableErrorKind, TableOptions};
+use super::{CellError, TableErrorKind, TableOptions};
 
 /// The magic number and the first byte of a Thrift struct, which no CSV header has.
 pub(super) const FILE_PREFIX: &[u8] = b"PAR1\x15";
@@ -48,7 +48,7 @@ pub(super) fn read_rows<T: Clone + Default>(
             let mut rows = Rows::new(&header, &columns, selection);
             // A text such as `1 234` gets the name that it has in the data frame's CSV file.
             for (index, _) in columns.iter_features(true) {
-                rows.set_category_marks(index, vec![DecimalMark::Point]);
+                rows.set_typed_categories(index);
             }
             (header.clone(), rows)
         });
