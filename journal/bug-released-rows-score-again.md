@@ -41,6 +41,16 @@ The first estimate for independent columns used all distinct rows, and refused n
 A test of the operator's tools released the rows of a public benchmark that had inverted labels. If a quarter of a benchmark's distinct rows have the holdout's minority label, it is now compared a second
 time with its labels swapped. Matches between its own two labels then count as chance too. `refuses_the_rows_of_a_benchmark_with_inverted_labels` fails without that.
 
+A test of the fourth fix released half of a file that was oversampled before its split, because its rarest frauds were too few to be significant. It also refused new frauds that recur at the same merchants.
+Both holdouts match the benchmark as often as that matches itself, so no rule on counts can separate them. What differs is that rows recur by chance only where similar rows occur too. That rule replaced the rarest rows:
+
+- All distinct rows of each label are compared, and the chance is bounded by the benchmark's distinct rows, which no oversampling changes.
+- For up to 64 repeated rows, `RowIndex::estimate_density` finds the nearest other rows. The minority label's chance is that of combining the cells shared with such a row and the remaining cells of another fraud.
+- The majority label's duplicates count as far as they have a row that differs in at most half of the columns. So a file that was resampled as a whole is found too.
+
+`refuses_one_half_of_a_file_that_was_oversampled_before_its_split` and `distinguishes_frauds_that_recur_at_a_merchant_from_oversampled_ones` fail on the fourth fix.
+`zkpot curator` has no such gap, by reading: it leaves out every row with a known hash, whatever its label or count.
+
 A rule in the validators was rejected: it would put 8 bytes for every row ever used into the replicated state.
 
 **Tests.** Those of `curator::released_rows` in `client_commands` fail against the binary of 642c637.
@@ -50,8 +60,8 @@ Three more tests of `tests/scheduled.rs`, of oversampling, of one fraud from eac
 
 **Cost.** A new or upgraded state directory downloads every benchmark of the ledger once, and again after a schema drops a column. It announces nothing meanwhile. That time was not measured
 on an old ledger. Each round needs a few more reads of a quorum, and a holdout's hashes are now written before its upload. Each `benchmark release` of a holdout downloads
-every benchmark, and keeps a copy in `released/` of a writable state directory. `history/` gains `scan-progress`.
+every benchmark, and keeps a copy in `released/` of a writable state directory. `history/` gains `scan-progress`. A benchmark with over 5% duplicates is searched for neighbours, which was not timed on a large one.
 
-**What remains.** Rows that were edited are recognized only statistically. A scheduled holdout can have as many known rows as chance could explain, which is 11% of the frauds of an unevenly oversampled benchmark.
-New frauds are refused if many of them equal an old fraud in every column of many values, and no other row of the holdout.
+**What remains.** Rows that were edited are recognized only statistically. A scheduled holdout can have as many known rows as chance could explain, which is 11% of the distinct frauds of an unevenly oversampled benchmark, and more if its columns have few values.
+New rows are refused if many distinct ones recur exactly and resemble no other row, because copies look the same.
 After `genesis restore`, only the state directory knows the old chain's rows.

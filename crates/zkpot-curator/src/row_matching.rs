@@ -13,6 +13,20 @@ use crate::share::Share;
 
 /// The counts of this many distinct rows have a common divisor only if the rows were copied.
 const MIN_COPIED_ROW_COUNT: usize = 16;
+/// The repeated rows whose neighbours are searched. Each search reads the whole benchmark.
+const MAX_SAMPLE_SIZE: usize = 64;
+/// The nearest rows with which each of them is compared.
+const NEIGHBOR_COUNT: usize = 8;
+
+/// How closely distinct rows surround the repeated rows of a label. Rows recur by chance only where
+/// similar rows occur too, and copies add no distinct row, so no oversampling raises either field.
+pub(crate) struct Density {
+    /// The fraction of them that differ from another row in at most half of the columns, rounded up.
+    pub neighbor_fraction: f64,
+    /// The mean probability that one of them arises from the cells that it shares with a near row,
+    /// and the remaining cells of another row of its label. It is at least that of independent columns.
+    pub recombination_chance: f64,
+}
 
 /// The rows of a known benchmark that have one label, indexed for the rows of one schema.
 pub(crate) struct RowIndex<'a> {
@@ -76,14 +90,29 @@ impl<'a> RowIndex<'a> {
         self.distinct_rows.len()
     }
 
-    /// Returns the probability that a new row matches a known one if the columns are independent, among
-    /// all rows or among the repeated ones. It does not depend on how often those are repeated.
-    pub fn estimate_independent_chance(&self) -> f64 {
+    /// Samples the repeated rows. `other` indexes the other label of the same benchmark.
+    pub fn estimate_density(&self, other: &Self) -> Density {
         let mut repeated_rows = self.distinct_rows.clone();
         repeated_rows.retain(|row| self.contains_duplicate(row));
+        let step = repeated_rows.len().div_ceil(MAX_SAMPLE_SIZE).max(1);
+        let sample = repeated_rows.iter().step_by(step);
+        let densities = Vec::from_iter(sample.map(|row| self.compute_row_density(row, other)));
+        let compute_mean = |get_field: fn(&Density) -> f64| {
+            densities.iter().map(get_field).sum::<f64>() / densities.len().max(1) as f64
+        };
+        Density {
+            neighbor_fraction: compute_mean(|density| density.neighbor_fraction),
+            recombination_chance: compute_mean(|density| density.recombination_chance)
+                .max(self.estimate_independent_chance(&repeated_rows)),
+        }
+    }
+
+    /// Returns the probability that a new row matches a known one if the columns are independent, among
+    /// all rows or among the repeated ones. It does not depend on how often those are repeated.
+    fn estimate_independent_chance(&self, repeated_rows: &[&[i16]]) -> f64 {
         let mut probability = self.compute_collision_probability(&self.distinct_rows);
         if repeated_rows.len() > 1 {
-            probability = probability.max(self.compute_collision_probability(&repeated_rows));
+            probability = probability.max(self.compute_collision_probability(repeated_rows));
         }
         self.distinct_rows.len() as f64 * probability
     }
@@ -97,6 +126,45 @@ impl<'a> RowIndex<'a> {
             groups.map(|group| (group.len() as f64 / rows.len() as f64).powi(2)).sum::<f64>()
         };
         self.columns.iter().map(compute_column_probability).product()
+    }
+
+    /// `row` is one of `distinct_rows`.
+    fn compute_row_density(&self, row: &[i16], other: &Self) -> Density {
+        // The query schema's intervals can join distinct rows.
+        if has_match(&self.columns, &self.distinct_rows, &|column| column.get_query_code(row), row)
+        {
+            return Density { neighbor_fraction: 1.0, recombination_chance: 1.0 };
+        }
+        let indexes = Vec::from_iter(self.columns.iter().map(|column| column.known_index));
+        let own_rows = self.distinct_rows.iter().filter(|known| !std::ptr::eq(**known, row));
+        let all_rows = own_rows.clone().chain(&other.distinct_rows);
+        let mut neighbors = Vec::from_iter(all_rows.clone().map(|known| {
+            (indexes.iter().filter(|index| known[**index] != row[**index]).count(), *known)
+        }));
+        if neighbors.len() > NEIGHBOR_COUNT {
+            neighbors.select_nth_unstable_by_key(NEIGHBOR_COUNT, |(distance, _)| *distance);
+            neighbors.truncate(NEIGHBOR_COUNT);
+        }
+        let has_cells = |known: &[i16], indexes: &[usize]| {
+            indexes.iter().all(|index| known[*index] == row[*index])
+        };
+        let chances = neighbors.iter().map(|(_, neighbor)| {
+            let (shared, remaining): (Vec<_>, Vec<_>) =
+                indexes.iter().partition(|index| neighbor[**index] == row[**index]);
+            match own_rows.clone().filter(|known| has_cells(known, &remaining)).count() {
+                0 => 0.0,
+                count => {
+                    let similar_rows = all_rows.clone().filter(|known| has_cells(known, &shared));
+                    (similar_rows.count() * count) as f64 / self.distinct_rows.len() as f64
+                }
+            }
+        });
+        let has_neighbor =
+            neighbors.iter().any(|(distance, _)| *distance <= indexes.len().div_ceil(2));
+        Density {
+            neighbor_fraction: f64::from(u8::from(has_neighbor)),
+            recombination_chance: chances.fold(0.0, f64::max).min(1.0),
+        }
     }
 
     /// Returns whether a known row matches `row`, which has the query schema.

@@ -1,7 +1,8 @@
 //! Checks a scheduled holdout before its release.
 //!
 //! Its digest is fixed, so no row can be left out, and distinct transactions can have equal features.
-//! So each known benchmark's own duplicates measure how many matches are chance.
+//! So each known benchmark's own duplicates measure how many matches are chance. Oversampling adds
+//! duplicates too, so for the holdout's distinct rows they count only as far as similar rows explain them.
 
 use std::collections::{BTreeSet, HashMap};
 use std::path::PathBuf;
@@ -13,12 +14,12 @@ use zkpot_model::Benchmark;
 
 use crate::CuratorError;
 use crate::ledger_scan::{fetch_stored_benchmark, list_ledger_benchmarks};
-use crate::row_matching::RowIndex;
+use crate::row_matching::{Density, RowIndex};
 use crate::share::Share;
 
 /// The share of a label's rows that may be known, beyond twice what chance explains.
 const MAX_KNOWN_FRACTION: f64 = 0.01;
-/// The share of the minority label's duplicates that counts as chance without other evidence.
+/// The share of a label's duplicates that counts as chance without other evidence.
 const MAX_UNEXPLAINED_CHANCE: f64 = 0.05;
 /// A benchmark's labels may be inverted if this share of its distinct rows has the minority label.
 const MIN_INVERTED_FRACTION: f64 = 0.25;
@@ -94,9 +95,9 @@ pub(crate) struct KnownRows<'a> {
     holdout: &'a Benchmark,
     /// The label with fewer distinct rows, which a benchmark may have oversampled.
     minority_label: bool,
-    /// The negative rows, the positive rows, and the rarest distinct rows of `minority_label`.
+    /// The negative rows, the positive rows, and the distinct rows of each.
     /// They are kept once for the benchmarks' own labels, and once for their inverted labels.
-    groups: [[RowGroup; 3]; 2],
+    groups: [[RowGroup; 4]; 2],
 }
 
 /// Some rows of the holdout that have one label.
@@ -127,12 +128,11 @@ impl<'a> KnownRows<'a> {
         }
         let minority_label = indexes_by_row[1].len() <= indexes_by_row[0].len();
         let list_copies = |label: bool| indexes_by_row[usize::from(label)].values();
-        let min_count = list_copies(minority_label).map(Vec::len).min();
-        let rarest = list_copies(minority_label).filter(|copies| Some(copies.len()) == min_count);
         let groups = [
             (false, list_copies(false).flatten().copied().collect()),
             (true, list_copies(true).flatten().copied().collect()),
-            (minority_label, rarest.map(|copies| copies[0]).collect()),
+            (false, list_copies(false).map(|copies| copies[0]).collect()),
+            (true, list_copies(true).map(|copies| copies[0]).collect()),
         ];
         let groups = groups.map(|(label, row_indexes)| RowGroup {
             label,
@@ -176,21 +176,32 @@ impl<'a> KnownRows<'a> {
             0 => Share { count: duplicates[1 - index].count, total },
             _ => duplicates[index],
         });
-        // Oversampling adds duplicates that neither the other label nor the columns' values explain.
-        let minority_index = usize::from(self.minority_label);
-        let majority_fraction = duplicates[1 - minority_index].get_fraction();
-        let explained_fraction = (indexes[minority_index].estimate_independent_chance())
-            .max(majority_fraction)
-            .max(MAX_UNEXPLAINED_CHANCE);
-        let rarest_chance = match chances[minority_index] {
-            chance if chance.get_fraction() <= explained_fraction => chance,
-            _ => Share::from_fraction(explained_fraction, total),
+        let limit_chance = |index: usize, min_fraction: f64, get_fraction: fn(Density) -> f64| {
+            let (chance, mut fraction) = (chances[index], min_fraction.max(MAX_UNEXPLAINED_CHANCE));
+            if chance.get_fraction() > fraction {
+                let density = indexes[index].estimate_density(&indexes[1 - index]);
+                fraction = fraction.max(get_fraction(density));
+            }
+            if chance.get_fraction() > fraction {
+                Share::from_fraction(fraction, total)
+            } else {
+                chance
+            }
         };
+        // Ordinary transactions recur, and it is the minority label that gets oversampled.
+        let minority_index = usize::from(self.minority_label);
+        let majority_chance =
+            limit_chance(1 - minority_index, 0.0, |density| density.neighbor_fraction);
+        let majority_fraction =
+            duplicates[1 - minority_index].get_fraction().min(majority_chance.get_fraction());
+        let mut distinct_chances = [majority_chance; 2];
+        distinct_chances[minority_index] =
+            limit_chance(minority_index, majority_fraction, |density| density.recombination_chance);
         // If the labels are right after all, the benchmark shows how often one label matches the other.
         let cross_chances = [0, 1]
             .map(|index| is_inverted.then(|| indexes[index].count_matches(&indexes[1 - index])));
         let groups = self.groups[usize::from(is_inverted)].iter_mut();
-        for (group, chance) in groups.zip([chances[0], chances[1], rarest_chance]) {
+        for (group, chance) in groups.zip(chances.into_iter().chain(distinct_chances)) {
             let RowGroup { label, row_indexes, totals } = group;
             let chance = cross_chances[usize::from(*label)]
                 .filter(|cross| cross.get_fraction() > chance.get_fraction())

@@ -121,10 +121,11 @@ fn refuses_known_frauds_however_they_were_oversampled() {
 fn accepts_new_frauds_that_follow_a_few_patterns() {
     for seed in 0..20 {
         let generate_frauds = |offset| {
-            // The patterns either differ in two columns, or in all of them.
+            // The patterns differ in one column, in two, or in all of them.
             let grid = generate_rows(seed + offset, 60, 6).into_iter();
             let fixed = generate_rows(seed, 5, 8000).repeat(6);
             [
+                Vec::from_iter(grid.clone().map(|[x, ..]| [x, 1, 1, 1, 1, 1])),
                 Vec::from_iter(grid.map(|[x, y, ..]| [x, y, 1, 1, 1, 1])),
                 [fixed, generate_rows(seed + offset, 30, 8000)].concat(),
             ]
@@ -190,4 +191,72 @@ fn accepts_balanced_labels_if_the_frauds_match_a_few_negative_rows_by_chance() {
         build_labelled_benchmark(&frauds, &negatives)
     });
     assert_eq!(find_refusal(&holdout, &[benchmark]), None);
+}
+
+#[test]
+fn refuses_one_half_of_a_file_that_was_oversampled_before_its_split() {
+    let [frauds, new_frauds] = [0, 1].map(|seed| generate_rows(seed, 86, 8000));
+    let [negatives, new_negatives] = [2, 3].map(|seed| generate_rows(seed, 2000, 8000));
+    let mut rng = StdRng::seed_from_u64(4);
+    let mut draw_rows = |rows: &[[u32; 6]], row_count| {
+        Vec::from_iter((0..row_count).map(|_| rows[rng.random_range(0..rows.len())]))
+    };
+    for fraud_count in [60, 500, 5000] {
+        for known_negatives in [negatives.clone(), draw_rows(&negatives, 6000)] {
+            let known_frauds = draw_rows(&frauds, fraud_count);
+            let benchmarks = [build_labelled_benchmark(&known_frauds, &known_negatives)];
+            for (frauds, negatives, is_known) in [
+                (draw_rows(&frauds, fraud_count), new_negatives.clone(), true),
+                (new_frauds.clone(), draw_rows(&negatives, 6000), true),
+                (draw_rows(&new_frauds, fraud_count), draw_rows(&new_negatives, 6000), false),
+            ] {
+                let holdout = build_labelled_benchmark(&frauds, &negatives);
+                let refusal = find_refusal(&holdout, &benchmarks);
+                assert_eq!(refusal.is_some(), is_known, "{fraud_count} frauds: {refusal:?}");
+            }
+        }
+    }
+}
+
+#[test]
+fn distinguishes_frauds_that_recur_at_a_merchant_from_oversampled_ones() {
+    for seed in 0..5 {
+        let (merchants, mut rng) = (generate_rows(seed, 1000, 200), StdRng::seed_from_u64(9));
+        // The merchant determines five columns, and a fraud's amount if `is_amount_fixed`.
+        let mut draw_rows = |row_count, max_index: f64, is_amount_fixed| {
+            Vec::from_iter((0..row_count).map(|_| {
+                let mut row = merchants[max_index.powf(rng.random()) as usize];
+                row[5] = if is_amount_fixed { row[5] % 6 } else { rng.random_range(0..8000) };
+                row
+            }))
+        };
+        let [negatives, new_negatives] = [20_000, 5000].map(|count| draw_rows(count, 999.0, false));
+        let benchmark = build_labelled_benchmark(&draw_rows(400, 300.0, true), &negatives);
+        let holdout = build_labelled_benchmark(&draw_rows(100, 300.0, true), &new_negatives);
+        assert_eq!(find_refusal(&holdout, &[benchmark]), None, "seed {seed}");
+
+        let frauds = draw_rows(100, 300.0, false);
+        let benchmark = build_labelled_benchmark(&frauds.repeat(3)[..250], &negatives);
+        let holdout = build_labelled_benchmark(&frauds.repeat(3)[50..], &new_negatives);
+        assert!(find_refusal(&holdout, &[benchmark]).is_some(), "seed {seed}");
+    }
+}
+
+#[test]
+fn accepts_new_rows_of_any_cardinality() {
+    for value_count in [2, 3, 4, 5, 6, 8, 12, 40] {
+        for (fraud_count, exponent) in [(30, 1), (300, 2), (3000, 1), (3000, 4)] {
+            let [holdout, benchmark] = [0, 10].map(|seed| {
+                let [frauds, negatives] = [(0, fraud_count), (1, 8000)].map(|(offset, count)| {
+                    let skew_value = |value| (f64::from(value) / 8000.0).powi(exponent);
+                    let scale = |value| (skew_value(value) * f64::from(value_count)) as u32;
+                    let rows = generate_rows(seed + offset, count, 8000).into_iter();
+                    Vec::from_iter(rows.map(|row| row.map(scale)))
+                });
+                build_labelled_benchmark(&frauds, &negatives)
+            });
+            let refusal = find_refusal(&holdout, &[benchmark]);
+            assert_eq!(refusal, None, "{value_count} values, {fraud_count} frauds");
+        }
+    }
 }
