@@ -27,6 +27,9 @@ Independent, model-run tests of the operator's tools and of the core found four 
 | A kept validator without peer links counted as running. | One that is recovering or has no quorum is down. | `a_validator_without_peers_does_not_count_as_running` |
 | A validator of another chain counted if it denied its status. | Its public configuration hash must be known, or else its status must name this chain. | `a_new_validator_of_another_chain_does_not_count_although_it_denies_its_status` |
 
+A test of the last fix found a regression. A client whose `genesis` is a checkpoint does not know the hash of the real genesis, so it refused a correct new validator that did not know the operator's key.
+The hash now also counts if more than f validators name it in the changes before the checkpoint. `a_new_validator_counts_for_an_operator_who_joined_later_and_has_only_a_checkpoint` fails without that.
+
 **Tests.** Those of the table fail without their fix. `governance::refuses_a_committee_without_a_running_quorum` fails against the binary of 642c637. `at_most_f_new_hosts_and_keys_may_be_unverified_even_while_a_validator_is_down` and
 `activates_rules_version_2_once_every_validator_supports_it_or_is_an_exception` fail on the second fix.
 

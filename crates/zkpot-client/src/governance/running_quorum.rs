@@ -10,12 +10,14 @@ use futures::{StreamExt, TryFutureExt};
 use tokio::time::{Instant, sleep, timeout};
 use tokio_rustls::TlsConnector;
 use zkpot_api::{Availability, GatewayStatus};
-use zkpot_ledger::{Configuration, Validator, get_quorum_size};
+use zkpot_ledger::{
+    ACTIVATION_DELAY, Configuration, ConfigurationHash, Threshold, Validator, get_quorum_size,
+};
 use zkpot_tls::{KEY_PROBE_PROTOCOL, create_client_config, derive_server_name};
 
 use super::GovernanceError;
 use super::members::parse_endpoints;
-use crate::{ByteStream, Client, RequestError};
+use crate::{ByteStream, Client, Endpoint, RequestError};
 
 /// How long validators that have just been started get to open their ports.
 const START_TIMEOUT: Duration = Duration::from_secs(5);
@@ -176,11 +178,35 @@ async fn probe_api(client: &Client, validator: &Validator, is_member: bool) -> R
     match endpoint.fetch_status().await {
         Ok(status) if status.chain_id == expected => Ok(()),
         Ok(status) => Err(format!("runs chain {}, expected {expected}", status.chain_id)),
+        Err(_) if is_before_checkpoint(client, newest_configuration_hash).await => Ok(()),
         Err(error) => Err(format!(
             "runs chain configuration {newest_configuration_hash}, which this client does not know \
              ({error}); both need the same genesis"
         )),
     }
+}
+
+/// Returns whether more than f validators name `hash` as a configuration before the client's trusted one.
+async fn is_before_checkpoint(client: &Client, hash: ConfigurationHash) -> bool {
+    let last_round = client.get_chain().get_trusted().activation_round;
+    let fetch = |endpoint: Arc<Endpoint>| async move {
+        let mut after_round = 0;
+        loop {
+            let changes = endpoint.fetch_changes(after_round).await?;
+            let mut headers = changes.iter().map(|change| &change.final_header.header);
+            if headers.clone().any(|header| header.configuration_hash == hash) {
+                return Ok(true);
+            }
+            match headers.next_back().map(|header| header.round.saturating_add(ACTIVATION_DELAY)) {
+                Some(round) if after_round < round && round < last_round => after_round = round,
+                _ => return Ok(false),
+            }
+        }
+    };
+    client.query_quorum("the changes before the checkpoint", fetch).await.is_ok_and(|read| {
+        let count = read.value.iter().filter(|is_named| **is_named).count();
+        Threshold::OneCorrect.is_reached(count, read.validator_count)
+    })
 }
 
 async fn connect_peer_port(

@@ -516,3 +516,24 @@ fn the_history_of_a_removal_is_not_checked_without_a_quorum() {
     let refusal = cluster.run_command(command).unwrap()["refusal"].to_string();
     assert!(refusal.contains("0 of the current validators take part"), "{refusal}");
 }
+
+#[test]
+fn a_new_validator_counts_for_an_operator_who_joined_later_and_has_only_a_checkpoint() {
+    let mut cluster = Cluster::start_with(Workspace::with_generated_data(), 1, |_| {});
+    let operator_key = cluster.generate_key("new.key").parse().unwrap();
+    let entry = Validator { operator_key, ..cluster.devnet.get_validators()[0].clone() };
+    let edits = format!("[[edits]]\nreplace_validator = {}", format_validator(&entry));
+    approve_change(&cluster, "change", &edits, 1);
+    let applied = cluster.run_command(format!("change submit change {OPERATOR} --wait")).unwrap();
+    cluster.read_record(&applied["activation_round"]);
+    cluster.run_command(format!("ledger checkpoint {AUDITOR} --output checkpoint")).unwrap();
+    cluster.write_text("new.toml", "genesis = 'checkpoint'\nkey = 'new.key'");
+    let index = cluster.devnet.add_validator(&KeySource::Random.create_validator_keys(1)).unwrap();
+    cluster.start_validators();
+    let entry = format_validator(&cluster.devnet.get_validators()[index]);
+    cluster.write_text("edits.toml", format!("[[edits]]\nadd_validator = {entry}"));
+    cluster.run_command("change propose edits.toml --config new.toml --output draft").unwrap();
+    cluster.run_command("change sign draft --key new.key --output second").unwrap();
+    let report = cluster.run_command("change inspect second --config new.toml");
+    assert_eq!(report.unwrap()["refusal"], serde_json::Value::Null);
+}
