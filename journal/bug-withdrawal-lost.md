@@ -18,6 +18,9 @@ A backup still gave a false success during an outage, and in the release's round
 - If no quorum answers within 5 s, the withdrawal is stored, because the curator would otherwise release the holdout after the outage, and the command fails.
 - If the rows are uploaded and a release could be in a round that is not final, the withdrawal is stored, and the command waits for that round's record.
 
+A test of that wait got "cannot be withdrawn" for a withdrawn holdout, which a later release had removed from the queue. The last record that lists the holdout now decides.
+`a_withdrawal_succeeds_although_a_later_release_removes_the_holdout_from_the_queue` fails without that.
+
 Recognizing a backup by its inodes was rejected. That misses a disk snapshot, and an original directory whose copy has run elsewhere.
 
 **Tests.** The test of a restored curator in `curator::released_rows` has that withdrawal. `a_withdrawal_holds_after_a_kill_before_the_commit`, `a_withdrawal_holds_for_a_state_directory_from_before_it` and

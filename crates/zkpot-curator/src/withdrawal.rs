@@ -86,15 +86,22 @@ async fn fetch_release_state(
     })
 }
 
-/// Returns the state once `round` is final. A holdout that has left the queue counts as released.
+/// Returns the state once `round` is final. A holdout leaves the queue both after its use and when a later
+/// release overtakes it, so the last record that lists it decides.
 async fn wait_for_release_state(
     client: &Client,
     digest: BenchmarkDigest,
     round: Round,
 ) -> Result<ReleaseState, ReadError> {
-    let upcoming = client.wait_for_round(round).await?.into_inner().header.upcoming;
-    Ok(match upcoming.and_then(|upcoming| upcoming.holdouts.find_holdout(digest)) {
-        Some(AnnouncedHoldout { first_round: None, .. }) => ReleaseState::Unreleased,
-        _ => ReleaseState::Released,
-    })
+    for round in (1..=round).rev() {
+        let header = client.wait_for_round(round).await?.into_inner().header;
+        match header.upcoming.map(|upcoming| upcoming.holdouts.find_holdout(digest)) {
+            Some(None) => {}
+            Some(Some(AnnouncedHoldout { first_round: None, .. })) => {
+                return Ok(ReleaseState::Unreleased);
+            }
+            _ => break,
+        }
+    }
+    Ok(ReleaseState::Released)
 }

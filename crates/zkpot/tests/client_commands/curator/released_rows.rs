@@ -7,7 +7,7 @@ use serde_json::Value;
 use zkpot_ledger::Participant;
 
 use super::{spawn_agent, wait_for_event};
-use crate::cluster::{AUDITOR, Cluster, Process, Workspace, wait_until};
+use crate::cluster::{AUDITOR, Cluster, PROGRAM, Process, Workspace, wait_until};
 use crate::governance::{OPERATOR, approve_change, get_schedule_refusal};
 use crate::holdout::CURATOR;
 use crate::rolling::{list_events, spawn_curator, start_cluster, write_files};
@@ -190,6 +190,13 @@ fn a_backup_cannot_withdraw_a_holdout_that_was_uploaded_after_it() {
 
 #[test]
 fn a_backup_from_before_the_release_cannot_withdraw_in_its_round_or_during_an_outage() {
+    // On a loaded machine, the release can be final before the command starts.
+    let has_waited = (0..5).any(|_| withdraw_from_backups().contains("Waiting until round"));
+    assert!(has_waited, "no withdrawal has waited for the round of the release");
+}
+
+/// Asserts that both withdrawals fail, and returns the standard error of the one before the outage.
+fn withdraw_from_backups() -> String {
     let mut cluster = start_cluster(1, 4000, 1);
     let (_agent, curator) = (spawn_agent(&cluster), spawn_curator(&cluster, ""));
     let digest = wait_for_event(&curator, "announced", "")["digest"].take();
@@ -209,15 +216,17 @@ fn a_backup_from_before_the_release_cannot_withdraw_in_its_round_or_during_an_ou
         cluster.get_path("curator/state").join(&marker_path).exists()
             || !list_events(&curator, "released").is_empty()
     });
-    let withdraw = |cluster: &Cluster, name| {
-        let config = select_state_directory(cluster, name);
-        cluster.get_failure(format!("curator withdraw {digest} {config}"))
-    };
-    let failure = withdraw(&cluster, "first");
-    assert!(failure.contains("cannot be withdrawn"), "{failure}");
+    let get_command =
+        |name| format!("curator withdraw {digest} {}", select_state_directory(&cluster, name));
+    let [first, second] = ["first", "second"].map(get_command);
+    let mut command = Command::new(PROGRAM);
+    let output = command.args(first.split(' ')).current_dir(cluster.get_path("")).output().unwrap();
+    let log = String::from_utf8(output.stderr).unwrap();
+    assert!(!output.status.success() && log.contains("cannot be withdrawn"), "{log}");
     cluster.devnet.supervisor.kill_validators(&[0]).unwrap();
-    let failure = withdraw(&cluster, "second");
+    let failure = cluster.get_failure(second);
     assert!(failure.contains("is not confirmed"), "{failure}");
+    log
 }
 
 #[test]
@@ -233,4 +242,27 @@ fn an_unconfirmed_withdrawal_prevents_the_release_and_succeeds_after_the_outage(
     let config = select_state_directory(&cluster, "backup");
     cluster.run_command(format!("curator withdraw rows-0000.csv {config}")).unwrap();
     wait_for_event(&spawn_curator(&cluster, ""), "withdrawn", "rows-0000.csv");
+}
+
+#[test]
+fn a_withdrawal_succeeds_although_a_later_release_removes_the_holdout_from_the_queue() {
+    let cluster = start_cluster(1, 4000, 2);
+    let (_agent, curator) = (spawn_agent(&cluster), spawn_curator(&cluster, ""));
+    let [first, second] =
+        ["rows-0000.csv", "rows-0001.csv"].map(|name| wait_for_event(&curator, "announced", name));
+    let digest = first["digest"].as_str().unwrap();
+    let directory = cluster.devnet.get_layout().get_data_directory(0).join("benchmarks");
+    wait_until("the rows are uploaded", || directory.join(digest).exists());
+    drop(curator);
+    let history = cluster.get_path("curator/state/history");
+    let is_killed_late = history.join("releasing").join(digest).exists()
+        || !history.join("pending").join(digest).exists();
+    cluster.wait_until_open(second["round"].as_u64().unwrap() + 2);
+    let mut withdraw = cluster.spawn_command(format!("curator withdraw {digest} {CURATOR}"));
+    wait_until("the withdrawal is stored", || {
+        is_killed_late || history.join("withdrawn").join(digest).exists()
+    });
+    let _curator = spawn_curator(&cluster, "");
+    let result = withdraw.wait_for_result();
+    assert_eq!(result.is_err(), is_killed_late, "{result:?}");
 }
