@@ -12,3 +12,6 @@ stored, but `benchmark fetch --next-schema` did not find it.
 **Tests.** `every_scheduled_public_benchmark_is_fetched_and_repaired_and_its_damage_is_counted` and `a_benchmark_from_a_peer_is_found_by_its_schema`.
 
 **Cost.** One query to each peer every 5 s for each scheduled public benchmark that has not been released.
+
+**What remains.** The ledger names only the schema of a benchmark that a curator publishes without a schedule, so a rebuilt validator has no digest to ask its peers for. A fix needs a new peer message, and was not attempted.
+A running curator uploads the file again. `tests/known_bugs/operator/rebuild_loses_unscheduled_schema_benchmark.py` is the expected failure.
