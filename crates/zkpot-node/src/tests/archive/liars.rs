@@ -48,7 +48,7 @@ impl ArchiveDecorator for FalseInventory {
 }
 
 /// Drops the replies to backfill while it is set, as if the history were long.
-struct BackfillFilter(AtomicBool);
+pub(super) struct BackfillFilter(pub AtomicBool);
 
 impl MessageDecorator for BackfillFilter {
     fn decorate_message(&self, _: PublicKey, message: &Message) -> Vec<Message> {
