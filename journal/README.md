@@ -138,7 +138,9 @@ its writing, so [the manual](../README.md#manual) is the authority on today's be
 - [Removed keys kept reading the ledger](bug-access-after-removal.md)
 - [A change of all peer addresses stranded validators](bug-address-change-strands-validators.md)
 - [The agent missed a change that became final late](bug-agent-misses-late-change.md)
+- [The agent misjudged rounds outside its bank's membership](bug-agent-outside-membership.md)
 - [The agent missed a benchmark although it had the model](bug-agent-trusts-local-registration.md)
+- [A request to a recovering validator lost its arrival](bug-arrival-during-recovery.md)
 - [Audits ignored and erased the hashes of earlier audits](bug-audit-log-evidence.md)
 - [A pruned validator that lost its log never finished its backfill](bug-backfill-after-lost-log.md)
 - [A bank could be the curator of a scheduled holdout](bug-bank-curates-scheduled-holdout.md)
@@ -148,38 +150,54 @@ its writing, so [the manual](../README.md#manual) is the authority on today's be
 - [An agent replaced working connections](bug-busy-connection-replaced.md)
 - [A change to validators that do not run stopped the ledger](bug-change-without-running-quorum.md)
 - [The independent checker computed wrong ids](bug-checker-omits-input-options.md)
+- [Threads of low priority shared the checker's locks with the consensus thread](bug-checker-shares-locks.md)
 - [A checkpoint erased the verified changes](bug-checkpoint-erases-changes.md)
 - [CI passed checks that did not run](bug-ci-passes-without-tests.md)
 - [An outage published a benchmark that was only for comparison](bug-comparison-benchmark-published.md)
 - [The curator left rounds without a new holdout](bug-curator-skips-rounds.md)
+- [Damage to the oldest record stopped the backfill for good](bug-damage-during-record-backfill.md)
 - [`ZkpotDamageFound` missed some damage](bug-damage-without-alert.md)
+- [A validator with a damaged journal counted as one that had forgotten nothing](bug-damaged-journal.md)
 - [A client reused connections that a firewall had dropped](bug-dead-connections.md)
 - [Decoders allocated before they checked a count](bug-decoding-memory.md)
 - [Deleted states and subdirectories were not repaired while the validator ran](bug-deleted-files-not-repaired.md)
 - [One member exhausted a validator's file descriptors](bug-descriptor-exhaustion.md)
+- [A devnet did not resume after the removal of a validator](bug-devnet-after-removal.md)
 - [`submit --model` did not retry its download](bug-download-without-retries.md)
 - [An early clock at a start disabled the rollback rules](bug-early-clock-at-start.md)
 - [One early clock lowered the answer count of rule R8](bug-early-clock-lowers-answer-count.md)
+- [One faulty validator failed a read of the balances](bug-early-reporter-fails-balances.md)
 - [Python's comparison passed another model](bug-estimator-comparison.md)
+- [Faulty peers could evict a large message](bug-evicted-large-frames.md)
+- [The explorer misreported silent validators and changed keys](bug-explorer-in-outages-and-changes.md)
+- [A resumed export mixed two histories](bug-export-across-fork.md)
 - [An export from a checkpoint was unusable](bug-export-from-checkpoint.md)
+- [More than f fast clocks refuse an on-time submission (open)](bug-fast-clocks.md)
+- [A faulty bank can delay a record by the settlement interval (open)](bug-faulty-bank-delays-record.md)
 - [A faulty relay could stall a recovery](bug-faulty-relay-stalls-recovery.md)
 - [Files of other rounds misled the bank's client](bug-files-of-other-rounds.md)
 - [A submission's time showed the size of its forest](bug-forest-size-in-submission-time.md)
 - [Bytes of a proof were replayed as log frames](bug-forged-log-frames.md)
 - [A fork that dropped a configuration change was not detected](bug-fork-across-a-change.md)
+- [The remedy for a fork stranded rounds that the survivor had not backfilled](bug-fork-remedy-during-backfill.md)
 - [A model's columns were guessed or rebound](bug-guessed-column-order.md)
+- [A hung file system hung the health checks](bug-hung-file-system.md)
+- [Some damage to the index aborted the validator](bug-index-damage-aborts.md)
 - [`--positive-label 0` inverted the validation labels](bug-inverted-validation-labels.md)
 - [A validator that joined with an HTTP `api_url` served TLS](bug-joined-validator-serves-tls.md)
 - [A validator answered `late` before its own deadline](bug-late-before-own-deadline.md)
 - [A late submission was paid after a suspension](bug-late-submission-after-suspension.md)
 - [Empty validators refused a survivor that had joined after the genesis](bug-later-validator-is-refused.md)
 - [A liar's slow pieces delayed a repair without bound](bug-liar-doubles-allowance.md)
+- [A bank over its limit was told `no_quorum`](bug-limit-reported-as-no-quorum.md)
 - [A validator with its own `heartbeat_interval` kept losing its quorum](bug-local-heartbeat-interval.md)
 - [XGBoost's number for a missing value was lost](bug-lost-missing-value.md)
+- [A validator exceeded 4 GiB on the largest benchmarks](bug-memory-at-the-largest-benchmark.md)
 - [Idle connections to the metrics address stopped the agent](bug-metrics-connections.md)
+- [A threshold applied to twice an ONNX model's raw score](bug-mirrored-raw-score.md)
 - [Tables were silently misread](bug-misread-tables.md)
 - [The agent reported the wrong missed rounds, and no last result](bug-missed-round-events.md)
-- [The simulator's exemption for deferred requests is too wide (open)](bug-monitor-exempts-deferred-requests.md)
+- [The simulator's exemption for deferred requests was too wide](bug-monitor-exempts-deferred-requests.md)
 - [The simulator expected `refused` from a bank that could not know it](bug-monitor-expects-refusal-from-stale-bank.md)
 - [A submission kept waiting at a validator's old address](bug-moved-validator.md)
 - [New validators that missed one round stayed restored](bug-new-validators-stay-restored.md)
@@ -191,6 +209,7 @@ its writing, so [the manual](../README.md#manual) is the authority on today's be
 - [The `change` commands counted a partitioned validator as a holder](bug-partitioned-holder-in-change.md)
 - [Models stayed in plaintext despite a passphrase](bug-plaintext-models.md)
 - [A proof of any length was stored before it was checked](bug-proof-of-any-length-is-stored.md)
+- [Proofs stayed queued after their round](bug-proofs-queued-after-their-round.md)
 - [A proposer waited for a view that could not become final](bug-proposer-waits-for-nullified-view.md)
 - [Pruning deleted a model that a holdout admitted](bug-pruned-admitted-model.md)
 - [Pruning deleted a holdout that other rounds used as a public benchmark](bug-pruned-public-benchmark.md)
@@ -200,6 +219,7 @@ its writing, so [the manual](../README.md#manual) is the authority on today's be
 - [One member's reads starved all other reads](bug-read-queue.md)
 - [A balancer's `/ready` check made a restart permanent](bug-ready-health-check.md)
 - [`/ready` blamed the quorum for other causes](bug-ready-names-wrong-cause.md)
+- [A client with only the genesis accepts a receipt of retired keys (open)](bug-receipt-by-retired-keys.md)
 - [A recorded submission was reported as refused](bug-refused-although-recorded.md)
 - [Refusing a benchmark for one round hid it from all earlier rounds](bug-refused-stored-benchmark.md)
 - [Models that the manual supports were refused](bug-refused-supported-models.md)
@@ -212,25 +232,34 @@ its writing, so [the manual](../README.md#manual) is the authority on today's be
 - [Python's recovery returned the receipt of a registration](bug-resend-of-a-registration.md)
 - [A restart before a change took effect waited for the new validators](bug-restart-before-activation.md)
 - [A short restart during a long stall counts as a long outage](bug-restart-during-a-stall.md)
+- [A restored chain could begin in the past, or without its benchmark](bug-restore-checks.md)
 - [`genesis restore` dropped the public benchmark in force](bug-restore-drops-benchmark.md)
 - [After a restore, an agent with the next schema missed every holdout](bug-restore-during-schema-change.md)
 - [A provisional validator skipped the gap check of rule R9](bug-resumed-provisional-validator.md)
 - [Retired validators did not serve the public benchmarks of old rounds](bug-retired-validators-withhold-benchmark.md)
 - [A rotated key did not work until the next round](bug-rotated-key-in-a-round.md)
 - [A schema change deleted waiting holdouts](bug-schema-change-deletes-holdouts.md)
+- [A scrub after a damaged file skipped the identity, and counted its finds late](bug-scrub-skips-identity.md)
 - [With rounds of 1 s, the scrub stayed paused](bug-scrub-with-short-rounds.md)
 - [Repeated and concurrent Python calls diverged](bug-second-python-run.md)
 - [A restart reset the limit of transactions per sender](bug-sender-limit-after-restart.md)
+- [Three alerts stayed silent](bug-silent-alerts.md)
 - [Silent validators delayed a submission by 5 s each](bug-silent-validators-delay-submit.md)
 - [A benchmark never arrived over a slow link](bug-slow-benchmark-exchange.md)
 - [A slow token made submissions fail or hang](bug-slow-token.md)
+- [One slow validator supplied all benchmarks of an export](bug-slow-validator-captures-export.md)
 - [Snapshots from a stall decided reported rounds again](bug-snapshots-from-a-stall.md)
+- [A stale address that accepted TCP hid a peer](bug-stale-address-accepts-tcp.md)
 - [The `change` commands decided on a stale census](bug-stale-census-in-change.md)
 - [Stalled downloads hung for 300 s](bug-stalled-downloads.md)
+- [One validator could write terminal escapes into `zkpot status`](bug-status-prints-escapes.md)
+- [`zkpot status` gave three wrong verdicts](bug-status-verdicts.md)
 - [With a curator, a submission hung until the deadline](bug-submit-hangs-in-an-outage.md)
 - [A test sent a request before its validator had opened the round](bug-test-sends-before-round-opens.md)
 - [Rows whose value is an XGBoost threshold changed sides](bug-threshold-value-changes-sides.md)
 - [Token keys crashed at the exit, and services repeated a wrong PIN](bug-token-at-exit.md)
+- [A token's brief failure became a final refusal](bug-token-failure-becomes-refusal.md)
+- [A restored quorum could replace reported rounds](bug-undetected-restores.md)
 - [Three failures contradicted the page of the API](bug-undocumented-failures.md)
 - [Replacing all validators lost the unpruned history](bug-unpruned-history-lost-in-change.md)
 - [An unreadable sector or a missing segment made every start fail](bug-unreadable-log-blocks-start.md)
@@ -239,5 +268,6 @@ its writing, so [the manual](../README.md#manual) is the authority on today's be
 - [A TCP urgent byte delayed a record](bug-urgent-byte.md)
 - [An outage gave verdicts from an outdated configuration](bug-verdicts-in-an-outage.md)
 - [`verify` used an outdated configuration](bug-verify-without-synchronization.md)
+- [Byzantine view timeouts can leave a short round empty (open)](bug-view-timeouts-empty-a-round.md)
 - [Proofs that awaited a benchmark delayed the previous round's report](bug-waiting-proofs-block-report.md)
 - [A withdrawn holdout scored rounds](bug-withdrawal-lost.md)

@@ -4,7 +4,7 @@
 # other. SEED_COUNT and FUZZ_SECONDS set their length. See docs/testing.md.
 set -euo pipefail
 cd "$(dirname "$0")/.."
-readonly PARTS=(ignored workloads promises commands upgrade campaign rules verifier fuzz release)
+readonly PARTS=(ignored workloads promises commands faults upgrade campaign rules verifier fuzz release)
 seed_count=${SEED_COUNT:-1000000}
 (($#)) || set -- "${PARTS[@]}"
 
@@ -31,6 +31,18 @@ run_commands() {
   local directory
   directory=$(mktemp --directory)
   python3 tests/promises/check_commands.py target/release/zkpot "$directory/run" "$RANDOM" && rm -r "$directory"
+}
+
+run_faults() {
+  local script status=0
+  scripts/build-old-release.sh 0.3 || return
+  for script in tests/faults/checker/check_{promises,recovery}.py; do
+    python3 "$script" target/release/zkpot --seed "$RANDOM" || status=1
+  done
+  for script in tests/faults/old_logs/{frame,missing,proof}_*.py; do
+    python3 "$script" target/release/zkpot || status=1
+  done
+  return "$status"
 }
 
 run_upgrade() {

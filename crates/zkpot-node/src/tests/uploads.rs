@@ -1,6 +1,6 @@
 //! Concurrent, repeated and wrong uploads of benchmarks.
 
-use std::io::{Read, Write};
+use std::io::Write;
 use std::net::TcpStream;
 
 use zkpot_api::{Availability, BenchmarkRelease, ErrorCode};
@@ -32,22 +32,12 @@ fn concurrent_uploads_of_the_largest_length_all_succeed_once_one_is_complete() {
     cluster.start_node(0);
     cluster.wait_for_availability(0, Availability::NoBenchmark);
     let file = cluster.benchmark.encode_file();
-    let digest = BenchmarkDigest(cluster.benchmark.get_digest());
-    let begin_body = |length| {
-        let header = format!(
-            "PUT /v1/benchmarks/{digest} HTTP/1.1\r\nConnection: close\r\nExpect: 100-continue\r\n\
-             Content-Length: {length}\r\n\r\n"
-        );
-        let mut upload = cluster.send_raw(header.as_bytes());
-        // The validator sends this once it has started to read the body.
-        let mut response = [0; 25];
-        upload.read_exact(&mut response).unwrap();
-        assert_eq!(&response, b"HTTP/1.1 100 Continue\r\n\r\n");
-        upload
-    };
-    let lengths = [file.len() as u64].into_iter().chain([Benchmark::MAX_LENGTH; 8]);
-    let mut uploads = Vec::from_iter(lengths.map(begin_body));
-    uploads[1..].iter_mut().for_each(|upload| upload.write_all(&[0; 1 << 10]).unwrap());
+    let mut uploads = vec![start_upload(&cluster, file.len() as u64)];
+    for _ in 0..8 {
+        uploads.push(start_upload(&cluster, Benchmark::MAX_LENGTH));
+        // The sockets buffer less than this, so the validator has started to read the body.
+        uploads.last().unwrap().write_all(&vec![0; 16 << 20]).unwrap();
+    }
     uploads[0].write_all(&file).unwrap();
     let statuses: Vec<_> = uploads.into_iter().map(|upload| read_response(upload).0).collect();
     assert_eq!(statuses, [204; 9]);

@@ -1,0 +1,242 @@
+"""The Borsh layouts, hashes and signatures of docs/encoding.md, for rules version 3.
+
+Byte strings are decoded to hexadecimal, and an enum to the list [variant name, content].
+"""
+
+import hashlib
+from functools import lru_cache
+from pathlib import Path
+
+from nacl.exceptions import BadSignatureError
+from nacl.signing import VerifyKey
+
+STRUCTS = {
+    "Transaction": "header:Header signature:b64 proof:bytes",
+    "Header": "chain_id round:u64 sender body:Body",
+    "Submission": "benchmark_digest shape:Shape commitment score:Score proof_hash proof_version:u8"
+    " cutoff_record_hash:b32?",
+    "Registration": "sequence_number:u64 commitment",
+    "AdvanceRegistration": "schema_digest registration:Registration",
+    "Announcement": "digest schema_digest sequence_number:u64",
+    "Release": "digest",
+    "SignedChange": "change:Change approvals:[Approval]",
+    "Approval": "operator_key signature:b64",
+    "Architecture": "inputs_and_options:u16 hidden_widths:[u16]",
+    "Forest": "features:u16 trees:u16 leaves:u16 slots:u16 depth:u16",
+    "Score": "true_positives:u32 true_negatives:u32 false_positives:u32 false_negatives:u32",
+    "Admission": "header:Header certificate:AdmissionCertificate",
+    "VoteRequest": "validator nonce:b16 signature:b64 witnesses:[VoteSignature] transaction:Transaction",
+    "SignedVote": "configuration_hash round:u64 claim:Vote signer:u16 signature:b64",
+    "SignedAck": "configuration_hash round:u64 claim:Ack signer:u16 signature:b64",
+    "Vote": "transaction_id attempt_id",
+    "Ack": "transaction_id",
+    "VoteSignature": "signer:u8 is_unverified:u8 signature:b64",
+    "Signature": "signer:u16 signature:b64",
+    "AdmissionCertificate": "round:u64 configuration_hash claim:Vote signatures:[VoteSignature]",
+    "Acks": "header:Header round:u64 configuration_hash claim:Ack signatures:[Signature]",
+    "Error": "code:u8 message:string",
+    "Response": "number:u32 result:Result",
+    "FinalRecord": "header:RecordHeader entries:[Entry] certificate:FinalityCertificate",
+    "FinalHeader": "header:RecordHeader certificate:FinalityCertificate",
+    "InclusionProof": "final_header:FinalHeader entry:Entry entry_index:u32 path:[b32]",
+    "AdjacentEntries": "previous:InclusionProof? next:InclusionProof?",
+    "Balances": "final_header:FinalHeader balances:[u128]",
+    "BankResult": "header:RecordHeader evidence:BankEvidence",
+    "RankedEntry": "entry:Entry entry_index:u32 path:[b32]",
+    "Transition": "final_header:FinalHeader configuration:Configuration",
+    "FinalityCertificate": "round:u64 configuration_hash claim:Finalize signatures:[Signature]",
+    "Finalize": "view:u32 record_hash",
+    "Entry": "header:Header outcome:Outcome",
+    "Scored": "bank:u32 rank:u32? reward:u64",
+    "Registered": "bank:u32 is_current:u8",
+    "RecordHeader": "chain_id round:u64 previous_hash configuration_hash version_2_marker:u8"
+    " scheduled_configuration_hash:b32? version_3_marker:u8 benchmark:Scheduled? metric:Metric"
+    " entry_count:u32 entries_root reward_pool:u64 unallocated:u64 balances_hash"
+    " proposer_order:[u16] next_round:RoundBenchmark? round_after_next:RoundBenchmark?"
+    " holdouts:[Holdout] state_hash ranked_banks_hash",
+    "Scheduled": "first_round:u64 digest evaluation:Evaluation",
+    "HoldoutEvaluation": "cutoff_round:u64 curator",
+    "RoundBenchmark": "scheduled:Scheduled cutoff_record_hash:b32?",
+    "Holdout": "digest curator cutoff_round:u64 first_round:u64?",
+    "Cost": "false_alarm_price:u32 miss_price:u32",
+    "Configuration": "chain_id version_2_marker:u8 parent_hash:b32? activation_round:u64"
+    " start_time_ms:u64 round_duration_ms:u64 validators:[Validator] banks:[Bank]"
+    " auditors:[Participant] schema_digest schedule:[Scheduled] reward_rule:RewardRule"
+    " rules_version:u32 model_limit:ModelLimit curators:[Participant] options:Options",
+    "Validator": "name:string public_key operator_key peer_address:string api_url:string",
+    "Bank": "name:string public_key:b32? delegate:string?",
+    "NewBank": "name:string public_key delegate:string?",
+    "Delegation": "name:string delegate:string?",
+    "Participant": "name:string public_key",
+    "RewardRule": "metric:Metric reward_pool:u64 rank_weights:[u32]?",
+    "Option": "value:u32 rest:Options",
+    "SchemaChange": "first_round:u64 schema_digest",
+    "State": "round:u64 record_hash configuration:Configuration"
+    " scheduled_configuration:Configuration? proposer_order:[u16] balances:[u128]"
+    " registrations:[Row] cutoff_registrations:[RoundTable] cutoff_record_hashes:[RoundHash]"
+    " holdouts:[Holdout] previous_holdouts:[Holdout] advance_registrations:[SchemaTable]",
+    "Row": "bank:u32 transaction_id registration:Registration",
+    "RoundTable": "key:u64 table:[Row]",
+    "SchemaTable": "key table:[Row]",
+    "RoundHash": "key:u64 hash",
+}
+ENUMS = {
+    "Body": "- registration:Registration change:SignedChange submission:Submission"
+    " advance_registration:AdvanceRegistration announcement:Announcement release:Release",
+    "Shape": "network:Architecture forest:Forest",
+    "DirectRequest": "- - admission:Admission vote:VoteRequest",
+    "DirectResponse": "progress:Progress - included:InclusionProof",
+    "Progress": "vote:SignedVote pending admitted:AdmissionCertificate ack:SignedAck unverified_vote:SignedVote",
+    "Receipt": "acks:Acks included:InclusionProof",
+    "Result": "error:Error response:DirectResponse",
+    "ServerFrame": "response:Response configuration:b32",
+    "Outcome": "scored:Scored registered:Registered change:u8 curated:u8",
+    "BankEvidence": "ranked:RankedEntry absent:bytes unproven",
+    "Evaluation": "public holdout:HoldoutEvaluation",
+    "Metric": "accuracy balanced_accuracy f1 mcc cost:Cost",
+    "ModelLimit": "max_hidden_units:u32 max_verification_cost:u32",
+    "Options": "default_age:[SchemaChange] - - settlement:Option period:Option",
+    "Edit": "add_bank:NewBank remove_bank:string rotate_bank_key:Participant"
+    " set_delegate:Delegation add_validator:Validator replace_validator:Validator"
+    " remove_validator:string add_auditor:Participant remove_auditor:string"
+    " schedule_benchmark:Scheduled unschedule_benchmark:u64 set_reward_rule:RewardRule"
+    " set_max_hidden_units:u32 set_rules_version:u32 set_max_verification_cost:u32"
+    " add_curator:Participant remove_curator:string set_max_benchmark_age_seconds:u32"
+    " schedule_schema:SchemaChange set_settlement_interval_seconds:u32",
+}
+STRUCTS["Change"] = "parent_hash edits:[Edit]"
+ERROR_CODES = [
+    "late",
+    "round_not_open",
+    "no_quorum",
+    "recovering",
+    "wrong_gateway",
+    "replayed_attempt",
+    "invalid_proof",
+    "invalid_signature",
+    "unknown_bank",
+    "unknown_operator",
+    "submission_limit",
+    "too_large",
+    "overloaded",
+    "wrong_chain",
+    "wrong_benchmark",
+    "benchmark_unavailable",
+    "unregistered_commitment",
+    "release_too_early",
+    "insufficient_approvals",
+    "stale_configuration",
+    "invalid_change",
+    "malformed_request",
+    "unauthorized",
+    "not_final",
+    "not_found",
+    "outcome_unknown",
+    "internal",
+]
+CLAIM_DOMAINS = {"Vote": 32, "Ack": 33, "Finalize": 38}
+UNVERIFIED_VOTE_DOMAIN = 48
+
+
+@lru_cache(None)
+def list_members(layout):
+    default = "b32" if layout in STRUCTS else None
+    items = (item.partition(":") for item in (STRUCTS.get(layout) or ENUMS[layout]).split())
+    return [(name, member or default) for name, _, member in items]
+
+
+def read_value(layout, data, offset):
+    if layout is None:
+        return None, offset
+    if layout.endswith("?"):
+        return read_value(layout[:-1], data, offset + 1) if data[offset] else (None, offset + 1)
+    if layout in STRUCTS:
+        value = {}
+        for name, member in list_members(layout):
+            value[name], offset = read_value(member, data, offset)
+        return value, offset
+    if layout in ENUMS:
+        name, member = list_members(layout)[data[offset]]
+        content, offset = read_value(member, data, offset + 1)
+        return [name, content], offset
+    if layout[0] == "[":
+        (count, offset), items = read_value("u32", data, offset), []
+        for _ in range(min(count, len(data))):
+            item, offset = read_value(layout[1:-1], data, offset)
+            items.append(item)
+        return items, offset
+    if layout in ("string", "bytes"):
+        length, offset = read_value("u32", data, offset)
+    else:
+        length = int(layout[1:]) // (8 if layout[0] == "u" else 1)
+    content, offset = data[offset : offset + length], offset + length
+    if layout[0] == "u":
+        return int.from_bytes(content, "little"), offset
+    return content.decode() if layout == "string" else content.hex(), offset
+
+
+def decode_value(layout, data):
+    value, length = read_value(layout, data, 0)
+    if length != len(data):
+        raise ValueError(f"{layout} has {length} bytes, but the input has {len(data)}")
+    return value
+
+
+def encode_value(layout, value):
+    if layout is None:
+        return b""
+    if layout.endswith("?"):
+        return b"\0" if value is None else b"\1" + encode_value(layout[:-1], value)
+    if layout in STRUCTS:
+        return b"".join(encode_value(member, value[name]) for name, member in list_members(layout))
+    if layout in ENUMS:
+        index = [name for name, _ in list_members(layout)].index(value[0])
+        return bytes([index]) + encode_value(list_members(layout)[index][1], value[1])
+    if layout[0] == "[":
+        items = b"".join(encode_value(layout[1:-1], item) for item in value)
+        return encode_value("u32", len(value)) + items
+    if layout[0] == "u":
+        return value.to_bytes(int(layout[1:]) // 8, "little")
+    content = value.encode() if layout == "string" else bytes.fromhex(value)
+    return (encode_value("u32", len(content)) if layout in ("string", "bytes") else b"") + content
+
+
+def compute_hash(domain, data):
+    return hashlib.sha256(b"zkpot/1" + bytes([domain]) + data).hexdigest()
+
+
+def hash_value(domain, layout, value):
+    return compute_hash(domain, encode_value(layout, value))
+
+
+def compute_id(header):
+    return hash_value(2, "Header", header)
+
+
+def read_file(layout, path):
+    return decode_value(layout, Path(path).read_bytes()[12:-32])
+
+
+@lru_cache(None)
+def is_valid_signature(public_key, digest, signature):
+    try:
+        VerifyKey(bytes.fromhex(public_key)).verify(bytes.fromhex(digest), bytes.fromhex(signature))
+    except BadSignatureError:
+        return False
+    return True
+
+
+def build_merkle_levels(entries):
+    levels = [[hash_value(6, "Entry", entry) for entry in entries] or [compute_hash(7, b"")]]
+    while len(level := levels[-1]) > 1:
+        pairs = [level[index : index + 2] for index in range(0, len(level), 2)]
+        levels.append([compute_hash(7, bytes.fromhex("".join(p))) if len(p) == 2 else p[0] for p in pairs])
+    return levels
+
+
+def compute_fault_limit(validator_count):
+    return (validator_count - 1) // 3
+
+
+def compute_quorum_size(validator_count):
+    return validator_count - compute_fault_limit(validator_count)

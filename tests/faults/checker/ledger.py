@@ -1,0 +1,283 @@
+"""Recomputes the ledger by docs/ledger.md from the records that validators have served."""
+
+import copy
+from collections import Counter, defaultdict
+from fractions import Fraction
+
+from formats import (
+    CLAIM_DOMAINS,
+    UNVERIFIED_VOTE_DOMAIN,
+    build_merkle_levels,
+    compute_fault_limit,
+    compute_hash,
+    compute_id,
+    compute_quorum_size,
+    encode_value,
+    hash_value,
+    is_valid_signature,
+)
+
+
+def divide_exactly(numerator, denominator):
+    return Fraction(numerator, denominator) if denominator else 0
+
+
+def compute_merit(metric, score):
+    """Returns a number that orders scores as `metric` does. Greater is better."""
+    tp, tn, fp, fn = score
+    if metric[0] == "cost":
+        return -(fp * metric[1]["false_alarm_price"] + fn * metric[1]["miss_price"])
+    covariance = tp * tn - fp * fn
+    return {
+        "accuracy": divide_exactly(tp + tn, sum(score)),
+        "balanced_accuracy": divide_exactly(tp, tp + fn) + divide_exactly(tn, tn + fp),
+        "f1": divide_exactly(2 * tp, 2 * tp + fp + fn),
+        "mcc": divide_exactly(covariance * abs(covariance), (tp + fp) * (tp + fn) * (tn + fp) * (tn + fn)),
+    }[metric[0]]
+
+
+def apply_change(parent, change, round_number):
+    """Supports the edits of workload.py."""
+    result = copy.deepcopy(parent)
+    result.update(parent_hash=change["parent_hash"], activation_round=round_number + 2)
+    for kind, value in change["edits"]:
+        banks, validators = {bank["name"]: bank for bank in result["banks"]}, result["validators"]
+        if kind in ("add_bank", "add_validator"):
+            result[kind.removeprefix("add_") + "s"].append(dict(value))
+        elif kind == "remove_bank":
+            banks[value]["public_key"] = None
+        elif kind == "rotate_bank_key":
+            banks[value["name"]].update(value)
+        elif kind == "replace_validator":
+            validators[[item["name"] for item in validators].index(value["name"])] = value
+        elif kind == "remove_validator":
+            validators[:] = [item for item in validators if item["name"] != value]
+            for bank in banks.values():
+                bank["delegate"] = None if bank["delegate"] == value else bank["delegate"]
+        else:
+            result[{"set_reward_rule": "reward_rule"}[kind]] = value
+    return result
+
+
+class LedgerCheck:
+    def __init__(self, genesis, records):
+        self.configurations, self.records = [genesis], records
+        self.case_counts, self.violations = Counter(), defaultdict(list)
+        self.hashes = {0: hash_value(0, "Configuration", genesis)}
+        self.configuration_hashes = {genesis["activation_round"]: self.hashes[0]}
+        self.balances, self.registrations = {0: []}, {0: {}}
+        self.entries, self.ids, self.trees, self.last_round = {}, {}, {}, 0
+        while self.last_round + 1 in records:
+            self.last_round += 1
+            self.check_record(self.last_round, records[self.last_round])
+        self.require("BR-3 no_gaps", self.last_round == max(records, default=1), sorted(records))
+
+    def require(self, check, condition, *evidence):
+        self.case_counts[check] += 1
+        if not condition:
+            self.violations[check].append(evidence)
+        return condition
+
+    def get_configuration(self, number):
+        return [c for c in self.configurations if c["activation_round"] <= max(1, number)][-1]
+
+    def get_configuration_hash(self, number):
+        return self.configuration_hashes[self.get_configuration(number)["activation_round"]]
+
+    def list_validator_keys(self, number):
+        return [item["public_key"] for item in self.get_configuration(number)["validators"]]
+
+    def get_deadline(self, number):
+        genesis = self.configurations[0]
+        return (genesis["start_time_ms"] + number * genesis["round_duration_ms"]) / 1000
+
+    def get_round_at(self, time):
+        return int((time - self.get_deadline(0)) // (self.get_deadline(1) - self.get_deadline(0))) + 1
+
+    def find_bank_id(self, number, key):
+        keys = [bank["public_key"] for bank in self.get_configuration(number)["banks"]]
+        return keys.index(key) if key in keys else None
+
+    def is_signed(self, claim_layout, statement, signature):
+        number, keys = statement["round"], self.list_validator_keys(statement["round"])
+        data = bytes.fromhex(statement["configuration_hash"]) + encode_value("u64", number)
+        data += encode_value(claim_layout, statement["claim"])
+        is_unverified = signature.get("is_unverified")
+        digest = compute_hash(UNVERIFIED_VOTE_DOMAIN if is_unverified else CLAIM_DOMAINS[claim_layout], data)
+        return (
+            statement["configuration_hash"] == self.get_configuration_hash(number)
+            and signature["signer"] < len(keys)
+            and is_valid_signature(keys[signature["signer"]], digest, signature["signature"])
+        )
+
+    def is_certified(self, claim_layout, certificate):
+        signatures = certificate["signatures"]
+        signers = [signature["signer"] for signature in signatures]
+        count = len(self.list_validator_keys(certificate["round"]))
+        return (
+            signers == sorted(set(signers))
+            and len(signers) >= compute_quorum_size(count)
+            and sum(not item.get("is_unverified") for item in signatures) > compute_fault_limit(count)
+            and all(self.is_signed(claim_layout, certificate, item) for item in signatures)
+        )
+
+    def list_header_errors(self, header):
+        """Returns the error codes that the admission rules give for a bank's `header`."""
+        number, (kind, body) = header["round"], header["body"]
+        bank_id = self.find_bank_id(number, header["sender"])
+        errors = {"unknown_bank", "unauthorized"} if bank_id is None else set()
+        if header["chain_id"] != self.configurations[0]["chain_id"]:
+            errors.add("wrong_chain")
+        if kind == "submission":
+            benchmark = self.records[number]["header"]["benchmark"]
+            holdout = benchmark and benchmark["evaluation"][1]
+            expected = benchmark and (
+                benchmark["digest"],
+                holdout and self.hashes[holdout["cutoff_round"]],
+            )
+            if (body["benchmark_digest"], body["cutoff_record_hash"]) != expected:
+                errors.add("wrong_benchmark")
+            if holdout and self.find_admitted_commitment(number, bank_id) != body["commitment"]:
+                errors.add("unregistered_commitment")
+        return errors
+
+    def find_admitted_commitment(self, number, bank_id):
+        benchmark = self.records[number]["header"]["benchmark"]
+        holdout = benchmark and benchmark["evaluation"][1]
+        row = holdout and self.registrations[holdout["cutoff_round"]].get(bank_id)
+        return row["registration"]["commitment"] if row else None
+
+    def check_record(self, number, record):
+        header, entries = record["header"], record["entries"]
+        self.hashes[number] = hash_value(5, "RecordHeader", header)
+        ids = self.ids[number] = [compute_id(entry["header"]) for entry in entries]
+        self.trees[number] = build_merkle_levels(entries)
+        self.entries.update(zip(ids, entries, strict=False))
+        expected = {
+            "round": number,
+            "previous_hash": self.hashes[number - 1],
+            "configuration_hash": self.get_configuration_hash(number),
+            "entry_count": len(entries),
+            "entries_root": self.trees[number][-1][0],
+        }
+        is_linked = expected.items() <= header.items() and ids == sorted(set(ids))
+        self.require("BR-3,BR-7 hash_chain", is_linked, number)
+        groups = defaultdict(list)
+        for transaction_id, entry in zip(ids, entries, strict=False):
+            kind, body = entry["header"]["body"]
+            groups[kind].append((transaction_id, body, entry))
+            if kind in ("submission", "registration"):
+                errors = self.list_header_errors(entry["header"])
+                is_admissible = not errors and entry["header"]["round"] == number
+                self.require("AD-12,LG-11 admissible_entries", is_admissible, transaction_id, errors)
+        self.check_changes(number, header, groups["change"])
+        self.check_rewards(number, header, groups["submission"])
+        self.check_registrations(number, groups["registration"])
+        self.check_benchmark(number, header["benchmark"])
+
+    def check_changes(self, number, header, changes):
+        parent, scheduled_hash = self.get_configuration(number), None
+        operators = {validator["operator_key"] for validator in parent["validators"]}
+        for _, body, entry in sorted(changes, key=lambda c: (hash_value(1, "Change", c[1]["change"]), c[0])):
+            digest, change = hash_value(1, "Change", body["change"]), body["change"]
+            approvers = operators & {
+                item["operator_key"]
+                for item in body["approvals"]
+                if is_valid_signature(item["operator_key"], digest, item["signature"])
+            }
+            is_approved = len(approvers) >= compute_quorum_size(len(operators))
+            is_approved &= change["parent_hash"] == self.get_configuration_hash(number)
+            self.require(
+                "LG-5 approved_changes",
+                is_approved and entry["header"]["sender"] in operators,
+                number,
+            )
+            is_superseded = self.configurations[-1] is not parent
+            self.require("LG-6 competing_changes", entry["outcome"] == ["change", is_superseded], number)
+            if not is_superseded:
+                self.configurations.append(apply_change(parent, change, number))
+                scheduled_hash = hash_value(0, "Configuration", self.configurations[-1])
+                self.configuration_hashes[number + 2] = scheduled_hash
+        is_scheduled = header["scheduled_configuration_hash"] == scheduled_hash
+        self.require("LG-5,LG-7 scheduled_configuration", is_scheduled, number)
+
+    def check_rewards(self, number, header, submissions):
+        configuration, best = self.get_configuration(number), {}
+        rule, banks = configuration["reward_rule"], configuration["banks"]
+        for transaction_id, body, entry in submissions:
+            bank_id = self.find_bank_id(number, entry["header"]["sender"]) or 0
+            merit = compute_merit(rule["metric"], list(body["score"].values()))
+            if bank_id not in best or merit > best[bank_id][0]:
+                best[bank_id] = merit, transaction_id
+        position_count = max(3, -(-sum(bool(bank["public_key"]) for bank in banks) // 10))
+        weights = rule["rank_weights"] or list(range(position_count, 0, -1))
+        balances = self.balances[number] = (self.balances[number - 1] + [0] * len(banks))[: len(banks)]
+        merits, unallocated = [merit for merit, _ in best.values()], rule["reward_pool"]
+        for transaction_id, body, entry in submissions:
+            bank_id = self.find_bank_id(number, entry["header"]["sender"]) or 0
+            (merit, best_id), rank, reward = best[bank_id], None, 0
+            if transaction_id == best_id:
+                rank, tie_count = 1 + sum(other > merit for other in merits), merits.count(merit)
+                tp, tn, fp, fn = body["score"].values()
+                constants = [tp + fn, 0, tn + fp, 0], [0, tn + fp, 0, tp + fn]
+                if all(merit > compute_merit(rule["metric"], score) for score in constants):
+                    weight = sum(weights[rank - 1 :][:tie_count])
+                    reward = rule["reward_pool"] * weight // (sum(weights) * tie_count)
+            expected = ["scored", {"bank": bank_id, "rank": rank, "reward": reward}]
+            self.require("LG-1,LG-2,LG-3 rewards", entry["outcome"] == expected, number, expected)
+            balances[bank_id] += reward
+            unallocated -= reward
+        bitmap = sum(1 << bank_id for bank_id in best).to_bytes(-(-len(banks) // 8), "little")
+        expected = {
+            "metric": rule["metric"],
+            "reward_pool": rule["reward_pool"],
+            "unallocated": unallocated,
+            "balances_hash": hash_value(8, "[u128]", balances),
+            "ranked_banks_hash": hash_value(22, "bytes", bitmap.hex()),
+        }
+        self.require("LG-3,LG-7 balances", expected.items() <= header.items(), number, expected)
+        following = self.get_configuration(number + 1)
+        names = [validator["name"] for validator in following["validators"]]
+
+        def get_sort_key(index):
+            delegated = [m for i, (m, _) in best.items() if following["banks"][i]["delegate"] == names[index]]
+            return not delegated, -max(delegated, default=0), (index - number) % len(names)
+
+        order = sorted(range(len(names)), key=get_sort_key)
+        self.require("LG-4 proposer_order", header["proposer_order"] == order, number, order)
+
+    def check_registrations(self, number, registrations):
+        table = self.registrations[number] = dict(self.registrations[number - 1])
+        for transaction_id, body, entry in sorted(registrations[::-1], key=lambda r: r[1]["sequence_number"]):
+            bank_id = self.find_bank_id(number, entry["header"]["sender"]) or 0
+            table[bank_id] = {
+                "bank": bank_id,
+                "transaction_id": transaction_id,
+                "registration": body,
+            }
+        for transaction_id, _, entry in registrations:
+            bank_id = self.find_bank_id(number, entry["header"]["sender"]) or 0
+            expected = {
+                "bank": bank_id,
+                "is_current": table[bank_id]["transaction_id"] == transaction_id,
+            }
+            self.require("LG-11 registrations", entry["outcome"] == ["registered", expected], transaction_id)
+
+    def check_benchmark(self, number, benchmark):
+        for offset, name in (1, "next_round"), (2, "round_after_next"):
+            # A record cannot know the configuration that its successor schedules.
+            if number > offset:
+                announced = self.records[number - offset]["header"][name]
+                is_announced = benchmark == (announced and announced["scheduled"])
+                self.require("LG-13 announced_benchmark", is_announced, number, name)
+        if benchmark and (holdout := benchmark["evaluation"][1]):
+            rounds = {
+                entry["header"]["body"][0]: entry["header"]["round"]
+                for entry in self.entries.values()
+                if entry["outcome"] == ["curated", 1]
+                and entry["header"]["body"][1]["digest"] == benchmark["digest"]
+                and entry["header"]["round"] < benchmark["first_round"]
+            }
+            is_ordered = rounds.get("announcement") == holdout["cutoff_round"]
+            is_ordered &= holdout["cutoff_round"] + 2 <= rounds.get("release", 0) <= benchmark["first_round"] - 2
+            self.require("LG-12,LG-14 holdout_sequence", is_ordered, number, rounds)
