@@ -50,6 +50,9 @@ An independent, model-run test then had 6 changed rows reported where 55 of 360 
 wider than a run, so it missed the value next to a knot. Values between two thresholds in one code were never drawn. Both are drawn now, and that import is refused with an estimate of 30.
 The table is from before this change.
 
+**Still open.** On 48 further seeds of that test, 2 of 85 accepted imports exceeded the limit, each with 23 changed rows of about 200. One value had 12 or 17 of them, and a fetched benchmark
+does not show how a code's rows divide among its values. `test_accepted_estimate_is_within_the_limit_if_one_value_decides` is expected to fail.
+
 **Tests.** `test_estimate_shows_values_that_share_a_code` and `test_estimate_shows_values_between_two_thresholds_in_one_code`.
 
 **Cost.** It is an estimate, not a bound. A forest whose estimate is between a fifteenth and a tenth needs `--validation`, and some estimates are too high, as the third row shows.

@@ -305,19 +305,32 @@ def test_estimate_shows_values_that_share_a_code(district_count, district_size, 
         assert (actual != expected).sum() <= 1.5 * model.report["changed_row_count"] + 10
 
 
-def test_estimate_shows_values_between_two_thresholds_in_one_code(tmp_path):
-    rng = np.random.default_rng(3)
-    codes = (
-        rng.choice(np.arange(10**6, 10**7, 15), 120, replace=False)[:, None] + range(4)
-    ).ravel()
-    weights = rng.permutation(1 / np.arange(1, len(codes) + 1) ** 0.9)
+def fit_identifier_runs(seed, run_count, run_length, exponent):
+    """Returns a classifier of runs of identifiers with Zipf frequencies, and benchmark rows."""
+    rng = np.random.default_rng(seed)
+    starts = rng.choice(np.arange(10**6, 10**7, 15), run_count, replace=False)
+    codes = (starts[:, None] + np.arange(run_length)).ravel()
+    weights = rng.permutation(1 / np.arange(1, len(codes) + 1) ** exponent)
     indexes = rng.choice(len(codes), 30_000, p=weights / weights.sum())
     rows = pd.DataFrame({"code": codes[indexes], "fee": rng.normal(size=30_000).round(2)})
     rows["fraud"] = (2 * rng.normal(size=len(codes))[indexes] + 0.5 * rows["fee"] > 3).astype(int)
     classifier = lightgbm.LGBMClassifier(n_estimators=60, n_jobs=1, verbose=-1)
-    classifier.fit(*split_labels(rows[:20_000]))
+    return classifier.fit(*split_labels(rows[:20_000])), rows[20_000:]
+
+
+def test_estimate_shows_values_between_two_thresholds_in_one_code(tmp_path):
+    classifier, rows = fit_identifier_runs(3, 120, 4, 0.9)
     with pytest.raises(FidelityError, match="validation"):
-        Model.from_estimator(classifier, create_fetched_benchmark(rows[20_000:], tmp_path))
+        Model.from_estimator(classifier, create_fetched_benchmark(rows, tmp_path))
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the estimate is not a bound")
+def test_accepted_estimate_is_within_the_limit_if_one_value_decides(tmp_path):
+    classifier, rows = fit_identifier_runs(34, 60, 10, 0)
+    fetched = create_fetched_benchmark(rows, tmp_path)
+    actual = Model.from_estimator(classifier, fetched).predict(fetched)
+    expected = classifier.predict(split_labels(rows)[0]).astype(bool)
+    assert 10 * (actual != expected).sum() <= (actual | expected).sum()
 
 
 def test_rare_sentinel_requires_the_missing_value_of_an_onnx_booster(tmp_path):

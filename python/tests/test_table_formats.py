@@ -86,3 +86,10 @@ def test_mixed_decimal_marks_are_refused_beside_a_grouped_amount(tmp_path):
     (tmp_path / "rows.csv").write_text("amount;latitude;fraud\n1.234,5;48.137;1\n0,25;52.520;0\n")
     with pytest.raises(InputError, match="ambiguous"):
         Benchmark.from_rows(tmp_path / "rows.csv", "fraud")
+
+
+@pytest.mark.xfail(strict=True, reason="a new schema cannot tell 1.085 from a grouped integer")
+def test_mixed_decimal_marks_are_refused_beside_a_three_digit_integer(tmp_path):
+    (tmp_path / "rows.csv").write_text("amount;rate;fraud\n0,5;1.085;1\n2;150;0\n3;7.462;0\n")
+    with pytest.raises(InputError, match="ambiguous"):
+        Benchmark.from_rows(tmp_path / "rows.csv", "fraud")
