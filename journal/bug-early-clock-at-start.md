@@ -3,7 +3,7 @@
 **Found by** an independent, model-run test of clocks and platforms.
 
 **Symptom.** Three of four validators started on empty directories, two of them with clocks a year behind. Once those were corrected, all three decided the old rounds again,
-and a saved submission was gone. The tester suspected the same for snapshots of whole disks, and a scenario confirmed it.
+and a saved submission was gone. That test suspected the same for snapshots of whole disks, and a scenario confirmed it.
 
 **Cause.** There were three.
 

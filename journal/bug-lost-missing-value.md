@@ -24,7 +24,7 @@ other categories, which stood for a huge number: 130 of 2,000 later rows changed
 The test is `test_stated_missing_value_applies_to_a_categorical_column`.
 
 An independent, model-run test then found that a new category was missing although the benchmarks had empty cells and no -999: 88 of 324 flagged rows changed, and 27 before. Missing cells in the
-benchmark's column now leave the code unseen (`test_new_category_is_not_missing_if_the_benchmark_has_missing_cells`). Without such cells, a new category there is still read as missing.
+benchmark's column now leave the code unseen (`test_new_category_is_not_missing`). Without such cells, a new category there is still read as missing.
 
 **Not fixed.** A split on a set of categories does not show whether training had missing values. An unnamed sentinel there shares one code with every unseen category, and either reading is
 wrong for the other. It stays unseen, and the report lists it under `unnamed_categories`. `test_unnamed_missing_value_applies_to_a_set_of_categories` is expected to fail.

@@ -11,7 +11,7 @@ That must hold by its own clock and by the clock in each of those answers. The f
 A stored time before the ledger's start, or in the future, is replaced.
 
 **Why it is safe.** R8 exists for records that a validator stored and then lost. No record of round s exists before its deadline, so a directory that is older has lost none from s on, and it holds all before s.
-The tester's simpler proposal, f + 1 answers of the previous validators, is not safe: they may have missed s, after which the new ones reported it and lost their disks.
+That test's simpler proposal, f + 1 answers of the previous validators, is not safe: they may have missed s, after which the new ones reported it and lost their disks.
 `new_validators_that_lose_their_first_record_do_not_decide_it_again` covers that, also with early clocks.
 
 To pass wrongly, f + 1 new validators must lose their disks, start with clocks between the ledger's start and that deadline, and restart after the correction, while a quorum of their predecessors runs and lacks record s. R9 then still applies.

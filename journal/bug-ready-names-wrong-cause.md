@@ -8,4 +8,4 @@
 
 **Fix.** Both causes come first. The hung write is logged whenever it begins, and the stop at each start. It has no cost.
 
-**Test.** The test of a disputed proof in the node's `tests/faults.rs` now restarts the validator. Only the tester's script covers the hung write.
+**Test.** The test of a disputed proof in the node's `tests/faults.rs` now restarts the validator. Only that test's script covers the hung write.

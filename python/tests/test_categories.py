@@ -235,14 +235,25 @@ def test_unnamed_missing_value_applies_to_a_set_of_categories():
     assert (model.predict(Benchmark.from_rows(rows, schema_from=benchmark)) == rows["fraud"]).all()
 
 
-def test_new_category_is_not_missing_if_the_benchmark_has_missing_cells():
+@pytest.mark.parametrize(
+    "has_missing_cells",
+    [
+        True,
+        pytest.param(
+            False,
+            marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="one shared code"),
+        ),
+    ],
+)
+def test_new_category_is_not_missing(has_missing_cells):
     grades = np.tile([np.nan, 1, 2, 3, 4, 5], 300)
     features = pd.DataFrame({"amount": np.arange(len(grades)) // 6 % 10, "grade": grades})
     labels = (grades >= 4) | np.isnan(grades) & (features["amount"] > 7) | (grades == 2)
     matrix = xgboost.DMatrix(features.fillna(-999), labels, missing=-999)
     booster = xgboost.train({"objective": "binary:logistic", "nthread": 1}, matrix, 20)
     rows = features.assign(fraud=labels)
-    benchmark = Benchmark.from_rows(rows, "fraud", categorical_columns=["grade"])
+    public_rows = rows if has_missing_cells else rows.dropna()
+    benchmark = Benchmark.from_rows(public_rows, "fraud", categorical_columns=["grade"])
     model = Model.from_estimator(booster, benchmark, missing_value=-999)
     later = Benchmark.from_rows(rows.replace({"grade": {5: 6}}), schema_from=benchmark)
     assert (model.predict(later) == labels).all()

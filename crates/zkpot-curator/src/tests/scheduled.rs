@@ -260,3 +260,30 @@ fn accepts_new_rows_of_any_cardinality() {
         }
     }
 }
+
+/// A known issue: duplicates of an oversampled benchmark raise the share that chance could explain.
+#[test]
+#[should_panic(expected = "the known frauds are accepted")]
+fn refuses_a_twelfth_of_the_frauds_of_an_unevenly_oversampled_benchmark() {
+    let [frauds, new_frauds] = [0, 1].map(|seed| generate_rows(seed, 120, 8000));
+    let [negatives, new_negatives] = [2, 3].map(|seed| generate_rows(seed, 2000, 8000));
+    let mut rng = StdRng::seed_from_u64(4);
+    let drawn = Vec::from_iter((0..600).map(|_| frauds[rng.random_range(0..frauds.len())]));
+    let holdout =
+        build_labelled_benchmark(&[&drawn[..10], &new_frauds[10..]].concat(), &new_negatives);
+    let refusal = find_refusal(&holdout, &[build_labelled_benchmark(&drawn, &negatives)]);
+    assert!(refusal.is_some(), "the known frauds are accepted");
+}
+
+/// A known issue: these rows cannot be told from copies.
+#[test]
+#[should_panic(expected = "the new frauds are refused")]
+fn accepts_new_frauds_that_recur_exactly_and_resemble_no_other() {
+    let patterns = generate_rows(0, 100, 8000);
+    let [holdout, benchmark] = [1, 2].map(|seed| {
+        let mut rng = StdRng::seed_from_u64(seed);
+        let frauds = Vec::from_iter((0..200).map(|_| patterns[rng.random_range(0..100)]));
+        build_labelled_benchmark(&frauds, &generate_rows(seed, 2000, 8000))
+    });
+    assert!(find_refusal(&holdout, &[benchmark]).is_none(), "the new frauds are refused");
+}

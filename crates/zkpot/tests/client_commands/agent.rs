@@ -189,12 +189,37 @@ fn registers_again_after_another_process_has_replaced_its_registration() {
     assert_eq!(result["status"], "refused");
 }
 
-#[test]
-fn submits_while_its_standard_error_is_blocked() {
-    let (cluster, (_reader, mut writer)) = (Cluster::start(), UnixStream::pair().unwrap());
+/// Returns the reader and the writer of a socket whose buffer is full.
+fn create_full_socket() -> (UnixStream, UnixStream) {
+    let (reader, mut writer) = UnixStream::pair().unwrap();
     writer.set_nonblocking(true).unwrap();
     while writer.write(&[b'\n'; 4096]).is_ok() {}
     writer.set_nonblocking(false).unwrap();
+    (reader, writer)
+}
+
+/// A known issue: the agent waits until its event is written.
+#[test]
+#[should_panic(expected = "the agent has stopped submitting")]
+fn submits_while_its_standard_output_is_blocked() {
+    let (cluster, (_reader, writer)) = (Cluster::start(), create_full_socket());
+    let arguments = format!("--json agent {} --model model-0", select_bank(0));
+    let mut agent = Command::new(PROGRAM)
+        .args(arguments.split_whitespace())
+        .current_dir(cluster.get_path(""))
+        .stdout(OwnedFd::from(writer))
+        .spawn()
+        .unwrap();
+    let first_round = cluster.get_open_round() + 1;
+    let records = [0, 1, 2].map(|offset| cluster.read_record(first_round + offset));
+    agent.kill().and_then(|()| agent.wait()).unwrap();
+    let has_entry = |record: &Value| !record["entries"].as_array().unwrap().is_empty();
+    assert!(records.iter().all(has_entry), "the agent has stopped submitting");
+}
+
+#[test]
+fn submits_while_its_standard_error_is_blocked() {
+    let (cluster, (_reader, writer)) = (Cluster::start(), create_full_socket());
     let arguments = format!("--json agent {} --model model-0", select_bank(0));
     let mut agent = Command::new(PROGRAM)
         .args(arguments.split_whitespace())
