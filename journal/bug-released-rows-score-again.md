@@ -62,6 +62,9 @@ Three more tests of `tests/scheduled.rs`, of oversampling, of one fraud from eac
 on an old ledger. Each round needs a few more reads of a quorum, and a holdout's hashes are now written before its upload. Each `benchmark release` of a holdout downloads
 every benchmark, and keeps a copy in `released/` of a writable state directory. `history/` gains `scan-progress`. A benchmark with over 5% duplicates is searched for neighbours, which was not timed on a large one.
 
+**Recurring payments.** A model-run test of the neighbour rule found that it refused a new month in which 15% of the legitimate rows were monthly payments. A fifth of the majority label's duplicates now counts as chance
+without neighbours, so up to 41% of that label's rows can be known if the benchmark has that many duplicates. The limit of the minority label is unchanged. `accepts_a_month_with_recurring_legitimate_payments` fails without that.
+
 **What remains.** Rows that were edited are recognized only statistically. A scheduled holdout can have as many known rows as chance could explain, which is 11% of the distinct frauds of an unevenly oversampled benchmark, and more if its columns have few values.
 New rows are refused if many distinct ones recur exactly and resemble no other row, because copies look the same.
 After `genesis restore`, only the state directory knows the old chain's rows.

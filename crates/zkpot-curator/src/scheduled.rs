@@ -21,6 +21,8 @@ use crate::share::Share;
 const MAX_KNOWN_FRACTION: f64 = 0.01;
 /// The share of a label's duplicates that counts as chance without other evidence.
 const MAX_UNEXPLAINED_CHANCE: f64 = 0.05;
+/// The same for the majority label's own rows, among which are recurring payments.
+const MAX_RECURRING_CHANCE: f64 = 0.2;
 /// A benchmark's labels may be inverted if this share of its distinct rows has the minority label.
 const MIN_INVERTED_FRACTION: f64 = 0.25;
 /// Matches are summed over the benchmarks whose majority label has at most each of these shares of
@@ -195,6 +197,10 @@ impl<'a> KnownRows<'a> {
         let majority_fraction =
             duplicates[1 - minority_index].get_fraction().min(majority_chance.get_fraction());
         let mut distinct_chances = [majority_chance; 2];
+        distinct_chances[1 - minority_index] =
+            limit_chance(1 - minority_index, MAX_RECURRING_CHANCE, |density| {
+                density.neighbor_fraction
+            });
         distinct_chances[minority_index] =
             limit_chance(minority_index, majority_fraction, |density| density.recombination_chance);
         // If the labels are right after all, the benchmark shows how often one label matches the other.

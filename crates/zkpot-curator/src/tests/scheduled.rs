@@ -287,3 +287,16 @@ fn accepts_new_frauds_that_recur_exactly_and_resemble_no_other() {
     });
     assert!(find_refusal(&holdout, &[benchmark]).is_none(), "the new frauds are refused");
 }
+
+#[test]
+fn accepts_a_month_with_recurring_legitimate_payments() {
+    for recurring_count in [300, 600] {
+        let payments = generate_rows(0, recurring_count, 8000);
+        let generate_month =
+            |seed| [payments.clone(), generate_rows(seed, 2000 - recurring_count, 8000)].concat();
+        let months = [1, 2, 3, 4].map(generate_month).concat();
+        let benchmark = build_labelled_benchmark(&generate_rows(5, 160, 8000), &months);
+        let holdout = build_labelled_benchmark(&generate_rows(6, 40, 8000), &generate_month(7));
+        assert_eq!(find_refusal(&holdout, &[benchmark]), None, "{recurring_count} payments");
+    }
+}
