@@ -40,3 +40,6 @@ Asking 2f + 1 validators would outvote the Byzantine ones of the last case. But 
 
 For the other cases, a longer wait only moves the limit of 10 minutes. An unlimited one makes every such reboot or pause need operators. What could tell the runs apart is a counter that no snapshot includes, such as a TPM's,
 which not every machine has. `a_quorum_on_undetected_snapshots_does_not_decide_a_round_again` is expected to fail.
+
+**Open: a cost of that mark.** A model-run test upgraded seven validators of release 0.2 at once, two of them on empty directories. An empty validator answers nobody, so the others never have all answers, and all wait for
+confirmations. The rule stays, because the bug that it closes loses a round. `tests/known_bugs/operator/two_empty_disks_block_upgrade.py` is expected to fail.

@@ -39,3 +39,6 @@ so such a frame is now skipped by its length if correcting that byte makes every
 **Limits.** If the index is lost before the first start of this release, or together with its copy, the peers supply the untagged values after wide damage. No replay can do that safely: a log whose damage
 ends inside a proof that consists of frames has the same bytes as one in which those frames are genuine. In that state a proof could still pass for a frame if its bank has predicted the fault's offset:
 of a pruning that was interrupted between two steps before `packs/pruning` was lost too, or of damage to both a frame's length and one of its items' lengths.
+
+**Open: the copy's binding.** A model-run test found that one flipped bit in the last 256 bytes of the old log makes the copy count as another log's. With wide damage and a lost index as well, a lone validator
+served none of its records. No fix was tried. `tests/known_bugs/operator/tail_damage_voids_index_copy.py` is expected to fail.
