@@ -28,3 +28,6 @@ benchmark's column now leave the code unseen (`test_new_category_is_not_missing_
 
 **Not fixed.** A split on a set of categories does not show whether training had missing values. An unnamed sentinel there shares one code with every unseen category, and either reading is
 wrong for the other. It stays unseen, and the report lists it under `unnamed_categories`. `test_unnamed_missing_value_applies_to_a_set_of_categories` is expected to fail.
+
+An independent, model-run test showed the other side of the shared code under thresholds. One empty cell in the import's benchmark leaves a later -999 unseen: 110 of 354 flagged rows changed.
+A benchmark does not show how later rows write a missing value. `test_unnamed_missing_value_applies_if_the_benchmark_has_one_missing_cell` is expected to fail.

@@ -36,6 +36,20 @@ and a formatted numeral matches its plain one. Polars' hexadecimal part names we
 | CatBoost's `2,500.00` was refused. | The second fix tried separators only without trailing zeros. | It tries both together. | `test_hash_of_a_grouped_number_with_trailing_zeros_is_found` |
 | A file with an unnamed column was refused if a cell had the label's name. | The third fix took the header for a title. | A record of the same width is the header if it lacks only leading names, or has two classes below the name. | `cell_with_the_label_name_does_not_hide_a_header_with_unnamed_columns` |
 | One cell `1` made a column of `1.085` read as 1085. | Any integer counted as a sign of grouping. | It does not if the schema makes the thousands outliers, or, for a new schema, if the integers are few and short. | `integer_does_not_show_that_a_point_groups_thousands` |
+| The Parquet text `5,000` became a schema's category 5, in 249 of 1,000 rows. | The fix for `1,500` tried a decimal comma for every unnamed number. | It must give a fraction, or the schema must have a fraction and only numbers below 100. | `test_thousands_of_a_data_frame_do_not_match_units` |
+| With a schema, `1.085` was still read as 1085 if 97% of the cells were `1`. | The outliers had to be over 5% of the cells. | That share is not needed if the integers have under three digits. | `test_rare_rate_with_a_point_is_refused_in_a_decimal_comma_file` |
 
 A new schema from a file whose column has only grouped numbers needs `--decimal-mark`, and one from Parquet text such as `1 234` has another digest.
 A new schema still reads `1.085` beside `150` in a decimal-comma file as 1085, because grouped integers look the same.
+A decimal-comma file with integers below 100 and a rare real `1.200` needs `--decimal-mark` if the schema has that value as an outlier.
+
+**Still open.** Parquet text does not show its decimal mark. A fix needs evidence from the whole column, or a schema that keeps both readings; neither was attempted.
+An independent, model-run test found the first case. Each test is expected to fail.
+
+| Case | Test |
+| --- | --- |
+| A schema from the text `1,500` does not match a later number 1.5: 613 of 900 cells were unseen, and reported as such. | `test_schema_of_ambiguous_texts_matches_later_numbers` |
+| New schemas from the text `1,205` and from its CSV file have different digests. | `test_csv_and_data_frame_give_one_schema_for_a_grouped_number` |
+| The text `1,000` with a decimal comma does not match the 1 of a schema of integers. | `test_text_with_an_ambiguous_comma_matches_its_decimal_comma_file` |
+
+The thousands `5,000` still match 5 in a schema of small fractions, and `1,500` matches 1.5 in any schema that lacks 1500.

@@ -33,6 +33,9 @@ A loaded file is never rewritten. The test is
 registered file. Only a seed that no bank has been given, and that came from no file, is now replaced in files. Another program may still have registered it, so the old model is first written
 to `PATH.replaced-N`. The tests are the one above and `test_registered_file_keeps_its_seed_in_a_call_on_another_bank`.
 
+An independent, model-run test then shared one saved `Model` between two threads. Both chose the same free backup path, and one got `InputError` in 18 to 20 of 20 pairs. A write that finds its path
+taken now tries the next one, so simultaneous calls can leave several equal backups. The test is `test_threads_share_a_saved_model_whose_seed_is_replaced`.
+
 **A saved copy was reported as refused.** An independent, model-run test repeated `zkpot submit` in an outage, after the copy had been saved. The copy was looked up only after
 `unregistered_commitment`. Any failure now first looks for a sent copy in the round. The test is `the_receipt_of_a_copy_with_another_seed_answers_a_repeated_call_in_an_outage`.
 

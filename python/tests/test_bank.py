@@ -86,6 +86,18 @@ def test_registered_file_keeps_its_seed_in_a_call_on_another_bank(devnet, benchm
     assert [path.read_bytes() for path in paths] == [expected, expected]
 
 
+def test_threads_share_a_saved_model_whose_seed_is_replaced(devnet, benchmark, tmp_path):
+    bank, first = devnet.open_bank(), create_model(benchmark)
+    bank.register(first)
+    first.save(tmp_path / "first.zkm")
+    for index in range(5):
+        model, path = create_model(benchmark), tmp_path / f"model-{index}.zkm"
+        model.save(path)
+        with ThreadPoolExecutor(4) as executor:
+            list(executor.map(bank.register, [model] * 4))
+        assert path.read_bytes() == (tmp_path / "first.zkm").read_bytes()
+
+
 @pytest.mark.parametrize("operation", [Bank.submit, Bank.register])
 def test_threads_send_one_transaction_for_one_model(devnet, benchmark, operation):
     bank, models = devnet.open_bank(), [create_model(benchmark) for _ in range(8)]

@@ -226,6 +226,18 @@ def test_stated_missing_value_applies_to_a_categorical_column(is_named):
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="it shares unseen categories' code")
+def test_unnamed_missing_value_applies_if_the_benchmark_has_one_missing_cell():
+    rows = pd.DataFrame({"grade": np.tile([-999.0, 1, 2, 3, 4], 300), "fee": 0.5})
+    rows["fraud"] = (rows["grade"] >= 3).astype(int)
+    matrix = xgboost.DMatrix(*split_labels(rows), missing=-999)
+    booster = xgboost.train({"objective": "binary:logistic", "nthread": 1}, matrix, 20)
+    public_rows = rows.drop(rows.index[5::5]).replace({"grade": {-999: np.nan}})
+    benchmark = Benchmark.from_rows(public_rows, "fraud", categorical_columns=["grade"])
+    model = Model.from_estimator(booster, benchmark, missing_value=-999)
+    assert (model.predict(Benchmark.from_rows(rows, schema_from=benchmark)) == rows["fraud"]).all()
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it shares unseen categories' code")
 def test_unnamed_missing_value_applies_to_a_set_of_categories():
     rows = generate_coded_rows([-999, 0, 1, 2]).astype({"code": int})
     options = {"missing": -999, "feature_types": ["q", "c"]}

@@ -28,11 +28,44 @@ def test_category_like_a_grouped_number_matches_its_own_text(category, schema_na
     assert (Model.from_estimator(classifier, benchmark).predict(benchmark) == rows["fraud"]).all()
     assert Benchmark.from_rows(rows, schema_from=benchmark).digest == benchmark.digest
     frame_benchmark = Benchmark.from_rows(rows, "fraud", categorical_columns=["rule"])
-    # Only a CSV file shows that the comma of 1,205 is no decimal mark.
-    assert (frame_benchmark.digest == benchmark.digest) == (category != "1,205")
     actual = Benchmark.from_rows(tmp_path / "rows.csv", schema_from=frame_benchmark)
     assert actual.digest == frame_benchmark.digest
     assert schema_name in benchmark.categories["rule"]
+
+
+@pytest.mark.parametrize(
+    "category",
+    [
+        "101,205",
+        "+1 242",
+        "1 234",
+        "1'000",
+        pytest.param(
+            "1,205",
+            marks=pytest.mark.xfail(
+                strict=True, raises=AssertionError, reason="a data frame has no decimal mark"
+            ),
+        ),
+    ],
+)
+def test_csv_and_data_frame_give_one_schema_for_a_grouped_number(category, tmp_path):
+    rows = pd.DataFrame({"rule": pd.Categorical([category, "101", "205"] * 200)})
+    rows["fraud"] = (rows["rule"] == category).astype(int)
+    rows.to_csv(tmp_path / "rows.csv", index=False)
+    expected = Benchmark.from_rows(tmp_path / "rows.csv", "fraud", categorical_columns=["rule"])
+    actual = Benchmark.from_rows(rows, "fraud", categorical_columns=["rule"])
+    assert actual.digest == expected.digest
+
+
+@pytest.mark.parametrize("categories", [["1", "2", "5"], ["0.5", "1", "5", "500"]])
+def test_thousands_of_a_data_frame_do_not_match_units(categories, tmp_path):
+    rows = pd.DataFrame({"quantity": [*categories, "1,000", "5,000"] * 20})
+    rows["fraud"] = rows.index % 2
+    rows.to_csv(tmp_path / "rows.csv", index=False)
+    named_rows = rows[rows["quantity"].isin(categories)]
+    benchmark = Benchmark.from_rows(named_rows, "fraud", categorical_columns=["quantity"])
+    expected = Benchmark.from_rows(tmp_path / "rows.csv", schema_from=benchmark)
+    assert Benchmark.from_rows(rows, schema_from=benchmark).digest == expected.digest
 
 
 def write_decimal_comma_rows(categories, directory):
@@ -50,11 +83,43 @@ def test_text_of_a_decimal_comma_file_matches_its_number(categories, tmp_path):
     assert (Model.from_estimator(classifier, benchmark).predict(benchmark) == rows["fraud"]).all()
 
 
-def test_text_with_an_ambiguous_comma_matches_its_decimal_comma_file(tmp_path):
-    rows, csv_benchmark = write_decimal_comma_rows(["1,500", "2,250", "3,125"], tmp_path)
+@pytest.mark.parametrize(
+    "categories",
+    [
+        ["1,500", "2,250", "3,125"],
+        ["1,000", "1,500", "2,000"],
+        ["1,500", "250,125"],
+        pytest.param(
+            ["1,000", "2,000", "3,000"],
+            marks=pytest.mark.xfail(
+                strict=True, raises=AssertionError, reason="the texts are read as thousands"
+            ),
+        ),
+    ],
+)
+def test_text_with_an_ambiguous_comma_matches_its_decimal_comma_file(categories, tmp_path):
+    rows, csv_benchmark = write_decimal_comma_rows(categories, tmp_path)
     benchmark = Benchmark.from_rows(rows, "fraud", categorical_columns=["tier"])
     for other_rows, expected in [(tmp_path / "rows.csv", benchmark), (rows, csv_benchmark)]:
         assert Benchmark.from_rows(other_rows, schema_from=expected).digest == expected.digest
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the text 1,500 does not match 1.5")
+def test_schema_of_ambiguous_texts_matches_later_numbers(tmp_path):
+    rows, _ = write_decimal_comma_rows(["0,750", "1,500", "2,250"], tmp_path)
+    benchmark = Benchmark.from_rows(rows, "fraud", categorical_columns=["tier"])
+    rows["tier"] = rows["tier"].str.replace(",", ".").astype(float)
+    rows.to_csv(tmp_path / "later.csv", sep=";", decimal=",", index=False)
+    actual = Benchmark.from_rows(tmp_path / "later.csv", schema_from=benchmark)
+    assert actual.digest == benchmark.digest
+
+
+def test_rare_rate_with_a_point_is_refused_in_a_decimal_comma_file(tmp_path):
+    rows = pd.DataFrame({"amount": 0.5, "rate": ["1.085"] + ["1"] * 99, "fraud": [0, 1] * 50})
+    rows.to_csv(tmp_path / "rows.csv", sep=";", decimal=",", index=False)
+    benchmark = Benchmark.from_rows(rows.astype({"rate": float}), "fraud")
+    with pytest.raises(InputError, match="ambiguous"):
+        Benchmark.from_rows(tmp_path / "rows.csv", schema_from=benchmark)
 
 
 def test_hash_of_a_grouped_number_with_trailing_zeros_is_found():

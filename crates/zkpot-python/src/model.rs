@@ -8,7 +8,7 @@ use pyo3::prelude::*;
 use zkpot_bank::creation::{CreationError, ModelInputs, ModelReport, NewModel};
 use zkpot_bank::{Passphrase, have_equal_parameters, read_model_file_with_keyring};
 use zkpot_client::prepare_output_path;
-use zkpot_files::{FileError, FileFormat, IfExists, describe_io};
+use zkpot_files::{FileError, FileErrorKind, FileFormat, IfExists, describe_io};
 use zkpot_train::{ImportOptions, ModelFile, import_model};
 
 use crate::benchmark::Benchmark;
@@ -68,9 +68,15 @@ impl CreatedFile {
 
     /// Writes `model` to the first free path among `PATH.replaced-1`, `PATH.replaced-2` and so on.
     fn write_backup(&self, model: &ModelFile) -> Result<(), FileError> {
-        let mut paths = (1u64..).map(|n| self.path.with_added_extension(format!("replaced-{n}")));
-        let path = paths.find(|path| !path.exists()).expect("the range is unbounded");
-        Self { path, ..self.clone() }.write_model(model, IfExists::Fail)
+        (1u64..)
+            .map(|n| self.path.with_added_extension(format!("replaced-{n}")))
+            .filter(|path| !path.exists())
+            .map(|path| Self { path, ..self.clone() }.write_model(model, IfExists::Fail))
+            // Another thread or process may create the path after the check.
+            .find(|result| {
+                !matches!(result, Err(FileError { kind: FileErrorKind::AlreadyExists, .. }))
+            })
+            .expect("the range is unbounded")
     }
 
     /// Returns whether the file still holds `model`, and is encrypted as it was.

@@ -115,7 +115,9 @@ impl CategoryIndex {
         let is_named = |numeral: &String| matcher.find_index(numeral).is_some();
         let is_numeral = |category: &Category| format_numeral(&category.name).is_some();
         if numerals.is_empty()
-            || self.is_comma_ambiguous && cell.contains(',') && !numerals.iter().any(is_named)
+            || self.is_comma_ambiguous
+                && !numerals.iter().any(is_named)
+                && may_have_decimal_comma(cell, &self.categories[..*named_count])
         {
             numerals = list_numerals(cell, &DecimalMark::ALL);
             numerals.retain(is_named);
@@ -162,6 +164,19 @@ impl CategoryIndex {
             names: entries.into_iter().map(|(_, category)| category.name).collect(),
         }
     }
+}
+
+/// Returns whether `cell` is a fraction with a decimal comma. An integer such as `5,000` qualifies
+/// only if `named_categories` have a fraction, and no number of three digits.
+fn may_have_decimal_comma(cell: &str, named_categories: &[Category]) -> bool {
+    let is_fraction = |value: f64| value.fract() != 0.0;
+    let numerals = list_numerals(cell, &[DecimalMark::Comma]);
+    let mut named_values =
+        named_categories.iter().filter_map(|category| category.name.parse::<f64>().ok());
+    cell.contains(',')
+        && (numerals.iter().any(|numeral| numeral.parse().is_ok_and(is_fraction))
+            || named_values.clone().any(is_fraction)
+                && named_values.all(|value| value.abs() < 100.0))
 }
 
 /// Gives the categories plain numerals, if one of `decimal_marks` makes all of them numbers.

@@ -180,13 +180,14 @@ impl Sample {
             }
             let integers = other_cells.iter().map(|cell| cell.parse::<i16>().ok());
             let Some(integers) = integers.collect::<Option<Vec<_>>>() else { return false };
+            let has_short_integers = integers.iter().all(|integer| integer.unsigned_abs() < 100);
             let Some(feature) = schema.map(|schema| &schema.get_columns()[index]) else {
-                return integers.len() < ambiguous_cells.len()
-                    && integers.iter().all(|integer| integer.unsigned_abs() < 100);
+                return integers.len() < ambiguous_cells.len() && has_short_integers;
             };
             let values = ambiguous_cells.iter().filter_map(|cell| parse_feature(cell, mark).ok());
             let outlier_count = values.filter(|&value| is_outlier(feature, value)).count();
-            outlier_count * CELLS_PER_OUTLIER > ambiguous_cells.len() + integers.len()
+            let cell_count = ambiguous_cells.len() + integers.len();
+            (has_short_integers || outlier_count * CELLS_PER_OUTLIER > cell_count)
                 && 2 * outlier_count > ambiguous_cells.len()
         };
         let choose_mark = |(index, &column): (usize, &usize)| {
