@@ -30,4 +30,4 @@ benchmark's column now leave the code unseen (`test_new_category_is_not_missing_
 wrong for the other. It stays unseen, and the report lists it under `unnamed_categories`. `test_unnamed_missing_value_applies_to_a_set_of_categories` is expected to fail.
 
 An independent, model-run test showed the other side of the shared code under thresholds. One empty cell in the import's benchmark leaves a later -999 unseen: 110 of 354 flagged rows changed.
-A benchmark does not show how later rows write a missing value. `test_unnamed_missing_value_applies_if_the_benchmark_has_one_missing_cell` is expected to fail.
+A benchmark does not show how later rows write a missing value. `test_unnamed_missing_value_applies_to_thresholds` is expected to fail with one such cell.

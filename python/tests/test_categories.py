@@ -225,13 +225,22 @@ def test_stated_missing_value_applies_to_a_categorical_column(is_named):
     assert (actual == (booster.predict(matrix) > 0.5)).all()
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it shares unseen categories' code")
-def test_unnamed_missing_value_applies_if_the_benchmark_has_one_missing_cell():
-    rows = pd.DataFrame({"grade": np.tile([-999.0, 1, 2, 3, 4], 300), "fee": 0.5})
-    rows["fraud"] = (rows["grade"] >= 3).astype(int)
+@pytest.mark.parametrize(
+    "missing_cell_count",
+    [
+        0,
+        pytest.param(
+            1, marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="one shared code")
+        ),
+    ],
+)
+def test_unnamed_missing_value_applies_to_thresholds(missing_cell_count):
+    grades, amounts = np.tile([-999.0, 1, 2, 3, 4, 5], 300), np.arange(1800) // 6 % 10
+    labels = (grades >= 4) | (grades == -999) & (amounts > 7) | (grades == 2)
+    rows = pd.DataFrame({"amount": amounts, "grade": grades, "fraud": labels})
     matrix = xgboost.DMatrix(*split_labels(rows), missing=-999)
     booster = xgboost.train({"objective": "binary:logistic", "nthread": 1}, matrix, 20)
-    public_rows = rows.drop(rows.index[5::5]).replace({"grade": {-999: np.nan}})
+    public_rows = rows.drop(rows.index[grades == -999][missing_cell_count:]).replace(-999, np.nan)
     benchmark = Benchmark.from_rows(public_rows, "fraud", categorical_columns=["grade"])
     model = Model.from_estimator(booster, benchmark, missing_value=-999)
     assert (model.predict(Benchmark.from_rows(rows, schema_from=benchmark)) == rows["fraud"]).all()
