@@ -23,3 +23,5 @@ for each peer: 36 chunks' time for a file of 7 from 30 peers, and 129 for one of
 the first chunk arrives. `trials_cost_one_chunk_for_each_peer_over_a_shared_link_of_any_rate` shows it.
 
 The archive's requests had the same fault: a reply was given up after 10 s although it was arriving. Such a reply now has 120 s, by which a faulty peer can delay a read that the others cannot serve.
+
+**Still open.** A model-run review found that the bound of one chunk for each peer is 37 chunk times for 7 chunks, where the earlier test allowed 14. That test is an expected failure again.

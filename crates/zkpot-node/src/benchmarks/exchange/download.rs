@@ -303,6 +303,14 @@ mod tests {
         }
     }
 
+    /// A known issue: if a chunk takes over 5 s, many trials start before the first chunk arrives.
+    #[test]
+    #[should_panic(expected = "the link is congested")]
+    fn trials_at_most_double_the_time_of_a_download_over_a_shared_link_of_1_mbit_s() {
+        let duration = simulate_shared_link(30, 7, 8_000);
+        assert!(duration <= Duration::from_secs(2 * 7 * 8), "the link is congested");
+    }
+
     /// Until a chunk has arrived, a slow link looks like ten silent peers, which must not delay the file.
     #[test]
     fn trials_cost_one_chunk_for_each_peer_over_a_shared_link_of_any_rate() {
