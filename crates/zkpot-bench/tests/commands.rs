@@ -17,14 +17,34 @@ fn run_command(arguments: &[&str], cache_directory: &Path) -> (bool, Value) {
     (output.status.success(), serde_json::from_slice(&output.stdout).unwrap())
 }
 
+/// Checks that `trace` has the time of the notice that preceded each vote for an honest submission.
+fn check_notice_times(trace: &str) {
+    let lines = trace.lines().map(|line| serde_json::from_str::<Value>(line).unwrap());
+    let mut vote_count = 0;
+    for line in lines.filter(|line| line["kind"] == "honest") {
+        for attempt in line["attempts"].as_array().unwrap() {
+            if attempt["vote_ms"].is_f64() {
+                let validator = attempt["validator"].as_u64().unwrap() as usize;
+                let notice_ms = line["notice_ms"][validator].as_f64().unwrap();
+                let times_ms =
+                    line["start_ms"].as_f64().unwrap()..=line["end_ms"].as_f64().unwrap();
+                assert!(times_ms.contains(&notice_ms), "{line}");
+                vote_count += 1;
+            }
+        }
+    }
+    assert!(vote_count > 0);
+}
+
 #[test]
 fn runs_a_workload_and_finds_a_forgery_planted_in_its_history() {
     let directory = tempfile::tempdir().unwrap();
     let workload = concat!(env!("CARGO_MANIFEST_DIR"), "/../../workloads/smoke.toml");
     let path = directory.path().join("history.json");
     let path = path.to_str().unwrap();
-    let (is_success, summary) =
-        run_command(&["run", workload, "--history", path], directory.path());
+    let trace_path = directory.path().join("trace.jsonl");
+    let arguments = ["run", workload, "--history", path, "--trace", trace_path.to_str().unwrap()];
+    let (is_success, summary) = run_command(&arguments, directory.path());
     assert!(is_success && summary["violations"] == json!([]), "{summary:#}");
     assert_eq!(summary["on_time_count"], 63);
     assert!(summary["receipt_ms"]["p99"].is_f64() && summary["finality_ms"]["max"].is_f64());
@@ -33,6 +53,7 @@ fn runs_a_workload_and_finds_a_forgery_planted_in_its_history() {
         assert!(summary["refusals"][code].is_u64(), "no {code} in {summary:#}");
     }
     assert!(run_command(&["check", path], directory.path()).0);
+    check_notice_times(&std::fs::read_to_string(trace_path).unwrap());
 
     let mut file: Value = serde_json::from_slice(&std::fs::read(path).unwrap()).unwrap();
     for submission in file["history"]["submissions"].as_array_mut().unwrap() {

@@ -3,8 +3,8 @@
 use std::collections::BTreeMap;
 use std::io;
 use std::pin::Pin;
-use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::{Arc, Mutex};
 use std::task::{Context, Poll, ready};
 
 use futures::FutureExt;
@@ -17,6 +17,7 @@ use zkpot_ledger::{PublicKey, Validator};
 
 use super::peer_link::{CHUNK_LENGTH, SEGMENT_LENGTH};
 use super::transmitter::Transmitter;
+use crate::clock::get_time_us;
 
 /// What all banks of one load generator share.
 #[derive(Debug, Default)]
@@ -58,12 +59,29 @@ impl ByteCounter {
     }
 }
 
+/// When a client first wrote to a socket of each validator. The simulated delay has passed by then, so
+/// the first write of a submission is when its notice is handed to the kernel.
+#[derive(Clone, Debug, Default)]
+pub struct WriteTimes(Arc<Mutex<BTreeMap<PublicKey, u64>>>);
+
+impl WriteTimes {
+    /// Returns the Unix times in microseconds, and resets them.
+    pub fn take_times(&self) -> BTreeMap<PublicKey, u64> {
+        std::mem::take(&mut self.0.lock().expect("no holder panics"))
+    }
+
+    fn record_write(&self, validator: PublicKey) {
+        self.0.lock().expect("no holder panics").entry(validator).or_insert_with(get_time_us);
+    }
+}
+
 /// Meters the connections of `connector`.
 #[derive(Debug)]
 pub struct MeteredLink<C> {
     pub connector: C,
     pub links: Arc<SharedLinks>,
     pub counter: ByteCounter,
+    pub write_times: WriteTimes,
 }
 
 impl<C: Connector> Connector for MeteredLink<C> {
@@ -76,8 +94,14 @@ impl<C: Connector> Connector for MeteredLink<C> {
             let result = self.connector.connect(validator, address).await;
             let stream = result.inspect_err(|error| self.links.record_connect_error(error))?;
             let transmitter = self.links.transmitters.get(&validator.public_key).cloned();
-            let counter = self.counter.clone();
-            Ok(Box::new(MeteredStream { stream, counter, transmitter, timer: None }) as _)
+            Ok(Box::new(MeteredStream {
+                stream,
+                validator: validator.public_key,
+                counter: self.counter.clone(),
+                write_times: self.write_times.clone(),
+                transmitter,
+                timer: None,
+            }) as _)
         })
     }
 }
@@ -86,9 +110,17 @@ impl<C: Connector> Connector for MeteredLink<C> {
 /// the link fairly, and one that carries only single segments never waits, as with `fq_codel`.
 struct MeteredStream {
     stream: Box<dyn ByteStream>,
+    validator: PublicKey,
     counter: ByteCounter,
+    write_times: WriteTimes,
     transmitter: Option<Arc<Transmitter>>,
     timer: Option<Pin<Box<Sleep>>>,
+}
+
+impl MeteredStream {
+    fn record_write(&self) {
+        self.write_times.record_write(self.validator);
+    }
 }
 
 impl AsyncRead for MeteredStream {
@@ -120,7 +152,7 @@ impl AsyncRead for MeteredStream {
 }
 
 impl AsyncWrite for MeteredStream {
-    forward_writes!();
+    forward_writes!(record_write);
 }
 
 #[cfg(test)]
@@ -155,7 +187,12 @@ mod tests {
             (Arc::new(SharedLinks::new(&validators, Some(8.0))), Instant::now());
         let download = async |index: usize| {
             let (links, counter) = (Arc::clone(&links), ByteCounter::default());
-            let link = MeteredLink { connector: DownloadConnector, links, counter };
+            let link = MeteredLink {
+                connector: DownloadConnector,
+                links,
+                counter,
+                write_times: WriteTimes::default(),
+            };
             let mut stream = link.connect(&validators[index], "").await.unwrap();
             stream.read_to_end(&mut Vec::new()).await.unwrap();
             (link.counter.take_count(), start_time.elapsed().as_secs_f64().round())

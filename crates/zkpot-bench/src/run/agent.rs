@@ -11,7 +11,7 @@ use zkpot_ledger::{Header, Round};
 
 use super::{Session, get_first_event_offset_us};
 use crate::clock::get_duration_until;
-use crate::network::ByteCounter;
+use crate::network::{ByteCounter, WriteTimes};
 use crate::workload::{Connections, Workload};
 
 /// The agent repeats a failed step after this time.
@@ -25,6 +25,7 @@ pub struct Agent {
     pub client: Client,
     /// It counts all that the bank receives, except holdouts.
     pub counter: ByteCounter,
+    pub write_times: WriteTimes,
 }
 
 impl Agent {

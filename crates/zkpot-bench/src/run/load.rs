@@ -19,6 +19,7 @@ use super::flood;
 use super::session::{ReadScope, Session, SubmitResult};
 use super::transfers::{self, Transfer};
 use crate::clock::{get_duration_until, get_time_us};
+use crate::network::WriteTimes;
 use crate::requests::Request;
 use crate::schedule::{Purpose, ScheduledRequest};
 use crate::usage::Usage;
@@ -31,7 +32,8 @@ const SAVED: &str = "saved";
 pub struct Measurement {
     pub request: ScheduledRequest,
     pub scheduled_us: u64,
-    /// When the client started. It is later than `scheduled_us` if this process is overloaded.
+    /// When the client started. It is later than `scheduled_us` if this process is overloaded, or if the
+    /// record that a submission to a holdout signs was not final yet.
     pub start_us: u64,
     pub end_us: u64,
     /// `saved`, `answered`, `unknown`, `unreachable` or an error code.
@@ -41,6 +43,8 @@ pub struct Measurement {
     pub is_refused: bool,
     /// The index in the history's submissions; `None` for a read.
     pub submission_index: Option<usize>,
+    /// When the notice was written to a socket, by process index. It is empty for extra traffic.
+    pub notice_times_us: Vec<Option<u64>>,
     /// Its length includes all that the bank received since its previous result, except holdouts.
     pub result: Option<Transfer>,
 }
@@ -98,24 +102,26 @@ pub async fn generate_load(
     })
 }
 
-/// Returns the client of `request`. Those of `flooders` are by bank and key generation.
+/// Returns the client of `request`, with its write times unless the request is extra traffic. Those of
+/// `flooders` are by bank and key generation.
 fn select_client(
     session: &Session,
     flooders: &mut BTreeMap<(usize, usize), Client>,
     Request { scheduled, key, .. }: &Request,
-) -> Client {
+) -> (Client, Option<WriteTimes>) {
     if scheduled.is_flood {
         let entry = flooders.entry((scheduled.bank, scheduled.key_generation));
-        return entry.or_insert_with(|| session.create_client(key)).clone();
+        return (entry.or_insert_with(|| session.create_client(key)).clone(), None);
     }
     if let Purpose::Extra(_) = scheduled.purpose {
-        return session.create_client(key);
+        return (session.create_client(key), None);
     }
-    let Agent { client, counter } = session.get_agent(scheduled.bank, scheduled.round);
-    match session.scenario.workload.connections {
-        Connections::Connected => client,
-        Connections::New => session.create_returning_client(key, scheduled.round, &counter),
-    }
+    let agent = session.get_agent(scheduled.bank, scheduled.round);
+    let Agent { client, write_times, .. } = match session.scenario.workload.connections {
+        Connections::Connected => agent,
+        Connections::New => session.create_returning_client(key, scheduled.round, &agent.counter),
+    };
+    (client, Some(write_times))
 }
 
 async fn send_requests(
@@ -142,7 +148,7 @@ async fn send_requests(
 
 async fn send_request(
     session: Arc<Session>,
-    client: Client,
+    (client, write_times): (Client, Option<WriteTimes>),
     request: Request,
 ) -> anyhow::Result<Measurement> {
     let (scheduled, workload) = (request.scheduled, &session.scenario.workload);
@@ -163,6 +169,7 @@ async fn send_request(
         failure_cause: None,
         is_refused: false,
         submission_index: None,
+        notice_times_us: Vec::new(),
         result: None,
     };
     let Some(transaction) = request.transaction.clone() else {
@@ -173,8 +180,19 @@ async fn send_request(
     };
     let cutoff_record_hash = session.fetch_cutoff_record_hash(scheduled.round).await;
     let transaction = &transaction.bind_to_cutoff(&request.key, cutoff_record_hash);
+    if let Some(write_times) = &write_times {
+        // A lasting connection has earlier writes.
+        write_times.take_times();
+    }
+    // The wait for the cut-off's record is lag too.
+    measurement.start_us = get_time_us();
     let SubmitResult { outcome, end_us, submission_index } =
         send_transaction(&session, &client, &request, transaction).await?;
+    if let Some(times) = write_times.as_ref().map(WriteTimes::take_times) {
+        let validators = session.validators.iter();
+        measurement.notice_times_us =
+            validators.map(|validator| times.get(&validator.public_key).copied()).collect();
+    }
     measurement.is_refused = matches!(outcome, SubmitOutcome::Refused(_));
     measurement.outcome = match outcome {
         SubmitOutcome::Saved(_) => SAVED,

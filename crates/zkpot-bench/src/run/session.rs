@@ -24,7 +24,7 @@ use zkpot_ledger::{
 use super::Shard;
 use super::agent::Agent;
 use crate::clock::{convert_instant, get_duration_until, get_time_us};
-use crate::network::{BankLink, ByteCounter, MeteredLink, SharedLinks};
+use crate::network::{BankLink, ByteCounter, MeteredLink, SharedLinks, WriteTimes};
 use crate::scenario::Scenario;
 
 /// The most that the clocks of separate, synchronized hosts are assumed to differ.
@@ -134,22 +134,22 @@ impl Session {
     /// It has the configurations that the auditor knows, as a bank has them in its state directory.
     /// Otherwise this one process would validate every member's key again for every request.
     pub fn create_client(&self, key: &SecretKey) -> Client {
-        self.create_client_with_transitions(key, usize::MAX, &ByteCounter::default())
+        self.create_client_with_transitions(key, usize::MAX, &ByteCounter::default()).client
     }
 
     /// Returns a new client with the key that `bank` has in the open round.
     pub fn create_bank_client(&self, bank: usize, counter: &ByteCounter) -> Client {
         let generation = self.scenario.get_key_generation(bank, self.auditor.get_open_round());
         let key = self.scenario.get_bank_key(bank, generation);
-        self.create_client_with_transitions(&key, usize::MAX, counter)
+        self.create_client_with_transitions(&key, usize::MAX, counter).client
     }
 
     /// Returns the agent that has the key of `bank` in `round`.
     pub fn get_agent(&self, bank: usize, round: Round) -> Agent {
         let generation = self.scenario.get_key_generation(bank, round);
         let create_agent = || {
-            let (key, counter) = (self.scenario.get_bank_key(bank, generation), Default::default());
-            Agent { client: self.create_returning_client(&key, round, &counter), counter }
+            let key = self.scenario.get_bank_key(bank, generation);
+            self.create_returning_client(&key, round, &ByteCounter::default())
         };
         let mut agents = self.agents.lock().expect("no holder panics");
         agents.entry((bank, generation)).or_insert_with(create_agent).clone()
@@ -167,7 +167,7 @@ impl Session {
         key: &SecretKey,
         round: Round,
         counter: &ByteCounter,
-    ) -> Client {
+    ) -> Agent {
         let known_count = self.scenario.workload.iterate_active_changes(round - 1).count();
         self.create_client_with_transitions(key, known_count, counter)
     }
@@ -177,12 +177,17 @@ impl Session {
         key: &SecretKey,
         max_count: usize,
         counter: &ByteCounter,
-    ) -> Client {
+    ) -> Agent {
         let workload = &self.scenario.workload;
         let (round_trip, uplink_mbit_s) =
             (workload.get_bank_round_trip(), workload.bank_uplink_mbit_s);
-        let (links, counter) = (Arc::clone(&self.links), counter.clone());
-        let link = MeteredLink { connector: TcpConnector, links, counter };
+        let write_times = WriteTimes::default();
+        let link = MeteredLink {
+            connector: TcpConnector,
+            links: Arc::clone(&self.links),
+            counter: counter.clone(),
+            write_times: write_times.clone(),
+        };
         let connector: Arc<dyn Connector> = if round_trip.is_zero() && uplink_mbit_s.is_none() {
             Arc::new(link)
         } else {
@@ -192,7 +197,7 @@ impl Session {
         let mut history = self.auditor.get_chain().get_history().clone();
         history.truncate(max_count);
         client.restore_history(history).expect("the auditor verified it");
-        client
+        Agent { client, counter: counter.clone(), write_times }
     }
 
     /// Submits `transaction` through the real client until `should_stop`, and records the call.

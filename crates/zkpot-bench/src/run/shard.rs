@@ -17,7 +17,7 @@ use zkpot_ledger::ConfigurationHash;
 use super::{LoadRecord, RunRecord, Session, check_start_time, load, observer};
 use crate::requests::Request;
 
-const VERSION: u32 = 2;
+const VERSION: u32 = 3;
 const FILE_TIMEOUT: Duration = Duration::from_secs(120);
 const POLL_INTERVAL: Duration = Duration::from_millis(200);
 

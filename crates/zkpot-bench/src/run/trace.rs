@@ -23,6 +23,8 @@ pub fn write_trace(path: &Path, record: &RunRecord) -> anyhow::Result<()> {
                 "answer": attempt.answer,
             })
         });
+        let notice_times_ms =
+            measurement.notice_times_us.iter().map(|time| time.map(get_offset_ms));
         let line = json!({
             "kind": request.purpose.get_name(),
             "round": request.round,
@@ -31,6 +33,7 @@ pub fn write_trace(path: &Path, record: &RunRecord) -> anyhow::Result<()> {
             "scheduled_unix_us": scheduled_us,
             "deadline_ms": get_offset_ms(record.history.get_deadline_us(request.round)),
             "start_ms": get_offset_ms(measurement.start_us),
+            "notice_ms": notice_times_ms.collect::<Vec<_>>(),
             "end_ms": get_offset_ms(measurement.end_us),
             "certificate_ms": submission.certificate_us.map(get_offset_ms),
             "result_ms": measurement.result.and_then(|result| result.end_us).map(get_offset_ms),

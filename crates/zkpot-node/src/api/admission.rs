@@ -90,7 +90,13 @@ impl Api {
         let arrival = self.requests.insert_arrival(client.socket.get_arrival_time(is_named));
         // The notice has kept the round open until the backlog does.
         client.socket.set_notice(None);
-        if attempt.is_some() {
+        if let Some(attempt) = attempt {
+            tracing::debug!(
+                transaction_id = %attempt.transaction_id,
+                arrival_ms = arrival.time.wall_ms,
+                last_byte_ms = client.socket.get_arrival_time(|_| false).wall_ms,
+                "read a vote request"
+            );
             client
                 .quota
                 .charge_vote_request()
