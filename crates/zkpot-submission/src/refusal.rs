@@ -66,7 +66,8 @@ pub(crate) fn select_refusal(
     has_deadline_passed: bool,
 ) -> Option<ApiError> {
     requests.iter().find_map(RequestRecord::get_refusal)?;
-    let (is_late, is_on_time) = (schedule.deadline.is_zero(), schedule.is_on_time());
+    let is_late = schedule.deadline.is_zero();
+    let is_on_time = schedule.is_on_time() || !is_late && has_arrived_in_time(requests, committee);
     let is_clock_slow = is_clock_slow(requests, committee, schedule);
     let is_relevant = |code| match code {
         // Only a retry was late, or a connection that a backlog delayed.
@@ -109,6 +110,25 @@ pub(crate) fn select_refusal(
             ApiError::new(if is_on_time { ErrorCode::Overloaded } else { ErrorCode::Late }, message)
         }
     })
+}
+
+/// Returns whether f + 1 validators had the transaction in their backlog, and at most f others refused it as
+/// late. Once the round is final, the former also refuse a retry as late.
+fn has_arrived_in_time(requests: &[RequestRecord], committee: &Committee) -> bool {
+    let has_code =
+        |request: &RequestRecord, code| request.get_refusal().is_some_and(|e| e.code == code);
+    let (mut punctual_validators, mut late_validators) = (BTreeSet::new(), BTreeSet::new());
+    for request in requests.iter().filter(|request| !request.has_witnesses) {
+        if request.vote_time.is_some() || has_code(request, ErrorCode::Overloaded) {
+            punctual_validators.insert(request.validator);
+        } else if has_code(request, ErrorCode::Late)
+            && !punctual_validators.contains(&request.validator)
+        {
+            late_validators.insert(request.validator);
+        }
+    }
+    committee.has_reached(Threshold::OneCorrect, punctual_validators.len())
+        && !committee.has_reached(Threshold::OneCorrect, late_validators.len())
 }
 
 /// Returns whether f + 1 validators refused their first request as late, while a submission would

@@ -24,7 +24,7 @@ impl SubmissionMachine {
     pub fn handle_record(&mut self, entry: Option<InclusionProof>, now: Duration) {
         let outcome = match entry {
             Some(proof) => SubmitOutcome::Saved(AdmissionProof::Inclusion(proof.into())),
-            None => SubmitOutcome::Refused(self.select_refusal(now).unwrap_or_else(|| {
+            None => SubmitOutcome::Refused(self.select_cause(now).unwrap_or_else(|| {
                 let is_on_time = self.schedule.is_on_time();
                 let code = if is_on_time { ErrorCode::NoQuorum } else { ErrorCode::Late };
                 ApiError::new(code, "the round is final without this transaction")
@@ -137,6 +137,16 @@ impl SubmissionMachine {
         )
     }
 
+    /// Returns the validators' refusal, or else their backlog if a quorum has voted without enough verdicts.
+    fn select_cause(&self, now: Duration) -> Option<ApiError> {
+        let lacks_verdicts = self.certificate_time.is_none()
+            && self.votes.has_reached(&self.committee, Threshold::Quorum);
+        let message =
+            "a quorum of validators voted, but too few of them verified the proof in time";
+        self.select_refusal(now)
+            .or_else(|| lacks_verdicts.then(|| ApiError::new(ErrorCode::Overloaded, message)))
+    }
+
     /// Returns the outcome of a submission that cannot be recorded.
     fn describe_refusal(&self, now: Duration) -> SubmitOutcome {
         let errors: Vec<_> =
@@ -153,7 +163,7 @@ impl SubmissionMachine {
             let silence = || RequestError::NotSent("no validator answered".to_owned());
             return SubmitOutcome::Unreachable(error.cloned().unwrap_or_else(silence));
         }
-        let mut refusal = self.select_refusal(now).unwrap_or_else(|| {
+        let mut refusal = self.select_cause(now).unwrap_or_else(|| {
             if is_late {
                 return ApiError::new(ErrorCode::Late, "the submission started after the deadline");
             }
