@@ -29,7 +29,8 @@ With real processes, `lying-wan` scaled to seven validators, two of which lie or
 with it. That was one run each for new and for lasting connections, on one busy machine. One of those runs showed a gap in the history checker. It rejected `refused` after disclosed
 witnesses, although f + 1 validators had found the proof invalid, which rule B4 allows. It now follows that rule.
 
-That scaled run misled us. The full workload has a bank that exceeds its limit, and [still waits for the liars](latency-table.md#lying-wan-still-waits-for-the-liars).
+That scaled run misled us. The full workload has a bank that exceeds its limit, and [still waited for the liars](latency-table.md#lying-wan-still-waits-for-the-liars).
+[That is fixed](bug-over-limit-bank-holds-record.md).
 
 ## Bounds
 

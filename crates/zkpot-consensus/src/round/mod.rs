@@ -307,7 +307,9 @@ impl OpenRound {
             admitter.send_unverified_votes(&mut round);
             let Self { scope, store, admitter, sealer, .. } = self;
             let work = admitter.get_pending_work();
-            let has_admitted_all = |store: &RoundStore| admitter.has_admitted_all(store);
+            let sender_limit = context.parameters.max_transactions_per_sender;
+            let has_admitted_all =
+                |store: &RoundStore| admitter.has_admitted_all(store, sender_limit);
             sealer.advance_sealing(limit, work, has_admitted_all, store, scope, context);
             if sealer.is_sealed() {
                 let refusal = Refusal::Sealed { round: scope.get_round() };

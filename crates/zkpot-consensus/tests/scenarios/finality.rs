@@ -1,9 +1,9 @@
 //! Sealing, agreement and reporting (rules S, C and P).
 
 use zkpot_consensus::{Event, History, Message, Phase, Refusal, Response, RoundMessage};
-use zkpot_ledger::LedgerState;
 use zkpot_ledger::claims::View;
 use zkpot_ledger::testing::TestConsortium;
+use zkpot_ledger::{LedgerState, TransactionId};
 
 use crate::cluster::{
     Cluster, ROUND_DURATION, SETTLEMENT_INTERVAL, VALID_PROOF, milliseconds, seconds,
@@ -73,6 +73,39 @@ fn ten_proposers_that_only_send_heartbeats_cost_no_view_timeout() {
     let id = cluster.save(&cluster.sign_submission(0, 1));
     cluster.run_to(ROUND_DURATION);
     assert_eq!(cluster.wait_for_report(1, milliseconds(300)), [id]);
+}
+
+/// Returns a cluster whose validator 3 only sends heartbeats, and the saved submissions of bank 0.
+fn save_beside_silent_validator(submission_count: u32) -> (Cluster, Vec<TransactionId>) {
+    let mut cluster = Cluster::start(4);
+    cluster.drop_messages(|from, _, message| from == 3 && matches!(message, Message::Round(..)));
+    let ids = (0..submission_count).map(|score| {
+        cluster.save_at(0..3, &cluster.consortium.sign_submission(0, 1, score, VALID_PROOF))
+    });
+    let ids = ids.collect();
+    (cluster, ids)
+}
+
+#[test]
+fn a_submission_over_the_limit_does_not_make_the_round_wait_for_a_faulty_validator() {
+    let (mut cluster, ids) = save_beside_silent_validator(8);
+    let transaction = cluster.consortium.sign_submission(0, 1, 8, VALID_PROOF);
+    for index in 0..3 {
+        let response = cluster.request_vote(index, &transaction);
+        assert_eq!(response, Response::Refused(Refusal::SubmissionLimit));
+    }
+    cluster.run_to(ROUND_DURATION);
+    assert_eq!(cluster.wait_for_report(1, milliseconds(300)).len(), ids.len());
+}
+
+#[test]
+fn the_round_waits_for_the_last_submission_within_the_limit_of_a_bank_that_exceeds_it() {
+    let (mut cluster, _) = save_beside_silent_validator(7);
+    for score in [7, 8] {
+        cluster.request_vote(0, &cluster.consortium.sign_submission(0, 1, score, VALID_PROOF));
+    }
+    cluster.run_to(ROUND_DURATION + SETTLEMENT_INTERVAL - seconds(1));
+    assert_eq!(cluster.get_status(0).final_round, 0);
 }
 
 #[test]

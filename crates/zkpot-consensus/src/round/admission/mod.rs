@@ -102,10 +102,10 @@ impl Admitter {
         }
     }
 
-    /// Returns whether each transaction that was on time here, or has a vote of this validator, is
-    /// admitted or invalid (rule S2 [M]).
-    pub fn has_admitted_all(&self, store: &RoundStore) -> bool {
-        let mut ids = self.senders.iterate_on_time_ids().chain(&store.stored_ids);
+    /// Returns whether each transaction that was on time here and within its sender's `limit`, or has a
+    /// vote of this validator, is admitted or invalid (rule S2 [M]).
+    pub fn has_admitted_all(&self, store: &RoundStore, limit: usize) -> bool {
+        let mut ids = self.senders.iterate_on_time_ids(limit).chain(&store.stored_ids);
         ids.all(|id| store.is_admitted(id) || self.is_invalid(id))
     }
 

@@ -50,6 +50,13 @@ struct Sender {
 }
 
 impl Sender {
+    /// Returns whether `limit` rules out a vote for the transaction `id`. That holds for the rest of the round.
+    fn is_over_limit(&self, id: &TransactionId, limit: usize) -> bool {
+        self.accepted_ids.len() + self.restored_ids.len() >= limit
+            && !self.accepted_ids.contains(id)
+            && !self.restored_ids.contains(id)
+    }
+
     /// Records an arrival of the transaction `id`, and returns the earliest one.
     fn record_arrival(&mut self, id: TransactionId, punctuality: Punctuality) -> Punctuality {
         if let Some((_, earliest)) = self.seen_ids.iter_mut().find(|(other, _)| *other == id) {
@@ -71,8 +78,11 @@ impl Senders {
         self.0.values().map(|sender| sender.seen_ids.len()).sum()
     }
 
-    pub fn iterate_on_time_ids(&self) -> impl Iterator<Item = &TransactionId> {
-        let arrivals = self.0.values().flat_map(|sender| &sender.seen_ids);
+    /// Omits the transactions beyond their sender's `limit`, which this validator owes no vote.
+    pub fn iterate_on_time_ids(&self, limit: usize) -> impl Iterator<Item = &TransactionId> {
+        let arrivals = self.0.values().flat_map(move |sender| {
+            sender.seen_ids.iter().filter(move |(id, _)| !sender.is_over_limit(id, limit))
+        });
         arrivals.filter(|(_, punctuality)| *punctuality == Punctuality::OnTime).map(|(id, _)| id)
     }
 
@@ -117,14 +127,11 @@ impl Senders {
         proof_length: usize,
         context: &Context,
     ) -> Result<Priority, Refusal> {
-        let Sender { accepted_ids, restored_ids, has_sent_invalid_proof, .. } =
-            self.0.entry(key).or_default();
-        if !restored_ids.contains(&id)
-            && accepted_ids.len() + restored_ids.len()
-                >= context.parameters.max_transactions_per_sender
-        {
+        let sender = self.0.entry(key).or_default();
+        if sender.is_over_limit(&id, context.parameters.max_transactions_per_sender) {
             return Err(Refusal::SubmissionLimit);
         }
+        let Sender { accepted_ids, restored_ids, has_sent_invalid_proof, .. } = sender;
         let is_demoted = *has_sent_invalid_proof
             || accepted_ids.len() >= UNDEMOTED_TRANSACTION_COUNT
             || accepted_ids.iter().any(|id| context.verifications.is_pending(id));
