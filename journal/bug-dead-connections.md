@@ -21,10 +21,25 @@ HTTP connections are reused for 20 s. A timeout on one closes the validator's ot
 
 **Cause.** A request's timeout exceeded the whole time for retries, and the probe of a stream waited 10 s.
 
-**Fix.** A probe is repeated on a new connection after 4 s. The test is `a_probe_is_repeated_on_a_new_connection_before_the_request_timeout`.
+**Fix.** A probe is repeated on a new connection after 4 s. The test is `a_probe_is_repeated_on_a_new_connection_before_the_request_timeout`, which fails without that repetition.
 
 **Cost.** One more handshake with a validator that is silent for 4 s.
 
-**Open: the request.** Replacing a connection after 5 s of silence fixed `submit`, but a model-run test showed that it aborted slow uploads, and counted a slow token's time as silence. It was undone.
-Behind a proxy that buffers, the client cannot tell a slow upload from a dropped one. A second connection beside the first would halve a slow uplink.
-`tests/known_bugs/clients/silent_drop_costs_the_round.py` shows the bug.
+**The request: a failed first fix.** Replacing a connection after 5 s of silence fixed `submit`, but a model-run test showed that it aborted slow uploads, and counted a slow token's time as silence. It was undone.
+
+## Spare connections
+
+Behind a proxy that buffers, the client cannot tell a slow upload from a dropped one, and a second upload to every validator would halve a slow uplink.
+
+**Fix.** After 4 s of silence the client opens spare connections, one every 250 ms, and repeats the request on the first that connects. The original stays open. If the repetition is answered first, the
+original is dead, and all silent validators get a repetition. If the original is answered first, the spare connection is closed. Handshakes are repeated likewise. The delay restarts with each first signature, so a slow token does not count.
+Within 2 s of the deadline only a successful response replaces the original, which may hold an on-time arrival. A repetition has the same bytes, so it needs no signature and is no further transaction.
+
+**Rejected.** A ping before each request shows only a drop before the upload, and adds a frame to every request. Progress frames from the validator need a new stream protocol.
+
+**Tests.** `a_request_on_a_dropped_connection_is_repeated_on_a_spare_one`, `a_dropped_handshake_is_repeated_on_a_spare_connection`, and `a_slow_upload_is_not_aborted_and_is_repeated_to_one_validator_at_most`
+for uploads of 3 to 10 s. The last one caught a draft that started a second trial as soon as the first had lost.
+
+**Cost.** An upload of over 4 s carries one more copy of the proof, and some handshakes. Each spare connection that is accepted, and unanswered after 2 s, therefore extends the timeouts by 10 s divided by the number of validators. The deadline does not move.
+A lying validator can swallow the trial, which restores the wait of 10 s, or answer only the trial, which doubles the rest of a slow upload. A drop between an unverified vote and its verdict also waits 10 s.
+Rules versions 1 and 2 get no repetitions, because a refusal on one connection would not show what became of the other request.

@@ -10,4 +10,7 @@
 
 **Test.** `tries_the_other_addresses_of_a_host_after_a_failed_handshake`.
 
-**Not changed.** A client does not do that. It counts such a validator as unreachable, and uses the others.
+**Clients** had the same mistake, and counted such a validator as unreachable. After a handshake has failed, or stalled for 2 s, a client races whole handshakes to up to eight addresses of that host. A failed one is repeated that way at once.
+A stalled one is not, because a second connection could overtake the one that holds the earlier notice; the next connection races. The test is `tries_the_other_addresses_of_a_host_after_a_failed_or_stalled_handshake`.
+
+**Cost.** From then on, that client sends a ClientHello to each address of the host.

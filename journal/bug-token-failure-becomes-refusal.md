@@ -8,6 +8,6 @@
 
 **Fix.** No check removes the error. A transaction is checked by the value of its own signature, and each submission signs its requests through a `TrackedSigner`, which notes only its own failures.
 
-**Test.** `each_failed_signature_is_reported_and_no_other`. The race itself needs a slow token, and was checked only with the finder's script.
+**Test.** `each_failed_signature_is_reported_and_no_other`, which fails if a check removes the error. The race itself needs a slow token, and was checked only with the finder's script.
 
 **Cost.** None.

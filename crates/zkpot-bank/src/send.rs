@@ -17,8 +17,9 @@ const DOWNLOAD_RETRY_DELAY: Duration = Duration::from_millis(500);
 /// How long to try. The default suits an unattended sender.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct SendOptions {
-    /// How long to retry. The call ends at most a second later, but may always take 5 s. `None`
-    /// retries until the round's deadline, and awaits answers for one more round.
+    /// How long to retry. The call ends a second later, plus the time of slow signatures and repeated
+    /// uploads, but may always take 5 s. `None` retries until the round's deadline, and awaits answers
+    /// for one more round.
     pub retry_timeout: Option<Duration>,
 }
 

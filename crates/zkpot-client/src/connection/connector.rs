@@ -1,5 +1,6 @@
 //! The transport below TLS.
 
+use std::net::SocketAddr;
 use std::{fmt, io};
 
 use futures::future::BoxFuture;
@@ -22,6 +23,15 @@ pub trait Connector: fmt::Debug + Send + Sync {
         validator: &'a Validator,
         address: &'a str,
     ) -> BoxFuture<'a, io::Result<Box<dyn ByteStream>>>;
+
+    /// Returns the IP addresses of `address` that [`Self::connect`] can select from, if they are known.
+    fn resolve_host<'a>(
+        &'a self,
+        _validator: &'a Validator,
+        _address: &'a str,
+    ) -> BoxFuture<'a, Vec<SocketAddr>> {
+        Box::pin(async { Vec::new() })
+    }
 
     /// Names the proxy on the route to `validator`, for error messages.
     fn describe_proxy(&self, _validator: &Validator) -> Option<String> {
@@ -46,5 +56,15 @@ impl Connector for TcpConnector {
             let _ = stream.set_quickack(false);
             Ok(Box::new(ResettingStream::new(stream)) as Box<dyn ByteStream>)
         })
+    }
+
+    fn resolve_host<'a>(
+        &'a self,
+        _: &'a Validator,
+        address: &'a str,
+    ) -> BoxFuture<'a, Vec<SocketAddr>> {
+        Box::pin(
+            async move { tokio::net::lookup_host(address).await.into_iter().flatten().collect() },
+        )
     }
 }

@@ -1,9 +1,12 @@
 //! Opens and reuses the connections to one validator.
 
-use std::fmt;
+use std::pin::pin;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Mutex, MutexGuard};
+use std::{fmt, io};
 
 use bytes::Bytes;
+use futures::future::select_ok;
 use hyper::header::{ACCEPT, CONTENT_TYPE, HOST};
 use hyper::{Method, Request};
 use rustix::io::Errno;
@@ -16,10 +19,12 @@ use zkpot_submission::REQUEST_TIMEOUT;
 use zkpot_tls::{Identity, create_client_config, derive_server_name, rustls};
 
 use super::corked::CorkedStream;
-use super::{ByteStream, Connection, Connector, describe_root_cause};
+use super::{ByteStream, Connection, Connector, MAX_REUSABLE_SILENCE, describe_root_cause};
 use crate::RequestError;
 
 const MAX_IDLE_CONNECTIONS: usize = 64;
+/// The most IP addresses of one host that get a handshake at once.
+const MAX_ADDRESS_COUNT: usize = 8;
 
 pub(super) type TlsStream = tokio_rustls::client::TlsStream<CorkedStream<Box<dyn ByteStream>>>;
 
@@ -35,6 +40,8 @@ pub(crate) struct ConnectionPool {
     tls_connector: TlsConnector,
     connector: Arc<dyn Connector>,
     idle_connections: Mutex<Vec<Connection>>,
+    /// Whether a TLS handshake has failed or stalled, as one does at a stale address that accepts TCP.
+    has_failed_handshake: AtomicBool,
 }
 
 impl ConnectionPool {
@@ -49,6 +56,7 @@ impl ConnectionPool {
             validator,
             connector,
             idle_connections: Mutex::default(),
+            has_failed_handshake: AtomicBool::new(false),
         }
     }
 
@@ -128,14 +136,13 @@ impl ConnectionPool {
         let connect = async {
             let (host, port) = (url.host_str().unwrap_or_default(), url.port_or_known_default());
             let address = format!("{host}:{}", port.unwrap_or_default());
-            let stream = self.connector.connect(&self.validator, &address).await?;
             if !self.is_encrypted() {
-                return Ok(Socket::Http(stream));
+                return self.connector.connect(&self.validator, &address).await.map(Socket::Http);
             }
             let protocols = (offers_stream.then(|| STREAM_PROTOCOL.to_vec()).into_iter())
                 .chain([b"http/1.1".to_vec()])
                 .chain(notice.map(|notice| format!("{NOTICE_ALPN_PREFIX}{notice}").into_bytes()));
-            self.complete_handshake(url, stream, protocols.collect()).await
+            self.connect_tls(url, &address, &Vec::from_iter(protocols)).await
         };
         // The TLS state would otherwise enlarge the future of every request.
         Box::pin(connect).await.map_err(|error| {
@@ -151,6 +158,58 @@ impl ConnectionPool {
         })
     }
 
+    /// Uses the IP address that accepts TCP first. Once a handshake has failed, it uses the one that
+    /// completes TLS first.
+    async fn connect_tls(
+        &self,
+        url: &Url,
+        address: &str,
+        protocols: &[Vec<u8>],
+    ) -> io::Result<Socket> {
+        let had_failed = self.has_failed_handshake.load(Ordering::Relaxed);
+        if had_failed && let Some(result) = self.race_handshakes(url, address, protocols).await {
+            return result;
+        }
+        let stream = self.connector.connect(&self.validator, address).await?;
+        let mut handshake = pin!(self.complete_handshake(url, stream, protocols.to_vec()));
+        let result = match timeout(MAX_REUSABLE_SILENCE, &mut handshake).await {
+            Ok(result) => result,
+            // Only later connections race, because this one may hold an earlier notice (rule B1).
+            Err(_) => {
+                self.has_failed_handshake.store(true, Ordering::Relaxed);
+                handshake.await
+            }
+        };
+        let Err(error) = result else { return result };
+        self.has_failed_handshake.store(true, Ordering::Relaxed);
+        match had_failed {
+            true => Err(error),
+            false => self
+                .race_handshakes(url, address, protocols)
+                .await
+                .and_then(Result::ok)
+                .ok_or(error),
+        }
+    }
+
+    /// Returns the first handshake that succeeds at any IP address of `address`, if it has several.
+    async fn race_handshakes(
+        &self,
+        url: &Url,
+        address: &str,
+        protocols: &[Vec<u8>],
+    ) -> Option<io::Result<Socket>> {
+        let addresses = self.connector.resolve_host(&self.validator, address).await;
+        (addresses.len() > 1).then_some(())?;
+        let handshakes = addresses.into_iter().take(MAX_ADDRESS_COUNT).map(|address| {
+            Box::pin(async move {
+                let stream = self.connector.connect(&self.validator, &address.to_string()).await?;
+                self.complete_handshake(url, stream, protocols.to_vec()).await
+            })
+        });
+        Some(select_ok(handshakes).await.map(|(socket, _)| socket))
+    }
+
     fn append_proxy(&self, cause: String) -> String {
         match self.connector.describe_proxy(&self.validator) {
             Some(proxy) => format!("{cause} (through {proxy})"),
@@ -164,7 +223,7 @@ impl ConnectionPool {
         url: &Url,
         stream: Box<dyn ByteStream>,
         protocols: Vec<Vec<u8>>,
-    ) -> std::io::Result<Socket> {
+    ) -> io::Result<Socket> {
         let name = derive_server_name(url.host_str().unwrap_or_default());
         let connector = self.tls_connector.with_alpn(protocols);
         let mut stream = connector.connect(name, CorkedStream::new(stream)).await?;

@@ -181,6 +181,18 @@ impl Connector for ProxyConnector {
         })
     }
 
+    fn resolve_host<'a>(
+        &'a self,
+        validator: &'a Validator,
+        address: &'a str,
+    ) -> BoxFuture<'a, Vec<std::net::SocketAddr>> {
+        match self.select_proxy(&validator.api_url) {
+            Ok(None) => TcpConnector.resolve_host(validator, address),
+            // A proxy resolves the name itself.
+            _ => Box::pin(async { Vec::new() }),
+        }
+    }
+
     fn describe_proxy(&self, validator: &Validator) -> Option<String> {
         let address = get_address(&self.select_proxy(&validator.api_url).ok()??);
         let origin = if self.is_from_environment { " from HTTPS_PROXY" } else { "" };

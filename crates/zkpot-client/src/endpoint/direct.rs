@@ -90,6 +90,19 @@ impl Endpoint {
             Status::Connecting => is_deadline_distant,
             Status::Closed | Status::Busy | Status::Unresponsive => false,
         });
+        self.attach_channel(channel, attachment)
+    }
+
+    /// Attaches a submission to a new channel.
+    pub(crate) fn lease_new_channel(self: Arc<Self>, attachment: Attachment) -> ChannelLease {
+        self.attach_channel(None, attachment)
+    }
+
+    fn attach_channel(
+        self: Arc<Self>,
+        channel: Option<Channel>,
+        attachment: Attachment,
+    ) -> ChannelLease {
         let (channel, is_reusable) =
             (channel.unwrap_or_else(|| self.spawn_channel()), attachment.notice.is_none());
         channel.attach_submission(attachment);

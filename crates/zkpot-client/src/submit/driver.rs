@@ -12,8 +12,11 @@ use zkpot_ledger::{
     ConfigurationHash, DirectRequest, DirectResponse, InclusionProof, Notice, Progress, PublicKey,
     Round, Signer, TransactionId,
 };
-use zkpot_submission::{Action, Event, RequestKind, SubmissionMachine, is_invalid};
+use zkpot_submission::{
+    Action, Event, REQUEST_TIMEOUT, RequestKind, SubmissionMachine, is_invalid,
+};
 
+use super::spare_connections::SpareConnections;
 use crate::connection::{Attachment, Message};
 use crate::endpoint::ChannelLease;
 use crate::{Client, SubmitOutcome, SubmitReport};
@@ -51,6 +54,8 @@ pub(super) struct Driver {
     /// The client's newest configuration when the machine's committee was last updated.
     newest_configuration_hash: ConfigurationHash,
     start_time: Instant,
+    /// It is dropped before `links`, so that the endpoints keep the primary connections.
+    spares: SpareConnections,
     links: HashMap<PublicKey, Link>,
     connection_count: u64,
     message_sender: mpsc::UnboundedSender<Box<Message>>,
@@ -68,6 +73,7 @@ impl Driver {
             machine,
             is_proof_long: proof_length > MAX_SHORT_PROOF_LENGTH,
             start_time: Instant::now(),
+            spares: SpareConnections::new(),
             links: HashMap::new(),
             connection_count: 0,
             message_sender,
@@ -89,6 +95,10 @@ impl Driver {
                     self.release_finished_links();
                     return Some(outcome);
                 }
+                Action::Wait(time) => {
+                    let time = self.poll_spares().map_or(time, |due_time| due_time.min(time));
+                    self.wait_for_input(time).await;
+                }
                 action => self.perform_action(action).await,
             }
         }
@@ -106,8 +116,32 @@ impl Driver {
         {
             self.machine
                 .extend_timeouts((self.start_time.elapsed() - now) * SIGNATURES_PER_VALIDATOR);
+            self.spares.postpone_trial();
         }
         action
+    }
+
+    /// Repeats what silent connections have not answered, and returns when to do so again.
+    fn poll_spares(&mut self) -> Option<Duration> {
+        let committee = self.machine.get_committee();
+        // Rule B4: under earlier rules, a refusal on one connection would not show the other's outcome.
+        committee.get_configuration().has_version_3_rules().then_some(())?;
+        let connect_time = self.spares.poll_repetitions(|validator, notice| {
+            self.connection_count += 1;
+            let (messages, connection_number) =
+                (self.message_sender.clone(), self.connection_count);
+            let attachment =
+                Attachment { messages, connection_number, notice, is_notice_early: false };
+            let endpoint = self.links[&validator].lease.get_endpoint();
+            (endpoint.lease_new_channel(attachment), connection_number)
+        });
+        // On a slow link, each spare connection takes at most one validator's share from the other uploads.
+        let (slow_count, slow_time) = self.spares.take_slow_spares();
+        let duration = REQUEST_TIMEOUT * slow_count / committee.get_validator_count() as u32;
+        if slow_count > 0 {
+            self.machine.extend_timeouts(duration);
+        }
+        connect_time.into_iter().chain(slow_time).min().map(|time| time - self.start_time)
     }
 
     /// Gets the certificate to the validators that were slower than the quorum, or the withdrawal to all.
@@ -133,7 +167,9 @@ impl Driver {
     }
 
     fn release_finished_links(&mut self) {
-        self.links.retain(|_, link| !link.has_answered_admission);
+        for (validator, _link) in self.links.extract_if(|_, link| link.has_answered_admission) {
+            self.spares.remove_connection(validator);
+        }
     }
 
     async fn perform_action(&mut self, action: Action) {
@@ -143,10 +179,12 @@ impl Driver {
                 if let Some(link) = self.links.get_mut(&validator) {
                     link.has_intent = matches!(request, DirectRequest::Intent(_));
                     link.has_answered_admission = false;
+                    self.spares.track_request(validator, &request);
                     link.lease.send_request(request);
                 }
             }
             Action::Disconnect { validator } => {
+                self.spares.remove_connection(validator);
                 if let Some(link) = self.links.remove(&validator) {
                     link.lease.close_connection();
                 }
@@ -175,11 +213,15 @@ impl Driver {
         let (messages, connection_number) = (self.message_sender.clone(), self.connection_count);
         let attachment =
             Attachment { messages, connection_number, notice, is_notice_early: self.is_proof_long };
-        let is_distant = self.start_time.elapsed() + DEADLINE_MARGIN < self.machine.get_deadline();
-        let lease = endpoint.lease_channel(attachment, is_distant);
+        let lease = endpoint.lease_channel(attachment, self.is_deadline_distant());
+        self.spares.track_connection(validator, notice);
         let link =
             Link { lease, connection_number, has_answered_admission: false, has_intent: false };
         self.links.insert(validator, link);
+    }
+
+    fn is_deadline_distant(&self) -> bool {
+        self.start_time.elapsed() + DEADLINE_MARGIN < self.machine.get_deadline()
     }
 
     async fn wait_for_input(&mut self, time: Duration) {
@@ -224,10 +266,16 @@ impl Driver {
 
     fn handle_message(&mut self, message: Message) {
         let Message { validator, connection_number, mut event, newest_hash } = message;
-        let link = self.links.get_mut(&validator);
-        let Some(link) = link.filter(|link| link.connection_number == connection_number) else {
-            return;
-        };
+        let is_distant = self.is_deadline_distant();
+        let Some(link) = self.links.get_mut(&validator) else { return };
+        if link.connection_number != connection_number {
+            let spare =
+                self.spares.handle_spare_event(validator, connection_number, &event, is_distant);
+            let Some(spare) = spare else { return };
+            std::mem::replace(&mut link.lease, spare.lease).close_connection();
+            link.connection_number = spare.connection_number;
+        }
+        self.spares.handle_primary_event(validator, &event);
         match &mut event {
             Event::Closed(_) => drop(self.links.remove(&validator)),
             Event::Response(RequestKind::Admission, Ok(_)) => link.has_answered_admission = true,

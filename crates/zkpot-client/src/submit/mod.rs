@@ -2,6 +2,7 @@
 
 mod driver;
 mod report;
+mod spare_connections;
 
 use rand::RngExt;
 use zkpot_ledger::{ChainError, Round, Signer, Transaction, Validator};

@@ -1,6 +1,7 @@
 //! Connections, over in-memory streams and in virtual time.
 
 use std::io;
+use std::net::SocketAddr;
 use std::pin::Pin;
 use std::sync::{Arc, Mutex};
 use std::task::{Context, Poll};
@@ -180,5 +181,46 @@ async fn a_download_that_stalls_before_or_within_its_body_fails_within_half_a_mi
         let result = endpoint.fetch_record(RoundSelector::Latest, Duration::ZERO).await;
         assert!(matches!(result, Err(RequestError::Unanswered(_))), "{result:?}");
         assert!(start_time.elapsed() <= Duration::from_secs(30), "{response:?}");
+    }
+}
+
+/// A host whose first address belongs to another service, and accepts TCP first.
+#[derive(Debug)]
+struct TwoAddressHost {
+    server: ScriptedServer,
+    is_other_service_silent: bool,
+}
+
+impl Connector for TwoAddressHost {
+    fn connect<'a>(
+        &'a self,
+        validator: &'a Validator,
+        address: &'a str,
+    ) -> BoxFuture<'a, io::Result<Box<dyn ByteStream>>> {
+        if address == "127.0.0.1:2" {
+            return self.server.connect(validator, address);
+        }
+        let (client_stream, mut server_stream) = tokio::io::duplex(1 << 20);
+        if self.is_other_service_silent {
+            tokio::spawn(async move { server_stream.read_to_end(&mut Vec::new()).await });
+        }
+        Box::pin(async { Ok(Box::new(client_stream) as Box<dyn ByteStream>) })
+    }
+
+    fn resolve_host<'a>(&'a self, _: &'a Validator, _: &'a str) -> BoxFuture<'a, Vec<SocketAddr>> {
+        Box::pin(async { [1, 2].map(|port| ([127, 0, 0, 1], port).into()).into() })
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn tries_the_other_addresses_of_a_host_after_a_failed_or_stalled_handshake() {
+    for is_other_service_silent in [false, true] {
+        let server =
+            ScriptedServer { responses: vec![EMPTY_RESPONSE], ..ScriptedServer::default() };
+        let host = Arc::new(TwoAddressHost { server, is_other_service_silent });
+        let endpoint =
+            Endpoint::with_connector(describe_validator(0, &derive_server_key()), None, host);
+        assert_eq!(send_request(&endpoint).await.is_err(), is_other_service_silent);
+        assert_eq!(send_request(&endpoint).await, Ok(()));
     }
 }

@@ -7,19 +7,26 @@ use std::time::Duration;
 
 use futures::future::{BoxFuture, join_all};
 use rustix::io::Errno;
+use tokio::io::{AsyncReadExt, AsyncWriteExt, DuplexStream};
 use tokio::task::AbortHandle;
 use tokio::time::{Instant, sleep};
 use zkpot_api::ClientFrame;
 use zkpot_client::{ByteStream, Client, Connector, SubmitOptions, SubmitOutcome, get_time_ms};
 use zkpot_ledger::testing::TestConsortium;
 use zkpot_ledger::{
-    Committee, Digest, Ed25519, PublicKey, SecretKey, Signature, Signer, Timing, Validator,
+    Committee, Digest, DirectRequest, Ed25519, PublicKey, SecretKey, Signature, Signer, Timing,
+    Validator,
 };
 
 use crate::mock::ROUND_DURATION_MS;
 use crate::stream_server::StreamServer;
 
 const VALIDATOR_COUNT: usize = 4;
+/// The defaults of `zkpot submit`.
+const COMMAND_OPTIONS: SubmitOptions = SubmitOptions {
+    retry_timeout: Some(Duration::from_secs(10)),
+    timeout: Some(Duration::from_secs(11)),
+};
 
 #[derive(Debug)]
 struct ServerConnection {
@@ -39,6 +46,44 @@ struct Network {
     connections: Arc<Mutex<Vec<ServerConnection>>>,
     /// The most connections that can be open.
     descriptor_limit: AtomicUsize,
+    uplink: Arc<Uplink>,
+    /// The next connections, on which no byte arrives.
+    dropped_handshake_count: AtomicUsize,
+}
+
+/// The bank's link, which serves its connections in turn, behind a buffer that hides the progress.
+#[derive(Debug, Default)]
+struct Uplink {
+    /// Zero is no limit.
+    bytes_per_second: AtomicUsize,
+    transmitter: tokio::sync::Mutex<()>,
+}
+
+impl Uplink {
+    /// Returns the validator's end of a connection whose uploads to `server_end` take this link.
+    fn limit_stream(self: Arc<Self>, server_end: DuplexStream) -> impl ByteStream {
+        let (mut source, writer) = tokio::io::split(server_end);
+        let (mut destination, reader) = tokio::io::duplex(1 << 20);
+        tokio::spawn(async move {
+            let mut chunk = [0; 500];
+            loop {
+                let length = tokio::select! {
+                    result = source.read(&mut chunk) => result?,
+                    // The validator has closed its end.
+                    _ = destination.read_u8() => 0,
+                };
+                if length == 0 {
+                    return io::Result::Ok(());
+                }
+                if let rate @ 1.. = self.bytes_per_second.load(Relaxed) {
+                    let _guard = self.transmitter.lock().await;
+                    sleep(Duration::from_secs_f64(length as f64 / rate as f64)).await;
+                }
+                destination.write_all(&chunk[..length]).await?;
+            }
+        });
+        tokio::io::join(reader, writer)
+    }
 }
 
 impl Connector for Network {
@@ -55,7 +100,15 @@ impl Connector for Network {
         if open_count >= self.descriptor_limit.load(Relaxed) {
             return Box::pin(async { Err(Errno::MFILE.into()) });
         }
-        let index = connections.len();
+        if self.dropped_handshake_count.load(Relaxed) > 0 {
+            self.dropped_handshake_count.fetch_sub(1, Relaxed);
+            tokio::spawn(async move {
+                tokio::io::copy(&mut { server_end }, &mut tokio::io::sink()).await
+            });
+            return Box::pin(async { Ok(Box::new(client_end) as Box<dyn ByteStream>) });
+        }
+        let (index, server_end) =
+            (connections.len(), Arc::clone(&self.uplink).limit_stream(server_end));
         let record_frame = move |frame: &ClientFrame| {
             let connection = &mut shared.lock().unwrap()[index];
             connection.frames.push(frame.clone());
@@ -88,6 +141,8 @@ impl Network {
             committee,
             connections: Arc::default(),
             descriptor_limit: usize::MAX.into(),
+            uplink: Arc::default(),
+            dropped_handshake_count: 0.into(),
         });
         let client = client.with_connector(network.clone());
         client.open_connections(1);
@@ -102,9 +157,18 @@ impl Network {
 
     /// Returns the time until the receipt.
     async fn submit_score(&self, client: &Client, score: u32) -> Duration {
+        self.submit_with_options(client, score, &SubmitOptions::default()).await
+    }
+
+    async fn submit_with_options(
+        &self,
+        client: &Client,
+        score: u32,
+        options: &SubmitOptions,
+    ) -> Duration {
         let transaction = self.consortium.sign_submission(0, 1, score, vec![0; 12_500].into());
-        let (key, options) = (&self.consortium.bank_keys[0], SubmitOptions::default());
-        let report = client.submit(key, &transaction, &options).await.unwrap();
+        let report =
+            client.submit(&self.consortium.bank_keys[0], &transaction, options).await.unwrap();
         assert!(matches!(report.outcome, SubmitOutcome::Saved(_)), "{report:?}");
         client.wait_for_deliveries().await;
         report.end_time
@@ -150,7 +214,7 @@ async fn a_submission_replaces_a_closed_connection_at_once() {
 
 #[tokio::test(start_paused = true)]
 async fn a_silent_connection_is_replaced_after_a_ping_or_a_request() {
-    for (idle_seconds, expected_connection_count, expected_seconds) in [(61, 8, 0), (0, 4, 10)] {
+    for (idle_seconds, expected_connection_count, expected_seconds) in [(61, 8, 0), (0, 4, 4)] {
         let (network, client) = Network::connect_client().await;
         network.lock_connections().iter_mut().for_each(|connection| connection.is_silent = true);
         sleep(Duration::from_secs(idle_seconds)).await;
@@ -260,6 +324,41 @@ async fn a_probe_is_repeated_on_a_new_connection_before_the_request_timeout() {
     assert!(read.await.unwrap().unwrap().has_quorum());
 }
 
+#[tokio::test(start_paused = true)]
+async fn a_request_on_a_dropped_connection_is_repeated_on_a_spare_one() {
+    for paused_count in [0, 1] {
+        let (network, client) = Network::connect_client().await;
+        network.lock_connections().iter_mut().for_each(|connection| connection.is_silent = true);
+        network.dropped_handshake_count.store(paused_count, Relaxed);
+        assert_eq!(network.submit_with_options(&client, 1, &COMMAND_OPTIONS).await.as_secs(), 4);
+        assert_eq!(network.submit_score(&client, 2).await, Duration::ZERO);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_dropped_handshake_is_repeated_on_a_spare_connection() {
+    let (network, client) = Network::connect_client().await;
+    network.lock_connections().iter().for_each(|connection| connection.task.abort());
+    sleep(Duration::from_millis(1)).await;
+    network.dropped_handshake_count.store(VALIDATOR_COUNT, Relaxed);
+    assert_eq!(network.submit_with_options(&client, 1, &COMMAND_OPTIONS).await.as_secs(), 4);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_slow_upload_is_not_aborted_and_is_repeated_to_one_validator_at_most() {
+    for upload_seconds in [3, 5, 7, 9, 10] {
+        let (network, client) = Network::connect_client().await;
+        // A vote request and an admission have about 14 KB.
+        network.uplink.bytes_per_second.store(VALIDATOR_COUNT * 14_000 / upload_seconds, Relaxed);
+        network.submit_with_options(&client, 1, &COMMAND_OPTIONS).await;
+        sleep(Duration::from_secs(15)).await;
+        let is_vote = |frame: &&_| matches!(frame, ClientFrame::Request(_, DirectRequest::Vote(_)));
+        let connections = network.lock_connections();
+        let vote_count = connections.iter().flat_map(|c| &c.frames).filter(is_vote).count();
+        assert!(vote_count <= VALIDATOR_COUNT + 1, "{vote_count} in {upload_seconds} s");
+    }
+}
+
 /// A key whose signatures each block for `delay`, as those of a token do.
 #[derive(Debug)]
 struct SlowSigner {
@@ -288,6 +387,7 @@ async fn submit_with_slow_signer(
 ) -> (SubmitOutcome, usize) {
     let (network, client) = Network::connect_client().await;
     network.lock_connections()[..silent_count].iter_mut().for_each(|c| c.is_silent = true);
+    network.dropped_handshake_count.store(usize::MAX, Relaxed);
     let key = network.consortium.bank_keys[0].clone();
     let signer = SlowSigner { key, delay, signature_count: 0.into() };
     let transaction = network.consortium.sign_submission(0, 1, 1, vec![0].into());

@@ -157,12 +157,21 @@ impl SubmissionMachine {
         self.select_recipients();
     }
 
-    /// Adds `duration` to both limits of the [`SubmitOptions`].
+    /// Adds `duration` to both limits of the [`SubmitOptions`], and to the timeouts of what is in flight.
     pub fn extend_timeouts(&mut self, duration: Duration) {
         let Schedule { retry_end_time, end_time, .. } = &mut self.schedule;
         *end_time = end_time.saturating_add(duration);
         if !retry_end_time.is_zero() {
             *retry_end_time = retry_end_time.saturating_add(duration);
+        }
+        for recipient in &mut self.recipients {
+            match &mut recipient.phase {
+                Phase::Connecting(time) => {
+                    *time = self.schedule.get_handshake_end_time(*time + duration)
+                }
+                Phase::Awaiting(_, time) => *time += duration,
+                _ => {}
+            }
         }
     }
 

@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use zkpot_api::ErrorCode;
 use zkpot_ledger::{DirectRequest, Intent};
+use zkpot_submission::{Action, Event, REQUEST_TIMEOUT, SubmissionMachine};
 
 use crate::faults::*;
 use crate::network::*;
@@ -187,4 +188,45 @@ fn votes_are_not_renewed_for_validators_that_have_been_silent_since_before_the_d
         // The deadline is at 30 s, and rule A2 accepts a first contact for 2 s more.
         assert!((30..32).contains(&last_time.as_secs()), "{last_time:?}");
     }
+}
+
+/// A known issue: until their answer, the bank cannot tell these validators from those of the test above.
+#[test]
+#[should_panic(expected = "the votes have expired")]
+fn votes_are_renewed_until_slow_validators_answer_a_first_contact_after_the_deadline() {
+    let slow: Behaviour = |call| match call.request {
+        // The handshake, which started 30 s before the deadline, ends 8 s after it.
+        None => delay_events(Duration::from_secs(38) - call.time, call.require_witnesses()),
+        Some(_) => call.require_witnesses(),
+    };
+    let run =
+        Network::new(3).run_submission(combine_behaviours(11, slow, |c| c.answer_correctly()));
+    let times = run.requests.iter().filter(|(_, index, _)| *index == 11).map(|(time, ..)| *time);
+    let times = Vec::from_iter(times);
+    assert_eq!(run.get_outcome_name(), "saved");
+    // Rule S2: the round waits for a vote for 5 s.
+    assert!(
+        times.windows(2).all(|pair| (pair[1] - pair[0]).as_secs() < 5),
+        "the votes have expired"
+    );
+}
+
+#[test]
+fn the_time_of_signing_does_not_count_toward_the_timeout_of_a_handshake_or_request() {
+    let Network { consortium, committee, transaction, options, .. } = Network::new(3);
+    let mut machine = SubmissionMachine::new(transaction, committee, &options, 0, [1; 32]);
+    let list_actions = |machine: &mut SubmissionMachine, now| {
+        let actions = std::iter::repeat_with(|| machine.poll_action(&consortium.bank_keys[0], now));
+        Vec::from_iter(actions.take_while(|action| !matches!(action, Action::Wait(_))))
+    };
+    list_actions(&mut machine, Duration::ZERO);
+    machine.handle_event(
+        consortium.settings.validators[0].public_key,
+        Event::Connected,
+        Duration::ZERO,
+    );
+    assert!(matches!(list_actions(&mut machine, Duration::ZERO)[..], [Action::Send { .. }]));
+    machine.extend_timeouts(REQUEST_TIMEOUT);
+    assert_eq!(list_actions(&mut machine, 2 * REQUEST_TIMEOUT), []);
+    assert_eq!(list_actions(&mut machine, 3 * REQUEST_TIMEOUT).len(), 31);
 }
