@@ -31,8 +31,13 @@ impl Output {
 
     /// Prints one result. As JSON it takes exactly one line.
     pub fn print_report(self, report: &(impl Serialize + Display)) -> anyhow::Result<()> {
+        Ok(io::stdout().write_all(self.format_report(report)?.as_bytes())?)
+    }
+
+    /// Returns what [`Self::print_report`] prints.
+    pub fn format_report(self, report: &(impl Serialize + Display)) -> anyhow::Result<String> {
         let text = if self.is_json { serde_json::to_string(report)? } else { report.to_string() };
-        Ok(writeln!(io::stdout(), "{}", text.trim_end())?)
+        Ok(format!("{}\n", text.trim_end()))
     }
 
     /// Prints the error that ended the command, with its causes.

@@ -12,6 +12,7 @@ macro_rules! eprintln {
 mod arguments;
 mod commands;
 mod configuration_report;
+mod event_queue;
 mod format;
 mod health;
 mod history_health;

@@ -12,10 +12,11 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::panic::resume_unwind;
 use std::path::Path;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 
 use tokio::task::JoinSet;
-use tokio::time::{Instant, sleep_until};
+use tokio::time::{Instant, sleep, sleep_until};
 use zkpot_client::{ReadError, SessionError, TransactionKind, get_time_ms};
 use zkpot_ledger::{BankId, ConfigurationHash, Round, ScheduledBenchmark, Signer, TransactionId};
 
@@ -28,6 +29,11 @@ use crate::{Bank, BankError, OutcomeName, Status};
 
 /// How often the key and model files are read, and incomplete steps are repeated.
 const STEP_INTERVAL: Duration = Duration::from_secs(1);
+
+/// With this many events unwritten, no round is checked. Its result then waits in the state directory.
+const MAX_UNWRITTEN_EVENT_COUNT: usize = 1_024;
+/// How often the end of a run checks whether its last events are written.
+const OUTPUT_POLL_INTERVAL: Duration = Duration::from_millis(10);
 
 /// Counts the changes of the key, the model and the configuration.
 type InputVersion = u64;
@@ -80,6 +86,8 @@ pub struct Agent {
     running_steps: BTreeSet<(Step, Round)>,
     tasks: JoinSet<Completion>,
     unreported_events: Vec<Event>,
+    /// The reported events that the caller has queued and not written.
+    unwritten_event_count: Arc<AtomicUsize>,
 }
 
 impl Agent {
@@ -114,7 +122,14 @@ impl Agent {
             running_steps: BTreeSet::new(),
             tasks: JoinSet::new(),
             unreported_events: Vec::new(),
+            unwritten_event_count: Arc::default(),
         })
+    }
+
+    /// Returns this agent for a `report_event` that queues events, and keeps `count` at the number that
+    /// it has yet to write. A result counts as reported only once it is written.
+    pub fn with_unwritten_event_count(self, count: Arc<AtomicUsize>) -> Self {
+        Self { unwritten_event_count: count, ..self }
     }
 
     /// Runs until `last_round` is final and checked. A failed step is reported and repeated, so only
@@ -155,7 +170,15 @@ impl Agent {
             self.unreported_events.drain(..).try_for_each(&mut report_event)?;
             self.store_progress();
         }
+        while self.count_unwritten_events() > 0 {
+            sleep(OUTPUT_POLL_INTERVAL).await;
+        }
+        self.store_progress();
         Ok(())
+    }
+
+    fn count_unwritten_events(&self) -> usize {
+        self.unwritten_event_count.load(Ordering::Acquire)
     }
 
     fn is_check_pending(&self, last_round: Round) -> bool {
@@ -227,6 +250,7 @@ impl Agent {
     /// It follows the report of a result, so a kill can repeat a result but not omit one.
     fn store_progress(&mut self) {
         if let Some(&round) = self.unchecked_rounds.first()
+            && self.count_unwritten_events() == 0
             && self.stored_first_round.replace(round) != Some(round)
             && let Err(error) = store_first_unchecked_round(&self.context.bank.session, round)
         {
@@ -269,6 +293,7 @@ impl Agent {
         }
         if let Some(&closed_round) = self.unchecked_rounds.range(..round).next()
             && !self.running_steps.contains(&(Step::Submit, closed_round))
+            && self.count_unwritten_events() < MAX_UNWRITTEN_EVENT_COUNT
         {
             let check = self.context.clone().check_inclusion(closed_round);
             self.start_step(Step::CheckInclusion, closed_round, check);

@@ -18,9 +18,11 @@ use zkpot_curator::{
 use zkpot_files::FileFormat;
 use zkpot_ledger::Round;
 use zkpot_model::{Benchmark, MAX_ROW_COUNT};
+use zkpot_node::LogQueue;
 use zkpot_output::Output;
 
 use crate::arguments::{ComparisonArgument, ConfigArgument, TableArguments};
+use crate::event_queue::EventQueue;
 use crate::metrics_server::start_metrics_server;
 use crate::runtime::block_on;
 
@@ -125,11 +127,14 @@ impl Arguments {
             };
             start_metrics_server(address, registry, update_gauges).await?;
         }
+        let (events, log_queue) =
+            (EventQueue::start_writer(output, std::io::stdout())?, LogQueue::start_writer()?);
         let report_event = |event| {
             errors.inc_by(matches!(event, Event::Error { .. }).into());
-            output.print_report(&event)
+            events.push_event(&event)
         };
-        curator.run_rounds(self.last_round.unwrap_or(Round::MAX), report_event).await
+        let service = curator.run_rounds(self.last_round.unwrap_or(Round::MAX), report_event);
+        events.run_service(service, &*log_queue).await
     }
 }
 

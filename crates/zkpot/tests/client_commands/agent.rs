@@ -2,12 +2,14 @@
 
 use std::collections::BTreeSet;
 use std::fs;
-use std::io::Write;
+use std::io::{BufRead, BufReader, Write};
 use std::os::fd::OwnedFd;
 use std::os::unix::net::UnixStream;
-use std::process::Command;
+use std::path::PathBuf;
+use std::process::{Child, Command};
 
 use serde_json::Value;
+use zkpot_files::list_directory;
 use zkpot_train::SyntheticPopulation;
 
 use crate::cluster::{Cluster, PROGRAM, Process, Workspace, select_bank, wait_until};
@@ -198,23 +200,73 @@ fn create_full_socket() -> (UnixStream, UnixStream) {
     (reader, writer)
 }
 
-/// A known issue: the agent waits until its event is written.
+/// A service whose standard output is blocked until `reader` is read. Dropping it kills the process.
+struct BlockedService {
+    process: Child,
+    reader: UnixStream,
+}
+
+impl BlockedService {
+    fn spawn(cluster: &Cluster, arguments: &str) -> Self {
+        let (reader, writer) = create_full_socket();
+        let process = Command::new(PROGRAM)
+            .arg("--json")
+            .args(arguments.split_whitespace())
+            .current_dir(cluster.get_path(""))
+            .stdout(OwnedFd::from(writer))
+            .stderr(fs::File::create(cluster.get_path("warnings")).unwrap())
+            .spawn()
+            .unwrap();
+        Self { process, reader }
+    }
+}
+
+impl Drop for BlockedService {
+    fn drop(&mut self) {
+        let _ = self.process.kill().and_then(|()| self.process.wait());
+    }
+}
+
 #[test]
-#[should_panic(expected = "the agent has stopped submitting")]
-fn submits_while_its_standard_output_is_blocked() {
-    let (cluster, (_reader, writer)) = (Cluster::start(), create_full_socket());
-    let arguments = format!("--json agent {} --model model-0", select_bank(0));
-    let mut agent = Command::new(PROGRAM)
-        .args(arguments.split_whitespace())
-        .current_dir(cluster.get_path(""))
-        .stdout(OwnedFd::from(writer))
-        .spawn()
-        .unwrap();
-    let first_round = cluster.get_open_round() + 1;
-    let records = [0, 1, 2].map(|offset| cluster.read_record(first_round + offset));
-    agent.kill().and_then(|()| agent.wait()).unwrap();
-    let has_entry = |record: &Value| !record["entries"].as_array().unwrap().is_empty();
-    assert!(records.iter().all(has_entry), "the agent has stopped submitting");
+fn submits_while_its_standard_output_is_blocked_and_owes_the_results_after_a_kill() {
+    let (cluster, arguments) =
+        (Cluster::start(), format!("agent {} --model model-0", select_bank(0)));
+    let blocked = BlockedService::spawn(&cluster, &arguments);
+    let list_saved_rounds = || {
+        let directories = list_directory(&cluster.get_path("bank-0/state/submissions")).unwrap();
+        let is_receipt = |path: &PathBuf| path.extension().is_some_and(|name| name == "receipt");
+        let saved =
+            directories.iter().filter(|path| list_directory(path).unwrap().iter().any(is_receipt));
+        BTreeSet::from_iter(
+            saved.map(|path| path.file_name().unwrap().to_str().unwrap().parse::<u64>().unwrap()),
+        )
+    };
+    // A restarted agent checks the last two rounds in any case.
+    wait_until("the agent has four receipts", || list_saved_rounds().len() >= 4);
+    wait_until("the agent warns", || {
+        fs::read_to_string(cluster.get_path("warnings")).unwrap().contains("output is blocked")
+    });
+    drop(blocked);
+    let first_round = list_saved_rounds().pop_first().unwrap();
+    let agent = cluster.spawn_command(arguments);
+    assert_eq!(wait_for_event(&agent, "result", first_round)["round"], first_round);
+}
+
+#[test]
+fn a_curator_releases_while_its_standard_output_is_blocked_and_writes_its_events_afterwards() {
+    let cluster = start_cluster(1, 1000, 1);
+    cluster.run_command(format!("model register model-0 {}", select_bank(0))).unwrap();
+    let arguments = format!("curator {CURATOR} --directory incoming --schema-from public");
+    let curator = BlockedService::spawn(&cluster, &arguments);
+    wait_until("a round has a holdout", || {
+        let record = cluster.read_record(cluster.get_open_round());
+        record["benchmark"]["evaluation"].get("holdout").is_some()
+    });
+    let lines = BufReader::new(&curator.reader).lines().map(Result::unwrap);
+    let events = lines.filter_map(|line| serde_json::from_str::<Value>(&line).ok());
+    let names = events.map(|mut event| event["event"].take());
+    let names = Vec::from_iter(names.take_while(|name| name != "released"));
+    assert!(names.contains(&"accepted".into()) && names.contains(&"announced".into()), "{names:?}");
 }
 
 #[test]

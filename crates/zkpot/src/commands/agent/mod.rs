@@ -16,6 +16,7 @@ use zkpot_output::Output;
 
 use self::metrics::AgentMetrics;
 use crate::arguments::ConfigArgument;
+use crate::event_queue::EventQueue;
 use crate::runtime::block_on;
 
 #[derive(Args)]
@@ -41,7 +42,9 @@ impl Arguments {
         let bank = self.config.open_bank()?.with_progress(move |progress| {
             let _ = progress_queue.as_ref().write_all(format!("{progress}\n").as_bytes());
         });
-        let agent = Agent::new(bank, &self.model)?;
+        let events = EventQueue::start_writer(output, std::io::stdout())?;
+        let agent =
+            Agent::new(bank, &self.model)?.with_unwritten_event_count(events.get_unwritten_count());
         let last_round = self.last_round.unwrap_or(Round::MAX);
         let metrics = AgentMetrics::default();
         let result = block_on(async {
@@ -50,9 +53,9 @@ impl Arguments {
             }
             let report_event = |event| {
                 metrics.observe_event(&event);
-                output.print_report(&event)
+                events.push_event(&event)
             };
-            agent.run_rounds(last_round, report_event).await
+            events.run_service(agent.run_rounds(last_round, report_event), &*log_queue).await
         });
         log_queue.flush_lines();
         result.map(|()| ExitCode::SUCCESS)

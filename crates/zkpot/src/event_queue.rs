@@ -1,0 +1,212 @@
+//! The events of an agent or curator. One thread writes them, so a blocked standard output costs no round.
+
+use std::collections::VecDeque;
+use std::fmt::{self, Display};
+use std::io::{self, Write};
+use std::sync::atomic::{AtomicUsize, Ordering};
+use std::sync::{Arc, Condvar, Mutex, MutexGuard};
+use std::thread;
+use std::time::{Duration, Instant};
+
+use serde::Serialize;
+use tokio::sync::Notify;
+use zkpot_output::Output;
+
+/// Further events are only counted, until standard output has accepted some.
+const MAX_QUEUED_EVENT_COUNT: usize = 4_096;
+/// A write that takes this long causes a warning.
+const BLOCKED_WRITE_DURATION: Duration = Duration::from_secs(2);
+
+/// The event that replaces consecutive events for which the queue had no capacity.
+#[derive(Serialize)]
+#[serde(tag = "event", rename = "dropped_events")]
+struct DroppedEvents {
+    count: u64,
+}
+
+impl Display for DroppedEvents {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(formatter, "[dropped events] {} while standard output was blocked", self.count)
+    }
+}
+
+enum Entry {
+    Text(String),
+    Dropped(DroppedEvents),
+}
+
+#[derive(Default)]
+struct QueueState {
+    entries: VecDeque<Entry>,
+    /// When the write in progress started.
+    write_start_time: Option<Instant>,
+    /// The error that has ended the writer.
+    write_error: Option<anyhow::Error>,
+}
+
+/// The events that have yet to be written to standard output.
+pub struct EventQueue {
+    output: Output,
+    state: Mutex<QueueState>,
+    entry_added: Condvar,
+    write_ended: Notify,
+    /// The entries, and the one that is being written.
+    unwritten_count: Arc<AtomicUsize>,
+}
+
+impl EventQueue {
+    /// Starts the thread that writes the events to `stream`.
+    pub fn start_writer(
+        output: Output,
+        mut stream: impl Write + Send + 'static,
+    ) -> io::Result<Arc<Self>> {
+        let queue = Arc::new(Self {
+            output,
+            state: Mutex::default(),
+            entry_added: Condvar::new(),
+            write_ended: Notify::new(),
+            unwritten_count: Arc::default(),
+        });
+        let writer_queue = Arc::clone(&queue);
+        thread::Builder::new().name("event-writer".into()).spawn(move || {
+            let error = loop {
+                if let Err(error) = writer_queue.write_next_entry(&mut stream) {
+                    break error;
+                }
+            };
+            writer_queue.lock_state().write_error = Some(error);
+            writer_queue.write_ended.notify_one();
+        })?;
+        Ok(queue)
+    }
+
+    pub fn get_unwritten_count(&self) -> Arc<AtomicUsize> {
+        Arc::clone(&self.unwritten_count)
+    }
+
+    /// Queues `event` without waiting.
+    pub fn push_event(&self, event: &(impl Serialize + Display)) -> anyhow::Result<()> {
+        let (text, mut state) = (self.output.format_report(event)?, self.lock_state());
+        let entry = if state.entries.len() < MAX_QUEUED_EVENT_COUNT {
+            Entry::Text(text)
+        } else if let Some(Entry::Dropped(dropped)) = state.entries.back_mut() {
+            dropped.count += 1;
+            return Ok(());
+        } else {
+            Entry::Dropped(DroppedEvents { count: 1 })
+        };
+        state.entries.push_back(entry);
+        self.unwritten_count.fetch_add(1, Ordering::Release);
+        self.entry_added.notify_one();
+        Ok(())
+    }
+
+    /// Returns the result of `service` once its events are written. A failed write ends it at once.
+    /// Each blocked write is reported to `warnings`, which must not block.
+    pub async fn run_service(
+        &self,
+        service: impl Future<Output = anyhow::Result<()>>,
+        mut warnings: impl Write,
+    ) -> anyhow::Result<()> {
+        let (mut service, mut result, mut reported_time) = (std::pin::pin!(service), None, None);
+        loop {
+            tokio::select! {
+                output = &mut service, if result.is_none() => result = Some(output),
+                _ = tokio::time::timeout(BLOCKED_WRITE_DURATION / 2, self.write_ended.notified()) => {}
+            }
+            let mut state = self.lock_state();
+            state.write_error.take().map_or(Ok(()), Err)?;
+            if let Some(result) =
+                result.take_if(|_| self.unwritten_count.load(Ordering::Acquire) == 0)
+            {
+                return result;
+            }
+            let blocked_time =
+                state.write_start_time.filter(|time| time.elapsed() >= BLOCKED_WRITE_DURATION);
+            if blocked_time > reported_time {
+                reported_time = blocked_time;
+                let _ = warnings.write_all(
+                    b"warning: standard output is blocked; events are queued in memory, and stopping \
+                      this process discards them\n",
+                );
+            }
+        }
+    }
+
+    fn write_next_entry(&self, stream: &mut impl Write) -> anyhow::Result<()> {
+        let state =
+            self.entry_added.wait_while(self.lock_state(), |state| state.entries.is_empty());
+        let mut state = state.expect("the lock is never held across a panic");
+        let entry = state.entries.pop_front().expect("the wait ends with an entry");
+        state.write_start_time = Some(Instant::now());
+        drop(state);
+        let text = match entry {
+            Entry::Text(text) => text,
+            Entry::Dropped(dropped) => self.output.format_report(&dropped)?,
+        };
+        stream.write_all(text.as_bytes())?;
+        self.lock_state().write_start_time = None;
+        self.unwritten_count.fetch_sub(1, Ordering::Release);
+        self.write_ended.notify_one();
+        Ok(())
+    }
+
+    fn lock_state(&self) -> MutexGuard<'_, QueueState> {
+        self.state.lock().expect("the lock is never held across a panic")
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::io::{BufRead, BufReader};
+
+    use clap::{Args, FromArgMatches};
+    use serde_json::Value;
+
+    use super::*;
+
+    fn start_queue() -> (Arc<EventQueue>, io::PipeReader) {
+        let arguments =
+            Output::augment_args(clap::Command::new("")).get_matches_from(["", "--json"]);
+        let (output, (reader, writer)) =
+            (Output::from_arg_matches(&arguments).unwrap(), io::pipe().unwrap());
+        (EventQueue::start_writer(output, writer).unwrap(), reader)
+    }
+
+    #[test]
+    fn each_event_is_written_in_order_or_counted() {
+        let ((queue, reader), event_count) = (start_queue(), 3 * MAX_QUEUED_EVENT_COUNT as u64);
+        // The pipe holds less than a third of them.
+        (0..event_count).try_for_each(|index| queue.push_event(&format!("{index:01000}"))).unwrap();
+        assert!(queue.lock_state().entries.len() <= MAX_QUEUED_EVENT_COUNT + 1);
+        let (mut lines, mut index, mut dropped_count) = (BufReader::new(reader).lines(), 0, 0);
+        while index + dropped_count < event_count {
+            match serde_json::from_str(&lines.next().unwrap().unwrap()).unwrap() {
+                Value::String(text) => {
+                    assert_eq!(text.parse(), Ok(index + dropped_count));
+                    index += 1;
+                }
+                event => {
+                    assert_eq!(event["event"], "dropped_events");
+                    dropped_count += event["count"].as_u64().unwrap();
+                }
+            }
+        }
+        assert!(dropped_count > 0 && index + dropped_count == event_count);
+    }
+
+    #[tokio::test]
+    async fn a_closed_stream_ends_the_service() {
+        let (queue, reader) = start_queue();
+        drop(reader);
+        // A child process of another test can hold the reader until its `exec`.
+        let service = async {
+            loop {
+                queue.push_event(&1)?;
+                tokio::time::sleep(Duration::from_millis(10)).await;
+            }
+        };
+        let error = queue.run_service(service, io::sink()).await.unwrap_err();
+        assert_eq!(error.downcast::<io::Error>().unwrap().kind(), io::ErrorKind::BrokenPipe);
+    }
+}
