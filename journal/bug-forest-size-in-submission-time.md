@@ -13,3 +13,17 @@ after a change.
 **Tests.** `a_known_model_is_not_committed_again`. The time itself has no test, because CI shares its cores.
 
 **Cost.** Up to four more copies of models in memory. Comparing and copying a model still takes time in proportion to its size.
+
+## The wait for the prover
+
+**Found by** an independent, model-run reading of this fix.
+
+**Symptom.** If two threads submitted through one `Bank`, the second model's delay started when the first forest's proof ended. Its arrival therefore showed that proof's duration.
+
+**Fix.** The padded interval starts before the wait. A network that has waited is padded with the public size of the last forest before it.
+
+**Test.** `a_proof_that_waits_for_a_forest_does_not_show_its_duration`, in virtual time.
+
+**Cost.** Such a network is delayed like a forest. Proofs that together exceed the padded time double it, which shows as much as a slow machine does.
+
+**Not changed.** An agent's repeated submission, or that of a replaced model, can wait for the proof of the next round, which started at a time that validators may estimate.

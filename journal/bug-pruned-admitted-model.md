@@ -23,3 +23,18 @@ copy of an admitted model. The agent now first stores the previous model under i
 **A regression.** The commands first took the final round from the clock, so the same test saw one refused `submit`, an hour ahead, delete
 the open round's submission. They now prune only after a receipt, and from its round. The test is
 `only_a_receipt_shows_that_a_submission_has_expired`.
+
+## After a fork
+
+**Found by** an independent, model-run reading of this fix.
+
+**Symptom.** A fork that abandons the rounds in which a model was replaced makes its registration stand again. Its copy was deleted two rounds after the replacement.
+
+**Cause.** The validators' answer holds only for their history, and a fork has no greatest depth.
+
+**Fix.** Pruning renames the copy of a registered model, or of a retired schema, to `NAME.zkm.archived`, and a holdout that admits it reads that file. It stays in `models/`, so a later passphrase encrypts it.
+Only a model that was submitted to public benchmarks alone is deleted.
+
+**Test.** `the_agent_submits_a_pruned_model_whose_registration_stands_again`. It restores the registration from another directory, and not by a real fork.
+
+**Cost.** One file for each registered model, until the bank deletes it. A time limit would only move the loss to deeper forks.

@@ -43,3 +43,13 @@ taken now tries the next one, so simultaneous calls can leave several equal back
 and reported that refusal. A submission that may be recorded now answers the question (`a_saved_submission_needs_no_registration_in_an_outage`).
 Simultaneous processes each drew a seed, and so made their own submission. The first now stores its copy under `seeds.lock`, and the others take the newest copy of the last two rounds
 if it is equal (`processes_share_the_seed_of_a_model_that_neither_has_sent`). With a passphrase, that costs up to two more key derivations for a new model.
+
+**Three leads** came from an independent, model-run reading of that fix, and each was a bug.
+
+| Symptom | Fix | Test |
+| --- | --- | --- |
+| The copy of a call that sent nothing replaced the seed of a loaded model, which another directory may have registered. | Only a new seed yields to an unsent one. | `test_unsent_copy_does_not_replace_the_seed_of_a_loaded_model` |
+| Such a copy was never pruned, because it looked like one of another chain. | It is named `unsent-NAME.zkm` until it is sent, and pruned by its age. | `pruning_removes_a_copy_that_was_never_sent` |
+| `timeout` did not cover the wait for `seeds.lock`. | It covers the selection of the seed, but not the rewriting of saved files. | `test_timeout_covers_the_lock_of_another_process` |
+
+The cost is a second write of each new model. Unsent copies of earlier versions stay, because nothing distinguishes them.

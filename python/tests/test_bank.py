@@ -1,5 +1,6 @@
 """Submissions, second runs and reads on a running consortium."""
 
+import fcntl
 import re
 import shutil
 import signal
@@ -40,6 +41,26 @@ def test_second_run_ignores_a_submission_for_a_later_round(devnet, benchmark):
     (config.parent / "state/submissions/50").mkdir(parents=True)
     first, second = (Bank(config).submit(create_model(benchmark)) for _ in range(2))
     assert first == second
+
+
+def test_unsent_copy_does_not_replace_the_seed_of_a_loaded_model(devnet, benchmark, tmp_path):
+    config, path = devnet.allocate_config(), tmp_path / "model.zkm"
+    create_model(benchmark).save(path)
+    # A call that ends after its first step leaves a copy with another seed.
+    Bank(config)._reuse_seed(create_model(benchmark))
+    Bank(config).register(Model.load(path))
+    (stored,) = config.parent.glob("state/models/[!u]*.zkm")
+    assert stored.read_bytes() == path.read_bytes()
+
+
+def test_timeout_covers_the_lock_of_another_process(devnet, benchmark):
+    config = devnet.allocate_config()
+    (config.parent / "state").mkdir(mode=0o700, exist_ok=True)
+    with ThreadPoolExecutor(1) as pool, (config.parent / "state/seeds.lock").open("w") as lock:
+        fcntl.flock(lock, fcntl.LOCK_EX)
+        call = pool.submit(Bank(config).submit, create_model(benchmark), timeout=0.1)
+        with pytest.raises(WaitTimeoutError, match=r"timeout=0\.1 s"):
+            call.result(timeout=60)
 
 
 def test_second_run_saves_the_registered_model(devnet, benchmark, tmp_path):

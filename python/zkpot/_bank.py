@@ -5,6 +5,7 @@ from __future__ import annotations
 import io
 import json
 import resource
+import time
 from datetime import date, datetime
 from pathlib import Path
 from typing import TYPE_CHECKING, Any, NamedTuple
@@ -115,16 +116,18 @@ class Bank:
         If that takes a registration, this sends one, and waits for a holdout with a later cut-off.
         Repeated in one round with the same parameters, it returns the same receipt.
         """
-        return parse_outcome(self._native.submit(self._reuse_seed(model), timeout))
+        start_time = time.monotonic()
+        selected = self._reuse_seed(model, timeout)
+        return parse_outcome(self._native.submit(selected, timeout, time.monotonic() - start_time))
 
     def register(self, model: Model) -> Receipt:
         """Commits to the model that later holdouts will score, without waiting for one."""
         return parse_outcome(self._native.register(self._reuse_seed(model)))
 
-    def _reuse_seed(self, model: Model) -> _native.Model:
+    def _reuse_seed(self, model: Model, timeout: float | None = None) -> _native.Model:
         """Gives `model` the seed of an equal one that was sent, so that `save` writes that one."""
         check_type("model", model, Model)
-        model._native = self._native.reuse_model(model._native)
+        model._native = self._native.reuse_model(model._native, timeout)
         return model._native
 
     def resend(self, submission_file: FilePath, *, timeout: float | None = None) -> Receipt:

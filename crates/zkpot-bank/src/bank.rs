@@ -15,6 +15,7 @@ use zkpot_secrets::{Keyring, SecretDirectory};
 use zkpot_train::ModelFile;
 
 use crate::commitment_cache::CommitmentCache;
+use crate::proving_time::ProverLock;
 use crate::{BankError, SendOptions};
 
 /// The directory of the models' copies, within the state directory.
@@ -55,7 +56,7 @@ pub struct Bank {
     pub(crate) models: Arc<SecretDirectory>,
     pub(crate) report_progress: Arc<dyn Fn(ProgressEvent) + Send + Sync>,
     /// Held by the running proof, which stops shortly after its future is dropped.
-    pub(crate) prover_lock: Arc<Mutex<()>>,
+    pub(crate) prover_lock: Arc<ProverLock>,
     /// Held from the search for a stored registration until a new one is sent.
     pub(crate) registration_lock: Arc<Mutex<()>>,
     /// The last result of [`Bank::reuse_stored_model`], which may have no transaction yet.

@@ -15,7 +15,9 @@ use zkpot_ledger::{Header, Round, RoundBenchmark, Transaction};
 use zkpot_model::PrivateModel;
 use zkpot_train::ModelFile;
 
+use crate::bank::MODEL_DIRECTORY;
 use crate::next_step::{AdmittedModel, Goal, NextStep, RegistrationStatus, Situation};
+use crate::registration::{UNSENT_PREFIX, format_model_name};
 use crate::{Bank, BankError, OutcomeName, ProgressEvent, SendOptions, SendReport};
 
 /// Locked while a process chooses the seed of a model, and stores its copy for the others.
@@ -47,7 +49,7 @@ impl Bank {
         model_file: &ModelFile,
         options: &SendOptions,
     ) -> Result<SendReport, BankError> {
-        let model_file = self.reuse_stored_model(model_file)?;
+        let model_file = self.reuse_sent_model(model_file)?;
         let submit = |outage| self.submit_when_admitted(&model_file, options, outage);
         match options.run_synchronized(self, submit).await {
             Err(error) => {
@@ -150,7 +152,7 @@ impl Bank {
         model_file: &ModelFile,
         options: &SendOptions,
     ) -> Result<SendReport, BankError> {
-        let model_file = self.reuse_stored_model(model_file)?;
+        let model_file = self.reuse_sent_model(model_file)?;
         let report = options
             .run_synchronized(self, |_| self.resend_or_register(&model_file, options))
             .await?;
@@ -254,8 +256,18 @@ impl Bank {
         self.try_synchronize().await
     }
 
-    /// Returns an equal model that was last registered or submitted, or that another call is about to
-    /// send, or else `model_file`.
+    /// Returns an equal model that was last registered or submitted, or else `model_file`.
+    pub fn reuse_sent_model(&self, model_file: &ModelFile) -> Result<ModelFile, BankError> {
+        self.models.unlock::<ModelFile>()?;
+        let selected = self.find_equal_model(model_file)?.unwrap_or_else(|| model_file.clone());
+        // This fills the cache before a validator can measure the time.
+        let _ =
+            self.compute_commitment(self.session.get_next_round(), selected.get_private_model());
+        Ok(selected)
+    }
+
+    /// Like [`Bank::reuse_sent_model`], but it also takes an equal model that another call is about to
+    /// send. The seed of `model_file` must be new, because that call may never register its own.
     pub fn reuse_stored_model(&self, model_file: &ModelFile) -> Result<ModelFile, BankError> {
         self.models.unlock::<ModelFile>()?;
         let mut last_model = self.last_model.lock().expect("the lock is never held across a panic");
@@ -273,7 +285,8 @@ impl Bank {
         if let Ok(commitment) = self.compute_commitment(round, selected.get_private_model())
             && is_new
         {
-            self.store_model(commitment, selected)?;
+            let name = format!("{UNSENT_PREFIX}{}", format_model_name(commitment));
+            self.models.write_file(&name, &*selected)?;
         }
         Ok(selected.clone())
     }
@@ -281,6 +294,8 @@ impl Bank {
     /// Returns the copy that was stored last, if that was in `round` or the one before it.
     fn load_newest_model(&self, round: Round) -> Result<Option<ModelFile>, BankError> {
         let old_copies = self.list_models_before(round.saturating_sub(1).max(1))?;
+        // `store_model` replaces an unsent copy under this lock.
+        let _lock = lock_path(&self.session.get_state_path(MODEL_DIRECTORY))?;
         let copies = self.list_models_before(round + 1)?.into_iter();
         let newest = copies.max_by_key(|(_, time)| *time);
         let newest = newest.filter(|(name, _)| round == 1 || !old_copies.contains_key(name));

@@ -17,7 +17,6 @@ use zkpot_model::{Benchmark, PrivateModel, ProofVersion};
 use zkpot_proof::{CancellationGuard, Prover};
 
 use crate::memory::check_prover_memory;
-use crate::proving_time::pad_proving_time;
 use crate::round_choice::prove_before_deadline;
 use crate::{Bank, BankError, ProgressEvent};
 
@@ -197,9 +196,8 @@ impl Bank {
             SessionError::Read(error) => self.explain_read_error(error, round),
             error => error.into(),
         })?;
-        let guard = Arc::clone(&self.prover_lock).lock_owned().await;
-        let (start_time, shape, row_count) =
-            (Instant::now(), model.model.get_shape(), benchmark.get_row_count());
+        let (guard, timer) =
+            self.prover_lock.start_proof(model.model.get_shape(), benchmark.get_row_count()).await;
         let (bank, model) = (self.clone(), model.clone());
         let cancellation = CancellationGuard::default();
         let token = cancellation.create_token();
@@ -212,7 +210,7 @@ impl Bank {
         let key = self.session.get_key()?;
         let transaction = transaction.bind_to_cutoff(key, cutoff_record_hash);
         key.check_signature(&transaction.signed_header.signature).map_err(SessionError::from)?;
-        Ok((transaction, start_time + pad_proving_time(&shape, row_count, start_time.elapsed())))
+        Ok((transaction, timer.compute_release_time()))
     }
 
     fn run_prover(

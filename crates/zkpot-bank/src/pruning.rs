@@ -1,5 +1,8 @@
 //! Removes the secret copies of models that no round can admit any more, and the proofs of old
 //! submissions, which the ledger holds. Receipts and registrations stay.
+//!
+//! A fork can restore any earlier registration, and nothing can recompute a model's blinding. So the
+//! copy of a model that was registered is archived instead.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::path::Path;
@@ -13,7 +16,9 @@ use zkpot_files::{FileError, attach_path, lock_path};
 use zkpot_ledger::{ACTIVATION_DELAY, RecordHeader, Round};
 
 use crate::bank::MODEL_DIRECTORY;
-use crate::registration::{format_model_name, format_schema_model_name};
+use crate::registration::{
+    ARCHIVE_SUFFIX, UNSENT_PREFIX, format_model_name, format_schema_model_name,
+};
 use crate::{Bank, BankError, OutcomeName, SendReport};
 
 /// The rounds for which a submission's file is kept after its round.
@@ -23,6 +28,14 @@ const PRUNE_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// The modification times of models' copies, by file name.
 type Copies = BTreeMap<String, SystemTime>;
+
+/// The names of copies, by what this directory has sent on this chain.
+struct ModelUsage {
+    /// They are in no transaction. Another chain may share the directory.
+    foreign: BTreeSet<String>,
+    /// They were only submitted to public benchmarks.
+    unregistered: BTreeSet<String>,
+}
 
 impl Bank {
     /// Removes what no later round needs from the state directory, in at most two seconds. The next call
@@ -38,34 +51,40 @@ impl Bank {
     /// Removes what no round after `final_round` needs.
     pub(crate) async fn prune_state(&self, final_round: Round) -> Result<(), BankError> {
         let mut copies = self.list_models_before(final_round)?;
+        let unsent =
+            Copies::from_iter(copies.extract_if(.., |name, _| name.starts_with(UNSENT_PREFIX)));
+        let mut unregistered = BTreeSet::new();
         // The last copy is kept in any case, which spares a bank with one model the read.
         if copies.len() > 1 {
-            self.retain_obsolete_models(&mut copies, final_round).await?;
+            unregistered = self.retain_obsolete_models(&mut copies, final_round).await?;
         } else {
             copies.clear();
         }
         let bank = self.clone();
         let removal = spawn_blocking(move || {
-            bank.remove_models(copies)?;
+            bank.remove_models(unsent, |_| false)?;
+            bank.remove_models(copies, |name| !unregistered.contains(name))?;
             bank.remove_proofs(final_round.saturating_sub(KEPT_ROUND_COUNT))
         });
         removal.await.unwrap_or_else(|error| std::panic::resume_unwind(error.into_panic()))
     }
 
     /// Reduces `copies` to those that neither this directory nor the ledger needs after `final_round`.
+    /// Returns [`ModelUsage::unregistered`].
     async fn retain_obsolete_models(
         &self,
         copies: &mut Copies,
         final_round: Round,
-    ) -> Result<(), BankError> {
+    ) -> Result<BTreeSet<String>, BankError> {
         let client = self.get_client();
         let needed =
             self.list_needed_models(&client.fetch_header(final_round).await?.header).await?;
         copies.retain(|name, _| !needed.contains(name));
-        let foreign = self.select_foreign_models(copies.keys().cloned().collect())?;
+        let ModelUsage { foreign, unregistered } =
+            self.classify_models(copies.keys().cloned().collect())?;
         copies.retain(|name, _| !foreign.contains(name));
         if copies.is_empty() {
-            return Ok(());
+            return Ok(unregistered);
         }
         // This directory may be old, restored or one of several, so only the ledger can tell.
         let bank_id =
@@ -79,7 +98,7 @@ impl Bank {
                 }
             }
         }
-        Ok(())
+        Ok(unregistered)
     }
 
     /// Returns the copies that were last written before `round` opened. A newer one may belong to a
@@ -140,35 +159,50 @@ impl Bank {
         Ok(names)
     }
 
-    /// Returns those of `names` that this chain has not used. Another chain may share the directory.
-    fn select_foreign_models(
-        &self,
-        mut names: BTreeSet<String>,
-    ) -> Result<BTreeSet<String>, BankError> {
+    fn classify_models(&self, mut names: BTreeSet<String>) -> Result<ModelUsage, BankError> {
+        let (send_log, mut unregistered) = (self.session.get_send_log(), BTreeSet::new());
         let configuration = self.get_client().get_chain().get_newest().clone();
         let schemas = configuration.schema_changes.iter().map(|change| change.schema_digest);
         for schema_digest in schemas.chain([configuration.schema_digest]) {
             names.remove(&format_schema_model_name(schema_digest));
         }
         for kind in [TransactionKind::Registration, TransactionKind::Submission] {
-            for round in self.session.get_send_log().list_rounds(kind)?.into_iter().rev() {
+            for round in send_log.list_rounds(kind)?.into_iter().rev() {
                 if names.is_empty() {
-                    return Ok(names);
+                    break;
                 }
-                for commitment in self.list_commitments(kind, round)? {
-                    names.remove(&format_model_name(commitment));
+                for transaction in send_log.list_transactions(kind, round)? {
+                    let header = transaction.get_header();
+                    if let Some(body) = header.body.get_registration() {
+                        names.remove(&format_model_name(body.commitment));
+                    } else if let Some(body) = header.get_submission()
+                        && let Some(name) = names.take(&format_model_name(body.commitment))
+                        && body.cutoff_record_hash.is_none()
+                    {
+                        unregistered.insert(name);
+                    }
                 }
             }
         }
-        Ok(names)
+        Ok(ModelUsage { foreign: names, unregistered })
     }
 
-    /// Removes those of `copies` that [`Bank::store_model`] has not written again since they were listed.
-    fn remove_models(&self, copies: Copies) -> Result<(), FileError> {
+    /// Removes or archives those of `copies` that have not been written again since they were listed.
+    fn remove_models(
+        &self,
+        copies: Copies,
+        is_archived: impl Fn(&str) -> bool,
+    ) -> Result<(), FileError> {
         let directory = self.session.get_state_path(MODEL_DIRECTORY);
         for (name, listed_time) in copies {
-            let (_lock, path) = (lock_path(&directory)?, directory.join(name));
-            if fs::metadata(&path).and_then(|file| file.modified()).ok() == Some(listed_time) {
+            let (_lock, path) = (lock_path(&directory)?, directory.join(&name));
+            if fs::metadata(&path).and_then(|file| file.modified()).ok() != Some(listed_time) {
+                continue;
+            }
+            if is_archived(&name) {
+                let archive_path = directory.join(name + ARCHIVE_SUFFIX);
+                attach_path(&path, || Ok(fs::rename(&path, archive_path)?))?;
+            } else {
                 remove_file(&path)?;
             }
         }
@@ -192,7 +226,7 @@ impl Bank {
     }
 }
 
-fn remove_file(path: &Path) -> Result<(), FileError> {
+pub(crate) fn remove_file(path: &Path) -> Result<(), FileError> {
     attach_path(path, || Ok(ignore_absence(fs::remove_file(path)).map(drop)?))
 }
 

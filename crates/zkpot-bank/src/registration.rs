@@ -12,7 +12,13 @@ use zkpot_model::PrivateModel;
 use zkpot_train::ModelFile;
 
 use crate::bank::MODEL_DIRECTORY;
+use crate::pruning::remove_file;
 use crate::{Bank, BankError, SendOptions, SendReport};
+
+/// Starts the name of a copy that only shares a new seed with other processes.
+pub(crate) const UNSENT_PREFIX: &str = "unsent-";
+/// Ends the name of a copy that only a fork can make admissible again.
+pub(crate) const ARCHIVE_SUFFIX: &str = ".archived";
 
 /// Returns the name of a model's copy in the state directory.
 pub(crate) fn format_model_name(commitment: Commitment) -> String {
@@ -139,17 +145,25 @@ impl Bank {
         commitment: Commitment,
         model_file: &ModelFile,
     ) -> Result<(), BankError> {
-        let _lock = lock_path(&self.session.get_state_path(MODEL_DIRECTORY))?;
-        Ok(self.models.write_file(&format_model_name(commitment), model_file)?)
+        let (directory, name) =
+            (self.session.get_state_path(MODEL_DIRECTORY), format_model_name(commitment));
+        let _lock = lock_path(&directory)?;
+        self.models.write_file(&name, model_file)?;
+        Ok(remove_file(&directory.join(format!("{UNSENT_PREFIX}{name}")))?)
     }
 
     pub(crate) fn has_stored_model(&self, commitment: Commitment) -> bool {
-        self.session.get_state_path(MODEL_DIRECTORY).join(format_model_name(commitment)).exists()
+        let (directory, name) =
+            (self.session.get_state_path(MODEL_DIRECTORY), format_model_name(commitment));
+        directory.join(&name).exists() || directory.join(name + ARCHIVE_SUFFIX).exists()
     }
 
-    /// Reads a copy that [`Bank::store_model`] has stored.
+    /// Reads a copy that [`Bank::store_model`] has stored, also if it has been archived since.
     pub(crate) fn load_model(&self, commitment: Commitment) -> Result<ModelFile, BankError> {
-        Ok(self.models.read_file(&format_model_name(commitment))?)
+        let name = format_model_name(commitment);
+        let read_archived =
+            |error| self.models.read_file(&format!("{name}{ARCHIVE_SUFFIX}")).or(Err(error));
+        Ok(self.models.read_file(&name).or_else(read_archived)?)
     }
 
     /// Returns the round and commitment of the registration that stands at the end of `last_round`,

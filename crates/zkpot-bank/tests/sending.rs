@@ -4,8 +4,10 @@
 #[path = "../../zkpot-client/tests/client/mock.rs"]
 mod mock;
 
+use std::fs::File;
+use std::path::PathBuf;
 use std::pin::pin;
-use std::time::Duration;
+use std::time::{Duration, UNIX_EPOCH};
 
 use tempfile::TempDir;
 use zkpot_api::ErrorCode;
@@ -213,4 +215,25 @@ async fn processes_share_the_seed_of_a_model_that_neither_has_sent() {
         fixture.open_bank().reuse_stored_model(&ModelFile::from_source(source, &schema).unwrap())
     });
     assert!(first.unwrap() == second.unwrap());
+}
+
+/// Sets the modification time of each copy in `directory` to the epoch, and returns their paths.
+fn backdate_copies(directory: &TempDir) -> Vec<PathBuf> {
+    let paths = zkpot_files::list_directory(&directory.path().join("state/models")).unwrap();
+    paths.iter().for_each(|path| File::open(path).unwrap().set_modified(UNIX_EPOCH).unwrap());
+    paths
+}
+
+#[tokio::test]
+async fn pruning_removes_a_copy_that_was_never_sent() {
+    let fixture = Fixture::new(5).await;
+    let (bank, [unsent, sent]) = (fixture.open_bank(), &fixture.models);
+    bank.reuse_stored_model(unsent).unwrap();
+    let [path] = &backdate_copies(&fixture.directory)[..] else { panic!("expected one copy") };
+    let report = bank.register_model(sent, &SendOptions::default()).await.unwrap();
+    // Pruning has a timeout, which a loaded machine can exceed.
+    for _ in 0..100 {
+        bank.try_prune_state(&report).await;
+    }
+    assert!(!path.exists());
 }

@@ -18,7 +18,9 @@ use zkpot_ledger::{Round, Transaction};
 
 use crate::benchmark::Benchmark;
 use crate::errors::{Error, ErrorKind};
-use crate::execution::{LogLevel, Logger, run_async, run_blocking};
+use crate::execution::{
+    LogLevel, Logger, resume_async, run_async, run_blocking, run_blocking_with_timeout,
+};
 use crate::model::Model;
 use crate::secrets::create_keyring;
 use crate::to_json;
@@ -99,28 +101,40 @@ impl Bank {
     }
 
     /// Returns `model` with the seed that `submit` and `register` use for it.
-    fn reuse_model(&self, py: Python, model: &Model) -> PyResult<Model> {
+    fn reuse_model(&self, py: Python, model: &Model, timeout: Option<f64>) -> PyResult<Model> {
         let (bank, model_file) = (self.bank.clone(), model.share_with(&self.bank)?);
-        let model = model.clone();
-        run_blocking(py, move || model.replace_file(bank.reuse_stored_model(&model_file)?))
+        let (model, is_seed_new) = (model.clone(), model.is_seed_new());
+        // Another process can hold a lock for any time.
+        let selected = run_blocking_with_timeout(py, timeout, move || match is_seed_new {
+            true => Ok(bank.reuse_stored_model(&model_file)?),
+            false => Ok(bank.reuse_sent_model(&model_file)?),
+        })?;
+        run_blocking(py, move || model.replace_file(selected))
     }
 
-    fn submit(&self, py: Python, model: &Model, timeout: Option<f64>) -> PyResult<String> {
+    /// `reuse_model` has used `elapsed_seconds` of the `timeout`.
+    fn submit(
+        &self,
+        py: Python,
+        model: &Model,
+        timeout: Option<f64>,
+        elapsed_seconds: f64,
+    ) -> PyResult<String> {
         let model_file = model.share_with(&self.bank)?;
-        self.send_transaction(py, timeout, |bank, options| async move {
+        self.send_transaction(py, timeout, elapsed_seconds, |bank, options| async move {
             bank.register_and_submit(&model_file, &options).await
         })
     }
 
     fn register(&self, py: Python, model: &Model) -> PyResult<String> {
         let model_file = model.share_with(&self.bank)?;
-        self.send_transaction(py, None, |bank, options| async move {
+        self.send_transaction(py, None, 0.0, |bank, options| async move {
             bank.register_once(&model_file, &options).await
         })
     }
 
     fn resend(&self, py: Python, path: PathBuf, timeout: Option<f64>) -> PyResult<String> {
-        self.send_transaction(py, timeout, |bank, options| async move {
+        self.send_transaction(py, timeout, 0.0, |bank, options| async move {
             bank.resend_transaction(&Transaction::read_file(&path)?, &options).await
         })
     }
@@ -219,9 +233,10 @@ impl Bank {
         &self,
         py: Python,
         timeout: Option<f64>,
+        elapsed_seconds: f64,
         send: impl FnOnce(zkpot_bank::Bank, SendOptions) -> F,
     ) -> PyResult<String> {
-        run_async(py, timeout, |logger| {
+        resume_async(py, timeout, elapsed_seconds, |logger| {
             let bank = self.bank.clone().with_progress(move |progress| {
                 // Python shows a warning by default, and this wait can take an hour.
                 let is_waiting = matches!(progress, ProgressEvent::AwaitingHoldout { .. });

@@ -54,6 +54,16 @@ pub fn run_async<T: Send + 'static, F: Future<Output = Result<T, Error>> + Send 
     timeout_seconds: Option<f64>,
     start: impl FnOnce(Logger) -> F,
 ) -> PyResult<T> {
+    resume_async(py, timeout_seconds, 0.0, start)
+}
+
+/// Like [`run_async`], for a call whose earlier steps have used `elapsed_seconds` of its timeout.
+pub fn resume_async<T: Send + 'static, F: Future<Output = Result<T, Error>> + Send + 'static>(
+    py: Python,
+    timeout_seconds: Option<f64>,
+    elapsed_seconds: f64,
+    start: impl FnOnce(Logger) -> F,
+) -> PyResult<T> {
     let (runtime, start_time) = (get_runtime()?, Instant::now());
     let (sender, mut receiver) = unbounded_channel();
     // Dropping the set aborts its task.
@@ -75,8 +85,8 @@ pub fn run_async<T: Send + 'static, F: Future<Output = Result<T, Error>> + Send 
             return Ok(result.unwrap_or_else(|error| resume_unwind(error.into_panic()))?);
         }
         py.check_signals()?;
-        if let Some(seconds) =
-            timeout_seconds.filter(|limit| start_time.elapsed().as_secs_f64() > *limit)
+        if let Some(seconds) = timeout_seconds
+            .filter(|limit| elapsed_seconds + start_time.elapsed().as_secs_f64() > *limit)
         {
             return Err(Error::from_timeout(seconds).into());
         }
@@ -88,7 +98,16 @@ pub fn run_blocking<T: Send + 'static>(
     py: Python,
     compute: impl FnOnce() -> Result<T, Error> + Send + 'static,
 ) -> PyResult<T> {
-    run_async(py, None, |_| async {
+    run_blocking_with_timeout(py, None, compute)
+}
+
+/// Like [`run_blocking`]. It also ends in the background after `timeout_seconds`.
+pub fn run_blocking_with_timeout<T: Send + 'static>(
+    py: Python,
+    timeout_seconds: Option<f64>,
+    compute: impl FnOnce() -> Result<T, Error> + Send + 'static,
+) -> PyResult<T> {
+    run_async(py, timeout_seconds, |_| async {
         spawn_blocking(compute).await.unwrap_or_else(|error| resume_unwind(error.into_panic()))
     })
 }

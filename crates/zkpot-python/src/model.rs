@@ -110,6 +110,11 @@ impl Model {
         Ok(Arc::clone(&self.file))
     }
 
+    /// Returns whether no ledger can know the seed, unless another program has sent a saved file.
+    pub fn is_seed_new(&self) -> bool {
+        self.created_files.is_some()
+    }
+
     /// Returns `file`, which differs at most in its seed, as a model with the same passphrase. The
     /// files that `save` has created get that seed too, because no round would admit their own.
     /// Each gets a backup first, because another program may have registered it on another ledger.

@@ -18,7 +18,7 @@ use crate::agent::wait_for_event;
 use crate::cluster::{AUDITOR, Cluster, Process, Workspace, select_bank, wait_until};
 use crate::governance::{OPERATOR, approve_change};
 use crate::holdout::CURATOR;
-use crate::rolling::list_events;
+use crate::rolling::{list_events, spawn_curator, start_cluster, write_files};
 
 const LONG_ROUND_MS: u64 = 3_600_000;
 
@@ -80,6 +80,33 @@ fn pruning_keeps_a_model_that_another_state_directory_has_registered() {
         !obsolete.exists()
     });
     assert!(admitted.exists());
+}
+
+#[test]
+fn the_agent_submits_a_pruned_model_whose_registration_stands_again() {
+    let (cluster, bank) = (start_cluster(1, 1000, 0), select_bank(0));
+    let [report, _] = [0, 1]
+        .map(|index| cluster.run_command(format!("model register model-{index} {bank}")).unwrap());
+    let receipt = report["receipt"].get("entry").unwrap_or(&report["receipt"]);
+    let commitment = receipt["header"]["body"]["registration"]["commitment"].as_str().unwrap();
+    wait_until("`submit` prunes the replaced model", || {
+        cluster.run_command(format!("submit {bank} --model model-1")).unwrap();
+        !cluster.get_path(&format!("bank-0/state/models/{commitment}.zkm")).exists()
+    });
+    // To the state directory, this equals a fork that abandons its last registration.
+    cluster.write_text("other.toml", "genesis = 'genesis.zkc'\nkey = 'bank-0/bank.key'");
+    cluster.run_command("model register model-0 --config other.toml").unwrap();
+    write_files(&cluster, "rows", 0..1);
+    let curator = spawn_curator(&cluster, "");
+    wait_until("the file is released", || !list_events(&curator, "released").is_empty());
+    cluster.wait_until_open(list_events(&curator, "released")[0]["first_round"].as_u64().unwrap());
+    let agent = spawn_agent(&cluster, "model-1");
+    wait_until("the agent submits the admitted model", || {
+        let errors = list_events(&agent, "error");
+        assert!(!errors.iter().any(|event| event.to_string().contains(commitment)), "{errors:?}");
+        let mut events = list_events(&agent, "submission").into_iter();
+        events.any(|event| event["outcome"] == "saved" && event.to_string().contains(commitment))
+    });
 }
 
 #[test]
