@@ -19,10 +19,10 @@ const MIN_CHUNK_TIMEOUT: Duration = Duration::from_secs(5);
 const MAX_CHUNK_TIMEOUT: Duration = Duration::from_secs(80);
 /// The least time between the starts of two sources, and before a source is compared with the others.
 const TRIAL_DURATION: Duration = Duration::from_secs(5);
-/// The time between the starts of two sources, if the first has slowed another source down.
+/// The time between the starts of two sources, if the link may be congested.
 const CONGESTED_TRIAL_INTERVAL: Duration = Duration::from_secs(20);
 /// A peer that was no faster is tried again after this many times the duration of its trial.
-const TRIAL_BACKOFF_FACTOR: u32 = 60;
+const TRIAL_BACKOFF_FACTOR: u32 = 120;
 /// The least limit on the sources, whatever the number of peers.
 const MIN_SOURCE_LIMIT: usize = 11;
 const MIN_QUERY_INTERVAL: Duration = Duration::from_millis(100);
@@ -64,6 +64,8 @@ pub(super) struct Download {
     backoff_end_times: BTreeMap<PublicKey, Instant>,
     /// When to try the next candidate or, without one, to query the peers.
     trial_time: Instant,
+    /// When the last source was started.
+    last_start_time: Instant,
     query_interval: Duration,
     /// So many sources include a correct one. If all of them are slow, another trial would not help.
     source_limit: usize,
@@ -87,6 +89,7 @@ impl Download {
             sources,
             backoff_end_times,
             trial_time: now,
+            last_start_time: now,
             query_interval,
             source_limit,
         }
@@ -105,6 +108,14 @@ impl Download {
     ) -> Option<Request> {
         if self.sources.len() >= self.source_limit && now >= self.trial_time {
             self.trial_time = now + TRIAL_DURATION;
+        }
+        // A chunk that is arriving slowly may fill the link, unlike that of a silent peer. One such
+        // source alone postpones nothing, because its own link may be the slow one.
+        let is_slow = |(peer, source): (&PublicKey, &Source)| {
+            now - source.last_chunk_time >= TRIAL_DURATION && is_receiving(*peer)
+        };
+        if now >= self.trial_time && self.sources.len() > 1 && self.sources.iter().any(is_slow) {
+            self.trial_time = self.trial_time.max(self.last_start_time + CONGESTED_TRIAL_INTERVAL);
         }
         // A trial starts first, because it lengthens the timeouts.
         let is_trial_due = now >= self.trial_time && !self.candidates.is_empty();
@@ -157,7 +168,7 @@ impl Download {
         for source in self.sources.values_mut() {
             source.max_source_count = source.max_source_count.max(source_count);
         }
-        self.trial_time = now + TRIAL_DURATION;
+        (self.trial_time, self.last_start_time) = (now + TRIAL_DURATION, now);
         Some(Request::Chunk(peer, 0))
     }
 
@@ -221,11 +232,16 @@ mod tests {
     /// Returns the seconds and the chunk requests that a download takes from peers that each need
     /// one of `delays_ms` for a chunk, and that offer the file in that order.
     fn simulate_download(delays_ms: &[u64]) -> (u64, u32) {
+        simulate_separate_links(delays_ms, false)
+    }
+
+    /// `is_receiving` tells whether each requested chunk is arriving all the time.
+    fn simulate_separate_links(delays_ms: &[u64], is_receiving: bool) -> (u64, u32) {
         let start_time = Instant::now();
         let (mut now, mut download) = (start_time, Download::new(delays_ms.len(), start_time));
         let (mut arrivals, mut request_count) = (BTreeSet::new(), 0);
         loop {
-            match download.poll_request(now, |_| false) {
+            match download.poll_request(now, |_| is_receiving) {
                 Some(Request::Query) => (0..delays_ms.len() as u8)
                     .for_each(|index| download.add_offer(PublicKey([index; 32]), now)),
                 Some(Request::Chunk(peer, index)) => {
@@ -255,6 +271,20 @@ mod tests {
         for delay_ms in [2_000, 4_900, 60_000, 1_000_000] {
             let (seconds, _) = simulate_download(&[&[delay_ms; 10][..], &[20]].concat());
             assert!(seconds <= 60, "{seconds} s for {delay_ms} ms");
+        }
+    }
+
+    #[test]
+    fn peers_that_imitate_a_slow_link_each_delay_a_download_by_20_s_and_the_first_by_5_s() {
+        for delay_ms in [6_000, 60_000, 1_000_000] {
+            for (peer_count, max_seconds) in [(1, 7), (10, 187)] {
+                let delays_ms = [vec![delay_ms; peer_count], vec![20]].concat();
+                let (seconds, _) = simulate_separate_links(&delays_ms, true);
+                assert!(
+                    seconds <= max_seconds,
+                    "{seconds} s for {peer_count} peers, {delay_ms} ms"
+                );
+            }
         }
     }
 
@@ -303,12 +333,18 @@ mod tests {
         }
     }
 
-    /// A known issue: if a chunk takes over 5 s, many trials start before the first chunk arrives.
     #[test]
-    #[should_panic(expected = "the link is congested")]
     fn trials_at_most_double_the_time_of_a_download_over_a_shared_link_of_1_mbit_s() {
         let duration = simulate_shared_link(30, 7, 8_000);
         assert!(duration <= Duration::from_secs(2 * 7 * 8), "the link is congested");
+    }
+
+    /// A known issue: rarer trials would let faulty peers that imitate this link delay a file for longer.
+    #[test]
+    #[should_panic(expected = "the link is congested")]
+    fn trials_at_most_double_the_time_of_a_download_over_a_shared_link_of_300_kbit_s() {
+        let duration = simulate_shared_link(30, 7, 28_000);
+        assert!(duration <= Duration::from_secs(2 * 7 * 28), "the link is congested");
     }
 
     /// Until a chunk has arrived, a slow link looks like ten silent peers, which must not delay the file.
