@@ -36,9 +36,26 @@ so such a frame is now skipped by its length if correcting that byte makes every
 
 **Cost.** The first start on an old directory writes about 48 bytes for each transaction in the log. A rebuild reads the untagged part twice.
 
-**Limits.** If the index is lost before the first start of this release, or together with its copy, the peers supply the untagged values after wide damage. No replay can do that safely: a log whose damage
-ends inside a proof that consists of frames has the same bytes as one in which those frames are genuine. In that state a proof could still pass for a frame if its bank has predicted the fault's offset:
-of a pruning that was interrupted between two steps before `packs/pruning` was lost too, or of damage to both a frame's length and one of its items' lengths.
+**Predicted damage.** A test of all combinations of three damaged lengths, those of the frame, the item and the proof, showed that a proof could still pass for a frame. With the first two, a bank can even make the
+checksum match. An untagged frame is now valid, or is skipped by its length, only if every value decodes and every proof has the hash in its header. So it cannot end within a proof.
+`replays_no_frame_from_a_proof_whose_bank_has_predicted_several_damaged_lengths` shows it. A replay and pruning now hash the untagged proofs. Wide damage within a proof is no longer skipped without the index's copy.
 
-**Open: the copy's binding.** A model-run test found that one flipped bit in the last 256 bytes of the old log makes the copy count as another log's. With wide damage and a lost index as well, a lone validator
-served none of its records. No fix was tried. `tests/known_bugs/operator/tail_damage_voids_index_copy.py` is expected to fail.
+**A hole that ends within a proof.** An interrupted pruning leaves one, and the frame after it was accepted even in a log that had only tagged frames. Now only a start accepts it, and only if `packs/` has a file and no
+tagged frame follows. Any other log with untagged frames has had a copy of its index. `replays_no_frame_from_a_proof_after_a_hole_in_a_log_with_tags_or_without_packs` shows it.
+
+**The copy's binding.** A model-run test found that one flipped bit in the last 256 bytes of the old log made the copy count as another log's. With wide damage and a lost index as well, a lone validator served none of its records.
+A copy whose checksum of those bytes differs is now used if they are in no valid frame, and the next valid frame has a tag. A log that an earlier release has continued from a backup has no such frame, because each start checks the copy first.
+`uses_the_index_copy_after_damage_to_the_last_bytes_that_it_covers` and `ignores_the_index_copy_of_another_log_that_has_tagged_frames_after_it` show it.
+
+**Limits.** If the index is lost before the first start of this release, or together with its copy, the peers supply the untagged values after wide damage. No replay can do that safely: a log whose damage
+ends inside a proof that consists of frames has the same bytes as one in which those frames are genuine. A test that expected those values was therefore wrong.
+`reports_and_keeps_the_untagged_bytes_after_wide_damage_before_the_first_start` replaces it: the start reports the loss, counts as restored, overwrites nothing, and is whole once the values are appended again.
+
+**Open: a hole before the first start.** A log of release 0.3 has packs, has lost both its index and `packs/pruning`, and begins with a hole that ends exactly where a bank has put a frame into its proof.
+`replays_no_frame_from_a_proof_after_a_hole_in_a_packed_log_without_any_tag` is expected to fail. A completed pruning leaves the same bytes.
+
+| Option | Why not |
+| --- | --- |
+| Accept no frame after a hole | That is this entry's first bug: if all validators lose those two files, no peer has the rounds. |
+| Skip the length of the largest proof after the hole | It loses rounds in the same case, and a short log altogether. |
+| Accept only authentic values there | Records and transactions can be verified. The checkpoint, the journal and the reported round cannot, and a pruned log is useless without them. |

@@ -152,19 +152,23 @@ impl Job {
         StepError::Stopped
     }
 
-    /// Returns `None` during recovery, before rules version 3, and before a period is complete.
+    /// Returns `None` during recovery, before rules version 3, before a period is complete, and after a
+    /// transient failure.
     fn read_progress(&self) -> Option<Progress> {
         let view = self.view.get_ledger_view();
         let round = view.reported_round?;
         let count_complete = |round| self.periods.count_complete(round);
         let is_active = view.ledger.get_configuration().has_version_3_rules();
-        (is_active && count_complete(round) > 0).then(|| Progress {
+        (is_active && count_complete(round) > 0).then_some(())?;
+        let shards =
+            self.shards.list_all().inspect_err(|error| report_damage(error, &self.metrics));
+        Some(Progress {
             configuration: Arc::clone(view.ledger.get_newest_configuration()),
             complete_count: count_complete(round),
             backfilled_count: count_complete(round.min(self.store.get_backfilled_round())),
             expired_count: count_complete(round.saturating_sub(self.retention_round_count)),
             connected_peers: self.transport.list_connected_peers(),
-            shard_file_count: self.shards.list_all().len(),
+            shard_file_count: shards.ok()?.len(),
         })
     }
 
@@ -201,7 +205,7 @@ impl Job {
             if self.store.has_abandoned_pack(period) {
                 tracing::warn!(period, "removing a pack and shards that contradict the ledger");
                 let mut shards =
-                    self.shards.list_all().into_iter().filter(|id| id.period == period);
+                    self.shards.list_all()?.into_iter().filter(|id| id.period == period);
                 shards.try_for_each(|id| self.shards.remove_file(id))?;
                 packs.remove_file(period, PACK_NAME)?;
             }
@@ -262,7 +266,7 @@ impl Job {
     }
 
     fn remove_obsolete_shards(&self, census: &Census) -> Result<bool, StepError> {
-        let mut shards = self.shards.list_all();
+        let mut shards = self.shards.list_all()?;
         shards.retain(|id| census.is_obsolete(*id, self.keeps_everything));
         let (start_time, mut has_removed) = (Instant::now(), false);
         for ids in Vec::from_iter(shards).chunk_by(|left, right| left.period == right.period) {
@@ -376,8 +380,9 @@ impl Job {
     /// favour any.
     fn scrub_next_shard(&mut self) -> bool {
         if self.unscrubbed_shards.is_empty() && Instant::now() >= self.next_scrub_time {
+            let Ok(shards) = self.shards.list_all() else { return false };
             self.next_scrub_time = Instant::now() + self.scrub_interval;
-            self.unscrubbed_shards = self.shards.list_all().into_iter().collect();
+            self.unscrubbed_shards = shards.into_iter().collect();
             let middle = rand::random_range(0..=self.unscrubbed_shards.len());
             self.unscrubbed_shards.rotate_left(middle);
         }

@@ -52,7 +52,7 @@ impl Job {
 
     fn verify_assigned_shards(&self, census: &Census, period: Period) -> Option<()> {
         let mut manifest = None;
-        for id in self.shards.list_all() {
+        for id in self.shards.list_all().ok()? {
             if id.period == period && !census.is_obsolete(id, self.keeps_everything) {
                 manifest =
                     Some(self.shards.verify_shard(id, |length| self.pace_work(length).ok())?);

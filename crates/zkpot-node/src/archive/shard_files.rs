@@ -69,17 +69,23 @@ impl ShardFiles {
         self.damage_count.load(Ordering::SeqCst)
     }
 
-    /// Returns every shard that has a file. A directory that cannot be listed has none.
-    pub fn list_all(&self) -> BTreeSet<ShardId> {
-        let files = self.store.get_packs().list_files();
-        let files = files.inspect_err(|error| tracing::error!(%error, "cannot list the shards"));
-        files.into_iter().flatten().filter_map(|(period, name)| parse_name(period, &name)).collect()
+    /// Returns every shard that has a file. A directory that cannot be listed has none, and only a
+    /// transient failure is an error.
+    pub fn list_all(&self) -> Result<BTreeSet<ShardId>, StorageError> {
+        let files = match self.store.get_packs().list_files() {
+            Err(error) if error.is_transient() => return Err(error),
+            result => result.inspect_err(|error| tracing::error!(%error, "cannot list the shards")),
+        };
+        let files = files.into_iter().flatten();
+        Ok(files.filter_map(|(period, name)| parse_name(period, &name)).collect())
     }
 
     /// Returns the durable shards without known damage, each with the hash of its manifest.
     pub fn list_intact(&self) -> Vec<(ShardId, Digest)> {
         let mut state = self.state.lock();
-        let (shards, known) = (self.list_all(), std::mem::take(&mut state.manifest_hashes));
+        let known = std::mem::take(&mut state.manifest_hashes);
+        // A transient failure says nothing about the files of the last listing.
+        let shards = self.list_all().unwrap_or_else(|_| known.keys().copied().collect());
         for &id in shards.difference(&state.unreliable.clone()) {
             let hash =
                 known.get(&id).copied().or_else(|| Some(self.open_file(id).ok()?.manifest_hash));
@@ -142,7 +148,8 @@ impl ShardFiles {
 
     /// Leaves the shard out of the inventories, so that it is written again.
     pub fn report_damage(&self, id: ShardId) {
-        if self.list_all().contains(&id) && self.state.lock().unreliable.insert(id) {
+        let has_file = self.list_all().is_ok_and(|shards| shards.contains(&id));
+        if has_file && self.state.lock().unreliable.insert(id) {
             tracing::error!(period = id.period, file = format_name(id), "a shard is damaged");
             self.metrics.storage_read_errors.inc();
             self.damage_count.fetch_add(1, Ordering::SeqCst);
@@ -169,7 +176,9 @@ impl ShardFiles {
     }
 
     pub fn remove_file(&self, id: ShardId) -> Result<(), StorageError> {
-        self.store.get_packs().remove_file(id.period, &format_name(id))
+        let result = self.store.get_packs().remove_file(id.period, &format_name(id));
+        self.state.lock().manifest_hashes.remove(&id);
+        result
     }
 
     /// Returns the manifest of `file`, or reports it.

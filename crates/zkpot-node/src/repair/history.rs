@@ -41,7 +41,7 @@ impl Repairer {
                 }
                 // The replica fetches it, and verifies its proof.
                 Ok(None) if !is_backfilled => continue,
-                Ok(None) => StorageError::MissingValue { kind: "transaction", round },
+                Ok(None) => self.store.report_missing_transaction(round),
                 Err(error @ StorageError::DamagedLog { .. }) => error,
                 Err(StorageError::PrunedProof { .. }) => continue,
                 Err(error) => {

@@ -81,7 +81,7 @@ struct Repairer {
     shard_damage_count: u64,
     /// Whether a damaged state or benchmark requires a scrub after the current one.
     has_file_damage: bool,
-    /// Whether a read has failed without any damage since the scrub began its current round.
+    /// Whether a read has failed for lack of a resource since the scrub began its current round.
     has_transient_failure: bool,
 }
 
@@ -192,7 +192,8 @@ impl Repairer {
     }
 
     fn report_failure(&mut self, error: &StorageError) {
-        self.has_transient_failure |= error.is_transient();
+        // The scrub passes a round that has timed out, which is then suspected until a read succeeds.
+        self.has_transient_failure |= error.is_transient() && !error.is_timeout();
         report_damage(error, &self.metrics);
     }
 
@@ -286,16 +287,16 @@ impl Repairer {
     fn repair_head(&mut self) -> Result<(), StorageError> {
         self.next_head_time = Instant::now() + self.scrub_interval.min(HEAD_INTERVAL);
         self.has_checkpoint = false;
-        if self.identity_file.repair_file()? {
+        if self.skip_timeout(self.identity_file.repair_file())? {
             tracing::warn!("repaired the identity file");
             self.metrics.repairs.inc();
         }
-        self.benchmarks.fetch_deleted_files()?;
+        self.skip_timeout(self.benchmarks.fetch_deleted_files())?;
         let digests = self.benchmarks.list_scheduled();
         let (next, later) = digests.split_at(digests.len().min(HEAD_BENCHMARK_COUNT));
         self.later_benchmark_index = (self.later_benchmark_index + 1) % later.len().max(1);
         for digest in next.iter().chain(later.get(self.later_benchmark_index)) {
-            self.benchmarks.verify_file(*digest)?;
+            self.skip_timeout(self.benchmarks.verify_file(*digest))?;
         }
         match self.store.is_head_intact() {
             Ok(true) => {}
@@ -306,6 +307,20 @@ impl Repairer {
             Err(error) => report_damage(&error, &self.metrics),
         }
         Ok(())
+    }
+
+    /// Reports a timeout and returns the default for it, so that one file delays no other check.
+    fn skip_timeout<T: Default>(
+        &self,
+        result: Result<T, impl Into<StorageError>>,
+    ) -> Result<T, StorageError> {
+        match result.map_err(Into::into) {
+            Err(error) if error.is_timeout() => {
+                report_damage(&error, &self.metrics);
+                Ok(T::default())
+            }
+            result => result,
+        }
     }
 
     /// A checkpoint precedes the repairs, so that a replay passes the damage before it reaches them.

@@ -7,10 +7,13 @@ use std::ops::Range;
 use std::os::unix::fs::{DirBuilderExt, FileExt, MetadataExt};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::time::Duration;
 
 use parking_lot::RwLock;
 use rustix::fs::{FallocateFlags, SeekFrom, fallocate, seek};
 use rustix::io::Errno;
+
+const DESCRIPTOR_RETRY_INTERVAL: Duration = Duration::from_millis(20);
 
 /// A byte array on a disk. A change is durable only after [`DiskFile::sync`].
 pub(crate) trait DiskFile: Debug + Send + Sync {
@@ -71,6 +74,23 @@ fn sync_parent(path: &Path) -> io::Result<()> {
     File::open(parent.unwrap_or(Path::new(".")))?.sync_all()
 }
 
+/// Repeats `operation` while it fails for lack of a file descriptor. Only opening a file has that
+/// error, so no failed write or `fsync` is repeated.
+fn wait_for_descriptor<T>(operation: impl Fn() -> io::Result<T>) -> io::Result<T> {
+    let mut has_warned = false;
+    loop {
+        match operation() {
+            Err(error) if matches!(error.raw_os_error(), Some(libc::EMFILE | libc::ENFILE)) => {
+                if !std::mem::replace(&mut has_warned, true) {
+                    tracing::warn!(%error, "waiting for a file descriptor for a segment of the log");
+                }
+                std::thread::sleep(DESCRIPTOR_RETRY_INTERVAL);
+            }
+            result => return result,
+        }
+    }
+}
+
 /// One append-only byte array that is stored as a directory of files of `segment_length` bytes.
 /// Only the last segment is shorter, is kept open and can have unsynchronized writes. Offsets do not
 /// change when the first segments are discarded.
@@ -96,9 +116,9 @@ impl SegmentedFile {
     fn open_segment(&self, index: u64) -> io::Result<File> {
         if !self.directory.try_exists()? {
             fs::DirBuilder::new().mode(0o700).create(&self.directory)?;
-            sync_parent(&self.directory)?;
+            wait_for_descriptor(|| sync_parent(&self.directory))?;
         }
-        open_file(&get_segment_path(&self.directory, index))
+        wait_for_descriptor(|| open_file(&get_segment_path(&self.directory, index)))
     }
 
     fn open_as_last_segment(&self, index: u64) -> io::Result<Arc<File>> {

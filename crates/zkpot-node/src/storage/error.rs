@@ -10,7 +10,7 @@ use zkpot_ledger::{ConfigurationHash, PublicKey, Round};
 #[derive(Debug, thiserror::Error)]
 #[allow(missing_docs, reason = "the messages document the variants")]
 pub enum StorageError {
-    #[error("{0}; free disk space or repair the disk, then start the validator again")]
+    #[error("{}{}", .0, describe_remedy(.0))]
     Io(io::Error),
     #[error(transparent)]
     File(#[from] FileError),
@@ -38,6 +38,14 @@ pub enum StorageError {
     ExtendedLog { expected: u64, actual: u64 },
 }
 
+/// Returns the suffix of the message for `error`.
+fn describe_remedy(error: &io::Error) -> &'static str {
+    match is_transient(error) {
+        true => "",
+        false => "; free disk space or repair the disk, then start the validator again",
+    }
+}
+
 /// Returns whether an operation failed for lack of a resource, which says nothing about the file.
 pub(crate) fn is_transient(error: &io::Error) -> bool {
     use libc::{EAGAIN, EINTR, EMFILE, ENFILE, ENOBUFS, ETIMEDOUT};
@@ -52,11 +60,21 @@ pub(crate) fn is_transient(error: &io::Error) -> bool {
 impl StorageError {
     /// Returns whether the operation may succeed later without any repair.
     pub(crate) fn is_transient(&self) -> bool {
+        self.get_io_error().is_some_and(is_transient)
+    }
+
+    /// Returns whether the file system did not answer in time. Unlike the other transient failures,
+    /// that can affect one file for ever.
+    pub(crate) fn is_timeout(&self) -> bool {
+        self.get_io_error().is_some_and(|error| error.kind() == io::ErrorKind::TimedOut)
+    }
+
+    fn get_io_error(&self) -> Option<&io::Error> {
         match self {
             Self::Io(error) | Self::File(FileError { kind: FileErrorKind::Io(error), .. }) => {
-                is_transient(error)
+                Some(error)
             }
-            _ => false,
+            _ => None,
         }
     }
 

@@ -26,6 +26,8 @@ pub(super) struct FrameReader<'a> {
     key: &'a FrameKey,
     /// Gets the length of each read after damage, and returns `false` to interrupt.
     pause_after: Box<dyn FnMut(u64) -> bool + 'a>,
+    /// Whether pruning may have left a hole whose end no file records any more.
+    may_be_pruned: bool,
 }
 
 impl<'a> FrameReader<'a> {
@@ -34,7 +36,11 @@ impl<'a> FrameReader<'a> {
         key: &'a FrameKey,
         pause_after: impl FnMut(u64) -> bool + 'a,
     ) -> Self {
-        Self { file, key, pause_after: Box::new(pause_after) }
+        Self { file, key, pause_after: Box::new(pause_after), may_be_pruned: false }
+    }
+
+    pub fn with_pruned_prefix(self, may_be_pruned: bool) -> Self {
+        Self { may_be_pruned, ..self }
     }
 
     /// Passes each valid frame in `range` to `visit_frame` with its offset. Returns whether the
@@ -77,14 +83,17 @@ impl<'a> FrameReader<'a> {
             }
             next_offset = self.skip_untagged_frame(offset..end, is_committed)?;
         }
-        match self.read_frame_after_pruned_prefix(start..end)? {
-            None => self.find_frame(start + 1..end),
+        // A hole can end within a proof. Once a log has tags, the index's copy locates the other frames.
+        match self.find_frame(start + 1..end)? {
+            None if self.may_be_pruned => self.read_frame_after_pruned_prefix(start..end),
             first => Ok(first),
         }
     }
 
     fn read_frame(&self, Range { start, end }: Range<u64>) -> io::Result<Option<Frame>> {
-        ignore_damage(Frame::read(self.file, self.key, start, end))
+        let frame = ignore_damage(Frame::read(self.file, self.key, start, end))?;
+        // A bank can make the checksum match after damage to the lengths that it has predicted.
+        Ok(frame.filter(|frame| frame.has_tag() || has_valid_items(frame)))
     }
 
     /// Returns the first frame that pruning has kept, if `start` is in the hole before it. Zeros
@@ -148,9 +157,9 @@ impl<'a> FrameReader<'a> {
 
     /// Returns the end of the damaged frame at `start`, if it has no tag and that end is unambiguous.
     ///
-    /// A damaged length could point into a value. So an item must end there, and the checksum must
-    /// match at the end of no item, as it would if only the length were damaged. If no item ends there,
-    /// one changed byte must make the checksum match and every value decode.
+    /// A damaged length could point into a value. So the checksum must match at the end of no item, as
+    /// it would if only the length were damaged. Every value up to that length must also decode, with
+    /// its whole proof, if necessary after the change of one byte that makes the checksum match.
     ///
     /// A damaged item header could lead to a match within a value. So a match is the end only if it
     /// is the only one, every value before it decodes, and the length points to neither a valid frame
@@ -168,8 +177,7 @@ impl<'a> FrameReader<'a> {
         if remainder.starts_with(&TAG_PREFIX) || length == 0 {
             return Ok(None);
         }
-        let (frame_end, mut is_item_end) = (offset.saturating_add(length), false);
-        let mut matching_end = None;
+        let (frame_end, mut matching_end) = (offset.saturating_add(length), None);
         let mut hasher = crc32fast::Hasher::new_with_initial(compute_checksum(&start, &[]));
         while let Some(item_end) = self.find_item_end(offset..end)? {
             for chunk_offset in (offset..item_end).step_by(SEARCH_CHUNK_LENGTH) {
@@ -181,13 +189,13 @@ impl<'a> FrameReader<'a> {
             if hasher.clone().finalize() == checksum && matching_end.replace(item_end).is_some() {
                 return Ok(None);
             }
-            (offset, is_item_end) = (item_end, is_item_end || item_end == frame_end);
+            offset = item_end;
         }
         if matching_end.is_none() {
-            let is_length_intact = is_item_end
-                || frame_end <= end
-                    && (self.read_damaged_frame(start..frame_end)?)
-                        .is_some_and(|frame| frame.can_be_corrected(start, has_valid_items));
+            let is_length_intact = frame_end <= end
+                && (self.read_damaged_frame(start..frame_end)?).is_some_and(|frame| {
+                    has_valid_items(&frame) || frame.can_be_corrected(start, has_valid_items)
+                });
             return Ok(is_length_intact.then_some(frame_end));
         }
         let is_length_damaged = is_committed

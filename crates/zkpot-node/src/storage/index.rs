@@ -4,8 +4,8 @@
 //! in a scan of the whole file, which no start can afford, so this module detects damage itself:
 //!
 //! - Each value has a checksum that covers its key.
-//! - Only keys that must exist are looked up, so a damaged key cannot hide a value. That is why a
-//!   round's transactions share one value.
+//! - Only keys that must exist are looked up, so the store notices a [hidden](super::missing_values)
+//!   value. That is why a round's transactions share one value.
 //! - A panic in redb, which is how it reacts to some damaged pages, is reported as damage.
 //!
 //! After the first damage, an [`Index`] refuses every operation, and the store replaces it.
@@ -162,7 +162,10 @@ impl Index {
     pub fn find_max_record_round(&self) -> Result<Round, StorageError> {
         self.read_table(|table| {
             for entry in table.iter()?.rev() {
-                let (round, kind) = entry?.0.value();
+                let (key, stored) = entry?;
+                let (round, kind) = key.value();
+                verify_entry((round, kind), stored.value())
+                    .ok_or_else(|| redb::Error::Corrupted("a checksum does not match".into()))?;
                 if kind == Kind::Record as u8 {
                     return Ok(round);
                 }

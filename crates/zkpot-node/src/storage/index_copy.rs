@@ -8,6 +8,7 @@
 //! one has those of round 0, so an interrupted restoration leaves an index without a snapshot.
 
 use std::io;
+use std::ops::Range;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use zkpot_ledger::Round;
@@ -24,7 +25,7 @@ use super::{StorageError, Store};
 const FILE_NAME: &str = "index-copy";
 /// Bounds the entries that are in memory at once.
 const ROUNDS_PER_VALUE: Round = 128;
-/// This many last bytes of the covered log identify it. They are few, because damage to them voids the copy.
+/// This many last bytes of the covered log identify it.
 const TAIL_LENGTH: u64 = 256;
 
 #[derive(BorshSerialize, BorshDeserialize)]
@@ -37,41 +38,82 @@ struct Summary {
 }
 
 impl Summary {
-    /// Returns `None` if the bytes are unreadable.
-    fn compute_tail_checksum(&self, log: &dyn DiskFile) -> io::Result<Option<u32>> {
-        let offset = self.log_length.saturating_sub(TAIL_LENGTH).max(self.boundary.log_offset);
-        let mut tail = vec![0; (self.log_length - offset) as usize];
-        ignore_damage(
-            log.read_at(offset, &mut tail).map(|()| Some(compute_checksum(&offset, &tail))),
-        )
+    fn get_tail_range(&self) -> Range<u64> {
+        self.log_length.saturating_sub(TAIL_LENGTH).max(self.boundary.log_offset)..self.log_length
     }
 
-    /// Returns whether all values are intact, and `log` is the one that they describe. It is not once a
-    /// backup has replaced it, however long it has grown since.
-    fn is_usable(&self, packs: &Packs, log: &dyn DiskFile) -> Result<bool, StorageError> {
+    /// Returns `None` if the bytes are unreadable.
+    fn compute_tail_checksum(&self, log: &dyn DiskFile) -> io::Result<Option<u32>> {
+        let Range { start, end } = self.get_tail_range();
+        let mut tail = vec![0; (end - start) as usize];
+        ignore_damage(log.read_at(start, &mut tail).map(|()| Some(compute_checksum(&start, &tail))))
+    }
+
+    fn matches_tail(&self, log: &dyn DiskFile) -> io::Result<bool> {
+        Ok(self.tail_checksum.is_some() && self.compute_tail_checksum(log)? == self.tail_checksum)
+    }
+
+    fn has_intact_values(&self, packs: &Packs) -> Result<bool, StorageError> {
         for value_index in 1..self.value_count {
             if read_value(packs, value_index)?.is_none() {
                 return Ok(false);
             }
         }
-        Ok(self.tail_checksum.is_some() && self.compute_tail_checksum(log)? == self.tail_checksum)
+        Ok(true)
+    }
+
+    /// Returns whether all values are intact, and `log` is the one that they describe. It is not once a
+    /// backup has replaced it, however long it has grown since. That log has valid frames in the tail's
+    /// range, or no tagged frame after it, because a start checks the copy before it appends one.
+    fn is_usable(
+        &self,
+        packs: &Packs,
+        (log, frame_key): (&dyn DiskFile, &FrameKey),
+        boundary: Boundary,
+        may_continue: impl Fn() -> bool,
+    ) -> Result<bool, StorageError> {
+        if !self.has_intact_values(packs)? {
+            return Ok(false);
+        }
+        if self.matches_tail(log)? {
+            return Ok(true);
+        }
+        let mut reader = FrameReader::new(log, frame_key, |_| may_continue());
+        let (tail, log_length) = (self.get_tail_range(), log.get_length()?);
+        let (mut offset, mut is_tail_damaged) = (boundary.log_offset, false);
+        while let Some((frame_offset, frame)) = reader.read_next_frame(offset..log_length)? {
+            check_interruption(&may_continue)?;
+            is_tail_damaged |= offset.max(tail.start) < frame_offset.min(tail.end);
+            offset = frame_offset + frame.get_length();
+            if offset > tail.end {
+                return Ok(is_tail_damaged && frame_offset >= tail.end && frame.has_tag());
+            }
+        }
+        Ok(false)
     }
 }
 
 impl Store {
-    /// Writes the copy if the log begins with an untagged frame, unless it has a usable one.
+    /// Writes the copy if the log begins with an untagged frame, unless it has a matching one.
     pub(super) fn save_index_copy(&self) -> Result<(), StorageError> {
         let (boundary, log_length) = (self.pruning_state.lock().current, self.get_log_length());
-        match read_summary(&self.packs)? {
-            Some(saved) if saved.is_usable(&self.packs, &*self.log)? => return Ok(()),
-            Some(_) => self.packs.remove_named_file(FILE_NAME)?,
-            None => {}
+        let (log, saved) = ((&*self.log, &self.frame_key), read_summary(&self.packs)?);
+        if let Some(saved) = &saved
+            && saved.matches_tail(&*self.log)?
+            && saved.has_intact_values(&self.packs)?
+        {
+            return Ok(());
         }
         // An update of the index would hide a loss from the next start, before the origin file has it.
         if self.has_lost_journal_entries
             || !self.create_frame_reader(|_| true).lacks_tag(boundary.log_offset..log_length)?
         {
-            return Ok(());
+            return match saved {
+                Some(saved) if !saved.is_usable(&self.packs, log, boundary, || true)? => {
+                    self.packs.remove_named_file(FILE_NAME)
+                }
+                _ => Ok(()),
+            };
         }
         self.update_index()?;
         let (index, max_round) = (self.get_index(), self.head.lock().max_record_round);
@@ -113,15 +155,15 @@ pub(super) fn restore_index_copy(
 ) -> Result<(), StorageError> {
     let Some(summary) = read_summary(packs)? else { return Ok(()) };
     let range = boundary.log_offset..summary.log_length;
-    if index.read_snapshot()?.is_some() || range.is_empty() || !summary.is_usable(packs, log)? {
+    if index.read_snapshot()?.is_some()
+        || range.is_empty()
+        || !summary.is_usable(packs, (log, frame_key), boundary, &may_continue)?
+    {
         return Ok(());
     }
-    let check_stop = |_, _: &_| match may_continue() {
-        true => Ok(()),
-        false => Err(io::Error::from(io::ErrorKind::Interrupted).into()),
-    };
+    let check_stop = |_, _: &_| check_interruption(&may_continue);
     // A replay also finds the values that were unreadable when the copy was written.
-    if summary.boundary == boundary
+    if summary.boundary <= boundary
         && FrameReader::new(log, frame_key, |_| may_continue()).read_frames(range, check_stop)?
     {
         return Ok(());
@@ -135,6 +177,10 @@ pub(super) fn restore_index_copy(
             .ok_or_else(|| index.mark_damaged("its copy has become unreadable"))?;
         index.insert_entries(borsh::from_slice(&bytes)?)
     })
+}
+
+fn check_interruption(may_continue: impl Fn() -> bool) -> Result<(), StorageError> {
+    if may_continue() { Ok(()) } else { Err(io::Error::from(io::ErrorKind::Interrupted).into()) }
 }
 
 fn read_summary(packs: &Packs) -> Result<Option<Summary>, StorageError> {

@@ -123,6 +123,11 @@ impl Frame {
         self.0.len() as u64
     }
 
+    /// Returns whether the first item has the key of a tag. Only [`Self::read`] verifies it.
+    pub fn has_tag(&self) -> bool {
+        self.0[FRAME_HEADER_LENGTH..].starts_with(&TAG_PREFIX)
+    }
+
     fn compute_header(&self, offset: u64) -> Vec<u8> {
         let payload = &self.0[FRAME_HEADER_LENGTH..];
         encode_value(&(payload.len() as u64, compute_checksum(&offset, payload)))
@@ -177,8 +182,8 @@ impl Frame {
         let end = offset + FRAME_HEADER_LENGTH as u64 + payload_length;
         let frame = Self::read_unchecked(file, offset..end)?;
         let payload = &frame.0[FRAME_HEADER_LENGTH..];
-        let has_wrong_tag = payload.starts_with(&TAG_PREFIX)
-            && !payload.starts_with(&key.compute_tag(offset, payload_length));
+        let has_wrong_tag =
+            frame.has_tag() && !payload.starts_with(&key.compute_tag(offset, payload_length));
         Ok((!has_wrong_tag && frame.compute_header(offset) == header).then_some(frame))
     }
 }
@@ -221,11 +226,13 @@ pub(super) struct LogWriter {
 impl LogWriter {
     /// Passes each valid frame from `start_offset` on to `replay_frame` with its offset, once it is
     /// durable, and discards an interrupted write. Also returns whether no damage was skipped.
+    /// `may_be_pruned` is false if no hole in the log can be from pruning.
     pub fn recover(
         file: Arc<dyn DiskFile>,
         key: &FrameKey,
         watermark_file: Arc<dyn DiskFile>,
         start_offset: u64,
+        may_be_pruned: bool,
         mut replay_frame: impl FnMut(u64, &Frame) -> Result<(), StorageError>,
     ) -> Result<(Self, bool), StorageError> {
         let length = read_watermark(&*watermark_file)?.max(start_offset);
@@ -234,7 +241,7 @@ impl LogWriter {
         if file_length < length {
             writer.restore_length()?;
         }
-        let mut reader = FrameReader::new(&*file, key, |_| true);
+        let mut reader = FrameReader::new(&*file, key, |_| true).with_pruned_prefix(may_be_pruned);
         let mut is_intact = reader.read_frames(start_offset..length, &mut replay_frame)?;
         while let Some((offset, frame)) = reader.read_next_frame(writer.length..file_length)? {
             // A frame is written only once all earlier ones are durable, whatever the watermark is.

@@ -13,6 +13,7 @@ mod gap_tracker;
 mod index;
 mod index_copy;
 mod log;
+mod missing_values;
 mod origin;
 mod packed_reads;
 mod packs;
@@ -65,6 +66,8 @@ pub(crate) struct Store {
     head: Mutex<Head>,
     /// The rounds in which damage was found since the last [`Store::take_damaged_rounds`].
     damaged_rounds: Mutex<BTreeSet<Round>>,
+    /// The rounds of which the log lacks a value, as far as known. `None` while they are determined.
+    incomplete_rounds: Mutex<Option<BTreeSet<Round>>>,
     /// The next result of [`Store::take_replay_damage_count`].
     replay_damage_count: Mutex<u64>,
     /// The next result of [`Store::take_transient_failure`].
@@ -218,8 +221,7 @@ impl Store {
             && let Some(FinalRecord { record, .. }) = self.read_record(round)?
             && record.entries.iter().any(|entry| entry.header.compute_id() == id)
         {
-            self.record_damage(round);
-            return Err(StorageError::MissingValue { kind: "transaction", round });
+            return Err(self.report_missing_transaction(round));
         }
         Ok(transaction)
     }
@@ -248,8 +250,13 @@ impl Store {
         &self,
         activation_round: Round,
     ) -> Result<T, StorageError> {
-        self.read_permanent(activation_round, Kind::Transition, Key::Transition(activation_round))
-            .inspect_err(|error| self.record_failure(activation_round - ACTIVATION_DELAY, error))
+        let key = Key::Transition(activation_round);
+        self.read_permanent(activation_round, Kind::Transition, key).inspect_err(|error| {
+            // The absence of any other round is no damage.
+            if self.get_activation_rounds().contains(&activation_round) {
+                self.record_failure(activation_round - ACTIVATION_DELAY, error);
+            }
+        })
     }
 
     /// Brings the index up to date, which shortens the next start and frees memory. After damage,
@@ -307,6 +314,7 @@ impl Store {
     }
 
     fn record_failure(&self, round: Round, error: &StorageError) {
+        self.suspect_index(error);
         match error.is_transient() {
             true => self.has_transient_failure.store(true, Ordering::SeqCst),
             false => self.record_damage(round),
@@ -383,16 +391,20 @@ impl Store {
         result.map(Some).inspect_err(|error| self.record_failure(round, error))
     }
 
-    /// A location only moves from the head to the index, so this order of look-ups misses none.
     fn read_required<T: BorshDeserialize>(
         &self,
         round: Round,
         kind: Kind,
         key: Key,
     ) -> Result<T, StorageError> {
-        let location = self.head.lock().unindexed.locations.get(&(round, kind)).copied();
-        let location = location.map_or_else(|| self.get_index().read_required(round, kind), Ok)?;
+        let location = self.find_location(round, kind)?;
         decode_value(&read_value(&*self.log, key, location)?, location)
+    }
+
+    /// A location only moves from the head to the index, so this order of look-ups misses none.
+    fn find_location(&self, round: Round, kind: Kind) -> Result<Location, StorageError> {
+        let location = self.head.lock().unindexed.locations.get(&(round, kind)).copied();
+        location.map_or_else(|| self.get_index().read_required(round, kind), Ok)
     }
 
     fn find_transaction(

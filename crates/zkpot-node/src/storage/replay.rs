@@ -4,7 +4,7 @@
 //! that record or a checkpoint follows. The values after the gap are indexed all the same. A pruned
 //! log begins with such a gap.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::sync::Arc;
 
@@ -52,7 +52,8 @@ pub(super) fn replay_record(
     Ok((Arc::new(record), state))
 }
 
-/// Returns whether the value of `item` is exactly one of the type that its key implies.
+/// Returns whether the value of `item` is exactly one of the type that its key implies. A transaction
+/// must have the proof that its header names, so it does not end within that proof.
 pub(super) fn is_decodable(item: &Item) -> bool {
     fn decodes_as<T: BorshDeserialize>(item: &Item) -> bool {
         borsh::from_slice::<T>(item.value).is_ok()
@@ -60,7 +61,8 @@ pub(super) fn is_decodable(item: &Item) -> bool {
     match item.key {
         Key::Journal(_) => decodes_as::<JournalEntry>(item),
         Key::ReportingState => decodes_as::<ReportingState>(item),
-        Key::Transaction(..) => decodes_as::<Transaction>(item),
+        Key::Transaction(..) => borsh::from_slice::<Transaction>(item.value)
+            .is_ok_and(|transaction| transaction.get_header().matches_proof(&transaction.proof)),
         Key::Record(_) => decodes_as::<FinalRecord>(item),
         Key::Header(_) => decodes_as::<FinalHeader>(item),
         Key::Transition(_) => decodes_as::<ConfigurationTransition>(item),
@@ -106,6 +108,7 @@ impl Store {
             index_lock: Default::default(),
             head: head.into(),
             damaged_rounds: Default::default(),
+            incomplete_rounds: Some(BTreeSet::new()).into(),
             replay_damage_count: Default::default(),
             has_transient_failure: Default::default(),
             has_lost_journal_entries: false,
@@ -115,7 +118,7 @@ impl Store {
     /// Replaces a damaged index with one from the whole log, while commits continue. Meanwhile,
     /// reads of indexed values fail. `may_continue` is called after each frame.
     pub fn rebuild_index(&self, may_continue: impl Fn() -> bool) -> Result<(), StorageError> {
-        let _guard = self.index_lock.lock();
+        let guard = self.index_lock.lock();
         let index = Index::create(self.get_index().get_file())?;
         let pruning_state = *self.pruning_state.lock();
         let log = (&*self.log, &self.frame_key);
@@ -137,7 +140,10 @@ impl Store {
         rebuilt.update_index()?;
         let head = self.head.lock().clone();
         self.commit_head(&rebuilt.get_index(), head)?;
+        *self.incomplete_rounds.lock() = None;
         *self.index.write() = rebuilt.get_index();
+        drop(guard);
+        self.note_incomplete_rounds(0, &may_continue);
         Ok(())
     }
 

@@ -64,12 +64,14 @@ impl StoreWriter {
     fn replay_log(files: &StoreFiles, mut store: Store) -> Result<Self, StorageError> {
         let (log, watermark) = (Arc::clone(&files.log), Arc::clone(&files.watermark));
         let indexed_length = store.head.lock().indexed_length;
+        let (indexed_round, _) = store.get_last_record();
         let mut gap_tracker = GapTracker::new(indexed_length);
         let (log, is_intact) = LogWriter::recover(
             log,
             &files.frame_key,
             watermark,
             indexed_length,
+            !store.packs.list_files()?.is_empty(),
             |offset, frame| {
                 gap_tracker.observe_frame(offset, frame)?;
                 store.replay_frame(offset, frame)
@@ -78,6 +80,7 @@ impl StoreWriter {
         if !is_intact {
             log.sync_watermark()?;
             store.record_open_damage();
+            store.note_incomplete_rounds(indexed_round, || true);
             *store.replay_damage_count.lock() += 1;
         }
         let journal = store.read_journal()?;

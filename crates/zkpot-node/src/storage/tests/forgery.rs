@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use zkpot_consensus::Write;
 use zkpot_ledger::testing::TestConsortium;
-use zkpot_ledger::{SecretKey, TransactionId};
+use zkpot_ledger::{Digest, Domain, SecretKey, TransactionId, compute_hash};
 
 use super::archive::{self, Archiver, Environment, assert_complete};
 use super::build_disk;
@@ -15,6 +15,7 @@ use crate::storage::disk::{DiskFile, SegmentedFile};
 use crate::storage::frame_reader::FrameReader;
 use crate::storage::frame_tag::FrameKey;
 use crate::storage::log::{Key, compute_checksum, encode_value};
+use crate::storage::packs::DiskDirectory;
 use crate::storage::{StorageError, StoreFiles, StoreWriter};
 
 const HEADER_LENGTH: usize = 12;
@@ -55,12 +56,17 @@ fn find_frame_offset(payloads: &[Vec<u8>], index: usize) -> usize {
 }
 
 /// Overwrites the proof from its second byte on with the result of `build_bytes` for that offset.
-/// Returns the offset of the proof.
+/// Returns the offset of the proof. The transaction's header gets the new proof's hash.
 fn edit_proof(payloads: &mut [Vec<u8>], build_bytes: impl FnOnce(usize) -> Vec<u8>) -> usize {
     let index = payloads[PROOF_BATCH].windows(8).position(|w| w == [PROOF_BYTE; 8]).unwrap();
     let offset = find_frame_offset(payloads, PROOF_BATCH) + HEADER_LENGTH + index;
     let bytes = build_bytes(offset + 1);
-    payloads[PROOF_BATCH][index + 1..][..bytes.len()].copy_from_slice(&bytes);
+    let payload = &mut payloads[PROOF_BATCH];
+    let old_hash: Digest = compute_hash(Domain::Proof, &payload[index..]);
+    payload[index + 1..][..bytes.len()].copy_from_slice(&bytes);
+    let new_hash: Digest = compute_hash(Domain::Proof, &payload[index..]);
+    let hash_index = memchr::memmem::find(payload, &old_hash.0).unwrap();
+    payload[hash_index..][..new_hash.0.len()].copy_from_slice(&new_hash.0);
     offset
 }
 
@@ -151,7 +157,7 @@ fn list_frame_offsets(log: &[u8], edit_file: impl FnOnce(&SegmentedFile)) -> Vec
     file.write_at(0, log).unwrap();
     edit_file(&file);
     let (key, mut offsets) = (FrameKey::new(&SecretKey::from_seed([1; 32])), Vec::new());
-    let mut reader = FrameReader::new(&file, &key, |_| true);
+    let mut reader = FrameReader::new(&file, &key, |_| true).with_pruned_prefix(true);
     let result = reader.read_frames(0..log.len() as u64, |offset, _| {
         offsets.push(offset as usize);
         Ok(())
@@ -162,16 +168,17 @@ fn list_frame_offsets(log: &[u8], edit_file: impl FnOnce(&SegmentedFile)) -> Vec
 
 #[test]
 fn finds_untagged_frames_after_a_pruned_prefix_but_not_after_a_lost_one() {
+    // The first byte of the first frame's length is zero.
+    let payload = encode_value(&(Key::SkippedRound, vec![1_u8; 8])).repeat(256);
     let build_log = |offset: usize| {
-        // The first byte of the first frame's length is zero.
         let mut log = vec![PROOF_BYTE; offset];
-        (0..2).for_each(|_| log.extend(encode_frame(log.len(), &[1; 256])));
+        (0..2).for_each(|_| log.extend(encode_frame(log.len(), &payload)));
         log
     };
     for offset in [70_001, 128 << 10, SEGMENT_LENGTH + 70_001] {
         let log = build_log(offset);
         let actual = list_frame_offsets(&log, |file| file.discard_prefix(offset as u64).unwrap());
-        assert_eq!(actual, [offset, offset + HEADER_LENGTH + 256]);
+        assert_eq!(actual, [offset, offset + HEADER_LENGTH + payload.len()]);
         assert!(
             list_frame_offsets(&log, |file| file.write_at(0, &vec![0; offset]).unwrap()).is_empty()
         );
@@ -183,7 +190,7 @@ fn finds_untagged_frames_after_a_pruned_prefix_but_not_after_a_lost_one() {
 #[test]
 fn ignores_a_checksum_match_if_the_length_may_be_intact() {
     // A bank can choose its proof so that a damaged item length leads to such an early match.
-    let payload = encode_value(&(Key::ReportingState, vec![PROOF_BYTE; 20]));
+    let payload = encode_value(&(Key::SkippedRound, vec![PROOF_BYTE; 8]));
     let frame_length = HEADER_LENGTH + payload.len();
     for frame_count in [2, 3] {
         let mut log = Vec::from_iter(
@@ -399,16 +406,126 @@ fn loses_only_the_untagged_frame_with_any_one_damaged_byte() {
     }
 }
 
-/// A known issue: without any index, these frames cannot be told from a proof that imitates them.
+/// Without any index, the later frames cannot be told from a proof that imitates them.
 #[test]
-#[should_panic(expected = "the later frames are hidden")]
-fn keeps_the_untagged_values_after_wide_damage_before_the_first_start() {
+fn reports_and_keeps_the_untagged_bytes_after_wide_damage_before_the_first_start() {
     let scenario = create_scenario(1_500);
     let payloads = list_payloads(&scenario, false);
     let (disk, start) = (write_disk(&payloads), find_frame_offset(&payloads, PROOF_BATCH));
     disk.edit_file(LOG, |log| log[start..start + 512].fill(0));
+    let (damaged_log, writer) = (disk.get_content(LOG), scenario.open_writer(&disk).unwrap());
+    let store = writer.get_store();
+    assert_eq!(scenario.read_content(store).unwrap(), scenario.compute_expected(PROOF_BATCH));
+    assert!(store.has_lost_journal_entries() && store.take_replay_damage_count() == 1);
+    let _writer = scenario.commit_batches(writer, PROOF_BATCH..);
+    assert!(disk.get_content(LOG).starts_with(&damaged_log));
     let expected = scenario.compute_expected(scenario.batches.len());
-    assert!(scenario.recover_content(&disk).unwrap() == expected, "the later frames are hidden");
+    assert_eq!(scenario.recover_content(&disk.copy_after_crash()).unwrap(), expected);
+}
+
+#[test]
+fn replays_no_frame_from_a_proof_whose_bank_has_predicted_several_damaged_lengths() {
+    let scenario = create_scenario(1_500);
+    let mut payloads = list_payloads(&scenario, false);
+    let [start, end] = [0, 1].map(|index| find_frame_offset(&payloads, PROOF_BATCH + index));
+    let forged_offset = end - 1_024;
+    let forged = encode_frame(forged_offset, &encode_value(&(Key::SkippedRound, vec![1_u8; 8])));
+    let proof_offset = edit_proof(&mut payloads, |offset| {
+        [vec![PROOF_BYTE; forged_offset - offset], forged].concat()
+    });
+    // The lengths of the frame, the item and the proof each lose the bit of 1,024, or keep it.
+    let item_length_offset = start + HEADER_LENGTH + 1 + size_of::<(u64, TransactionId)>();
+    let length_offsets = [start, item_length_offset, proof_offset - size_of::<u32>()];
+    let log = write_disk(&payloads).get_content(LOG);
+    let shorten_lengths = |mask: usize| {
+        let mut log = log.clone();
+        for (index, offset) in length_offsets.into_iter().enumerate() {
+            assert_ne!(log[offset + 1] & 4, 0);
+            log[offset + 1] ^= 4 * (mask >> index & 1) as u8;
+        }
+        log
+    };
+    for (damage_mask, predicted_mask) in (1..8).flat_map(|mask| (0..8).map(move |m| (mask, m))) {
+        // A bank can give the frame the checksum of any prefix with any such damage.
+        let prefix = &shorten_lengths(predicted_mask)[start + HEADER_LENGTH..forged_offset];
+        let mut log = shorten_lengths(damage_mask);
+        let checksum = compute_checksum(&(start as u64), prefix);
+        log[start + 8..][..4].copy_from_slice(&checksum.to_le_bytes());
+        let offsets = list_frame_offsets(&log, |_| {});
+        assert!(!offsets.contains(&forged_offset), "masks {damage_mask} and {predicted_mask}");
+    }
+}
+
+/// Returns whether a start without an index replays a frame from the proof in which a hole ends.
+fn replays_frame_after_hole(has_tags: bool, has_pack: bool) -> bool {
+    const HOLE_LENGTH: usize = 64 << 10;
+    let (scenario, directory) = (create_scenario(2 * HOLE_LENGTH), tempfile::tempdir().unwrap());
+    let mut payloads = list_payloads(&scenario, has_tags);
+    let forged_item = encode_value(&(Key::SkippedRound, encode_value(&7_u64)));
+    edit_proof(&mut payloads, |offset| {
+        [vec![PROOF_BYTE; HOLE_LENGTH - offset], encode_frame(HOLE_LENGTH, &forged_item)].concat()
+    });
+    let disk = write_disk(&payloads);
+    if has_pack {
+        disk.create_file("000000.pack").unwrap();
+    }
+    let log = SegmentedFile::open(directory.path().to_owned(), SEGMENT_LENGTH as u64).unwrap();
+    log.write_at(0, &disk.get_content(LOG)).unwrap();
+    log.discard_prefix(HOLE_LENGTH as u64).unwrap();
+    let files = StoreFiles { log: Arc::new(log), ..disk.get_files() };
+    StoreWriter::open(files, scenario.genesis).unwrap().get_store().get_skipped_round() == 7
+}
+
+#[test]
+fn replays_no_frame_from_a_proof_after_a_hole_in_a_log_with_tags_or_without_packs() {
+    for (has_tags, has_pack) in [(true, true), (true, false), (false, false)] {
+        assert!(!replays_frame_after_hole(has_tags, has_pack), "{has_tags} and {has_pack}");
+    }
+}
+
+/// A known issue: these bytes may be all that is left of a log that release 0.3 has pruned.
+#[test]
+#[should_panic(expected = "the proof passes for a frame")]
+fn replays_no_frame_from_a_proof_after_a_hole_in_a_packed_log_without_any_tag() {
+    assert!(!replays_frame_after_hole(false, true), "the proof passes for a frame");
+}
+
+#[test]
+fn uses_the_index_copy_after_damage_to_the_last_bytes_that_it_covers() {
+    let scenario = create_scenario(1_500);
+    let (payloads, untagged_count) = (list_payloads(&scenario, false), PROOF_BATCH + 3);
+    let [start, end] = [PROOF_BATCH, untagged_count].map(|n| find_frame_offset(&payloads, n));
+    let disk = write_disk(&payloads[..untagged_count]);
+    let _writer = scenario.commit_batches(scenario.open_writer(&disk).unwrap(), untagged_count..);
+    disk.edit_file(LOG, |log| {
+        log[start..start + 512].fill(0);
+        log[end - 20] ^= 1;
+    });
+    let expected = scenario.compute_expected(scenario.batches.len());
+    let mut disk = disk;
+    for _ in 0..2 {
+        disk = disk.copy_after_crash();
+        disk.edit_file(INDEX, Vec::clear);
+        let writer = scenario.open_writer(&disk).unwrap();
+        let actual = writer.get_store().read_record(2).unwrap();
+        assert!(actual.is_some() && actual == expected.records[2]);
+    }
+}
+
+#[test]
+fn ignores_the_index_copy_of_another_log_that_has_tagged_frames_after_it() {
+    let disk = write_disk(&list_payloads(&create_scenario(256), false)[..PROOF_BATCH + 2]);
+    drop(create_scenario(256).open_writer(&disk).unwrap());
+    let scenario = create_scenario(300);
+    let other_disk = write_disk(&list_payloads(&scenario, false)[..PROOF_BATCH + 2]);
+    let writer = scenario.open_writer(&other_disk).unwrap();
+    let _writer = scenario.commit_batches(writer, PROOF_BATCH + 2..);
+    for file in [LOG, WATERMARK] {
+        disk.edit_file(file, |bytes| *bytes = other_disk.get_content(file));
+    }
+    disk.edit_file(INDEX, Vec::clear);
+    let expected = scenario.compute_expected(scenario.batches.len());
+    assert_eq!(scenario.recover_content(&disk).unwrap(), expected);
 }
 
 #[test]

@@ -3,14 +3,17 @@
 mod adoption;
 mod archive;
 mod damage;
+mod descriptors;
 mod directory;
 mod disk_usage;
 mod forgery;
+mod index_damage;
 mod origin;
 mod packs;
 mod pruning;
 mod scenario;
 pub(crate) mod simulated_disk;
+mod upgraded_fixture;
 
 use self::scenario::Scenario;
 use self::simulated_disk::{EIO, ENOSPC, INDEX, LOG, SimulatedDisk, WATERMARK};
@@ -224,14 +227,19 @@ fn never_returns_a_wrong_value_after_a_bit_flip_in_the_index() {
 /// redb panics twice on some of these, which would abort the process.
 #[test]
 fn survives_a_bit_flip_at_the_start_of_any_page_of_the_index() {
-    const CHILD_VARIABLE: &str = "ZKPOT_TEST_FLIPS_INDEX_BITS";
+    let name = "storage::tests::survives_a_bit_flip_at_the_start_of_any_page_of_the_index";
+    run_in_child_process(name, flip_bits_in_index_pages);
+}
+
+/// Runs `run_test`, the body of the test `name`, in a process of its own.
+fn run_in_child_process(name: &str, run_test: fn()) {
+    const CHILD_VARIABLE: &str = "ZKPOT_TEST_IS_CHILD";
     const SUCCESS_STATUS: i32 = 42;
     // The harness cannot end a process in which a thread is parked in the panic hook.
     if std::env::var_os(CHILD_VARIABLE).is_some() {
-        let result = std::panic::catch_unwind(flip_bits_in_index_pages);
+        let result = std::panic::catch_unwind(run_test);
         std::process::exit(result.map_or(1, |()| SUCCESS_STATUS));
     }
-    let name = "storage::tests::survives_a_bit_flip_at_the_start_of_any_page_of_the_index";
     let mut command = std::process::Command::new(std::env::current_exe().unwrap());
     command
         .args(["--exact", "--nocapture", name])

@@ -23,7 +23,7 @@ pub struct Content {
     reporting_state: ReportingState,
     pub journal: Vec<(Round, JournalEntry)>,
     stored_transactions: Vec<(Round, TransactionId)>,
-    records: Vec<Option<FinalRecord>>,
+    pub records: Vec<Option<FinalRecord>>,
     transactions: Vec<Option<Transaction>>,
 }
 

@@ -1,0 +1,66 @@
+//! Damage that hides entries of the index, and values that the log itself lacks.
+
+use super::scenario::Scenario;
+use super::simulated_disk::{INDEX, LOG, SimulatedDisk};
+use super::{build_disk, run_in_child_process};
+use crate::storage::{Repair, StorageError};
+
+const PAGE_LENGTH: usize = 4_096;
+
+#[test]
+fn rebuilds_an_index_in_which_a_bit_flip_hides_a_value() {
+    let name = "storage::tests::index_damage::rebuilds_an_index_in_which_a_bit_flip_hides_a_value";
+    run_in_child_process(name, check_flipped_pages);
+}
+
+fn check_flipped_pages() {
+    // The tree has a branch and several leaves, and the file has earlier versions of them.
+    let (scenario, disk) = (Scenario::new(24), SimulatedDisk::default());
+    let mut writer = scenario.open_writer(&disk).unwrap();
+    for range in [0..60, 60..scenario.batches.len()] {
+        writer = scenario.commit_batches(writer, range);
+        writer.get_store().update_index().unwrap();
+    }
+    let expected = scenario.compute_expected(scenario.batches.len());
+    let index = disk.get_content(INDEX);
+    let page_offsets = (PAGE_LENGTH..index.len()).step_by(PAGE_LENGTH);
+    let page_offsets = page_offsets.filter(|offset| index[*offset] != 0);
+    let mut missing_count = 0;
+    for offset in page_offsets.flat_map(|offset| offset..offset + 96) {
+        let disk = disk.copy_after_crash();
+        disk.edit_file(INDEX, |bytes| bytes[offset] ^= 1);
+        let writer = scenario.open_writer(&disk).unwrap();
+        let store = writer.get_store();
+        let content = scenario.read_content(store).unwrap_or_else(|error| {
+            missing_count += usize::from(matches!(error, StorageError::MissingValue { .. }));
+            assert!(store.is_index_damaged(), "byte {offset}: {error}");
+            store.rebuild_index(|| true).unwrap();
+            scenario.read_content(store).unwrap()
+        });
+        assert!(content == expected, "byte {offset} changed the content");
+    }
+    assert!(missing_count > 0);
+}
+
+#[test]
+fn rebuilds_the_index_at_most_once_for_values_that_the_log_lacks() {
+    let scenario = Scenario::new(6);
+    let disk = build_disk(&scenario, 0);
+    let _writer = scenario.open_writer(&disk).unwrap().commit_repair(Repair::ReplayCheckpoint);
+    let disk = disk.copy_after_crash();
+    disk.edit_file(LOG, |bytes| bytes[1_000..4_000].fill(0));
+    // The first start replays the gap. The second has only an index that lacks the same values.
+    for has_replayed_gap in [true, false] {
+        let writer = scenario.open_writer(&disk).unwrap();
+        let store = writer.get_store();
+        let is_missing =
+            || matches!(scenario.read_content(store), Err(StorageError::MissingValue { .. }));
+        assert!(is_missing());
+        assert_eq!(store.is_index_damaged(), !has_replayed_gap);
+        if !has_replayed_gap {
+            store.rebuild_index(|| true).unwrap();
+        }
+        assert!(is_missing() && !store.is_index_damaged());
+        store.update_index().unwrap();
+    }
+}
