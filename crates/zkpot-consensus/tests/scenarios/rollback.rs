@@ -106,6 +106,48 @@ fn a_copy_of_release_0_2_releases_a_restored_validator_only_with_all_others() {
     cluster.run_until(seconds(20), |cluster| (0..7).all(|i| cluster.get_status(i).has_quorum));
 }
 
+fn start_empty_validators(cluster: &mut Cluster, indexes: Range<usize>) {
+    for index in indexes.clone() {
+        cluster.nodes[index].disk = MemoryStorage::new(cluster.genesis.clone());
+    }
+    start_validators(cluster, indexes, Restored);
+}
+
+#[test]
+fn a_quorum_of_release_0_2_continues_beside_f_empty_validators() {
+    let mut cluster = roll_back_disks(0, Duration::ZERO);
+    start_validators(&mut cluster, 0..5, DataOrigin::Legacy);
+    start_empty_validators(&mut cluster, 5..7);
+    cluster.run_until(seconds(20), |cluster| (0..7).all(|i| cluster.get_status(i).has_quorum));
+    cluster.wait_for_report(LAST_ROUND + 1, 2 * ROUND_DURATION);
+}
+
+#[test]
+fn copies_of_release_0_2_release_no_empty_validator_without_a_quorum_and_all_others() {
+    // The last validator is absent, or else the copies are no quorum.
+    for (copy_count, empty_end) in [(5, 6), (4, 6), (4, 7)] {
+        let mut cluster = roll_back_disks(copy_count, Duration::ZERO);
+        start_validators(&mut cluster, 0..copy_count, DataOrigin::Legacy);
+        start_empty_validators(&mut cluster, copy_count..empty_end);
+        let suspicion = RollbackSuspicion::Restored;
+        assert_blocked(&mut cluster, copy_count..empty_end, LONG_OUTAGE, suspicion);
+    }
+}
+
+#[test]
+fn copies_of_release_0_2_release_no_empty_validator_while_another_lacks_a_reported_record() {
+    let mut cluster = roll_back_disks(7, Duration::ZERO);
+    start_validators(&mut cluster, 0..5, DataOrigin::Legacy);
+    start_empty_validators(&mut cluster, 5..6);
+    let state = cluster.nodes[6].disk.load_state();
+    cluster.restart_from(
+        6,
+        DurableState { origin: Restored, max_reported_round: LAST_ROUND, ..state },
+    );
+    assert_blocked(&mut cluster, 5..6, LONG_OUTAGE, RollbackSuspicion::Restored);
+    assert!((0..7).all(|index| cluster.get_status(index).final_round == 1));
+}
+
 /// Expected to fail: see `journal/bug-undetected-restores.md`.
 #[test]
 #[should_panic(expected = "the round was decided again")]
