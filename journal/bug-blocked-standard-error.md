@@ -20,7 +20,7 @@
 **Symptom.** An agent or curator whose standard output was blocked stopped taking part, because its loop wrote each event itself.
 
 **Fix.** One thread writes the events from a queue of 4,096. Further ones become one `dropped_events` with their count, and a write that blocks for 2 s causes a warning on standard error. A failed write still ends the process.
-The agent stores its progress only while the queue is empty, so a kill omits no result. With 1,024 events queued it checks no round, so no result is dropped.
+The agent advances its stored progress only while the queue is empty, so a kill omits no result. With 1,024 events queued it checks no round, so no result is dropped.
 
 **Tests.** `submits_while_its_standard_output_is_blocked_and_owes_the_results_after_a_kill`, `a_curator_releases_while_its_standard_output_is_blocked_and_writes_its_events_afterwards` and `each_event_is_written_in_order_or_counted`.
 

@@ -153,9 +153,7 @@ impl Bank {
     }
 
     pub(crate) fn has_stored_model(&self, commitment: Commitment) -> bool {
-        let (directory, name) =
-            (self.session.get_state_path(MODEL_DIRECTORY), format_model_name(commitment));
-        directory.join(&name).exists() || directory.join(name + ARCHIVE_SUFFIX).exists()
+        self.session.get_state_path(MODEL_DIRECTORY).join(format_model_name(commitment)).exists()
     }
 
     /// Reads a copy that [`Bank::store_model`] has stored, also if it has been archived since.

@@ -247,10 +247,11 @@ impl Agent {
             .any(|sent| send_log.has_receipt_file(sent.get_header()).unwrap_or(false))
     }
 
-    /// It follows the report of a result, so a kill can repeat a result but not omit one.
+    /// It advances only after a result is written, so a kill can repeat a result but not omit one.
     fn store_progress(&mut self) {
         if let Some(&round) = self.unchecked_rounds.first()
-            && self.count_unwritten_events() == 0
+            && (self.count_unwritten_events() == 0
+                || self.stored_first_round.is_none_or(|stored_round| round < stored_round))
             && self.stored_first_round.replace(round) != Some(round)
             && let Err(error) = store_first_unchecked_round(&self.context.bank.session, round)
         {

@@ -1,5 +1,6 @@
 //! Opens and reuses the connections to one validator.
 
+use std::net::SocketAddr;
 use std::pin::pin;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Mutex, MutexGuard};
@@ -167,8 +168,11 @@ impl ConnectionPool {
         protocols: &[Vec<u8>],
     ) -> io::Result<Socket> {
         let had_failed = self.has_failed_handshake.load(Ordering::Relaxed);
-        if had_failed && let Some(result) = self.race_handshakes(url, address, protocols).await {
-            return result;
+        if had_failed
+            && let addresses @ [_, ..] =
+                &self.connector.resolve_host(&self.validator, address).await[..]
+        {
+            return self.race_handshakes(url, addresses, protocols).await;
         }
         let stream = self.connector.connect(&self.validator, address).await?;
         let mut handshake = pin!(self.complete_handshake(url, stream, protocols.to_vec()));
@@ -182,32 +186,29 @@ impl ConnectionPool {
         };
         let Err(error) = result else { return result };
         self.has_failed_handshake.store(true, Ordering::Relaxed);
-        match had_failed {
-            true => Err(error),
-            false => self
-                .race_handshakes(url, address, protocols)
-                .await
-                .and_then(Result::ok)
-                .ok_or(error),
+        if !had_failed
+            && let addresses @ [_, _, ..] =
+                &self.connector.resolve_host(&self.validator, address).await[..]
+        {
+            return self.race_handshakes(url, addresses, protocols).await.or(Err(error));
         }
+        Err(error)
     }
 
-    /// Returns the first handshake that succeeds at any IP address of `address`, if it has several.
+    /// Returns the first handshake that succeeds at any of `addresses`, which is not empty.
     async fn race_handshakes(
         &self,
         url: &Url,
-        address: &str,
+        addresses: &[SocketAddr],
         protocols: &[Vec<u8>],
-    ) -> Option<io::Result<Socket>> {
-        let addresses = self.connector.resolve_host(&self.validator, address).await;
-        (addresses.len() > 1).then_some(())?;
-        let handshakes = addresses.into_iter().take(MAX_ADDRESS_COUNT).map(|address| {
+    ) -> io::Result<Socket> {
+        let handshakes = addresses.iter().take(MAX_ADDRESS_COUNT).map(|address| {
             Box::pin(async move {
                 let stream = self.connector.connect(&self.validator, &address.to_string()).await?;
                 self.complete_handshake(url, stream, protocols.to_vec()).await
             })
         });
-        Some(select_ok(handshakes).await.map(|(socket, _)| socket))
+        select_ok(handshakes).await.map(|(socket, _)| socket)
     }
 
     fn append_proxy(&self, cause: String) -> String {

@@ -229,9 +229,15 @@ impl Drop for BlockedService {
 
 #[test]
 fn submits_while_its_standard_output_is_blocked_and_owes_the_results_after_a_kill() {
-    let (cluster, arguments) =
-        (Cluster::start(), format!("agent {} --model model-0", select_bank(0)));
+    let mut cluster = Cluster::start_with(Workspace::with_generated_data(), 1, |_| {});
+    let arguments = format!("agent {} --model model-0", select_bank(0));
+    // The first event is an error, and precedes any stored progress.
+    cluster.devnet.supervisor.kill_validators(&[0]).unwrap();
     let blocked = BlockedService::spawn(&cluster, &arguments);
+    wait_until("the agent warns", || {
+        fs::read_to_string(cluster.get_path("warnings")).unwrap().contains("output is blocked")
+    });
+    cluster.start_validators();
     let list_saved_rounds = || {
         let directories = list_directory(&cluster.get_path("bank-0/state/submissions")).unwrap();
         let is_receipt = |path: &PathBuf| path.extension().is_some_and(|name| name == "receipt");
@@ -243,13 +249,12 @@ fn submits_while_its_standard_output_is_blocked_and_owes_the_results_after_a_kil
     };
     // A restarted agent checks the last two rounds in any case.
     wait_until("the agent has four receipts", || list_saved_rounds().len() >= 4);
-    wait_until("the agent warns", || {
-        fs::read_to_string(cluster.get_path("warnings")).unwrap().contains("output is blocked")
-    });
     drop(blocked);
     let first_round = list_saved_rounds().pop_first().unwrap();
     let agent = cluster.spawn_command(arguments);
-    assert_eq!(wait_for_event(&agent, "result", first_round)["round"], first_round);
+    let last_round = cluster.get_open_round();
+    wait_for_event(&agent, "result", last_round);
+    assert!(list_events(&agent, "result").iter().any(|event| event["round"] == first_round));
 }
 
 #[test]
