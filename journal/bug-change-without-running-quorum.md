@@ -35,6 +35,5 @@ The hash now also counts if more than f validators name it in the changes before
 
 **Cost.** During an outage, `submit` ends with an error instead of an outcome. A refusal takes 5 s, in which validators that are still starting are asked again. One change can give at most f validators a key or a host at which they do not answer yet.
 
-**What remains.** A new port on the same host is not checked. All validators may change their ports at once, and until they restart, a right port is as closed as a mistyped one. Rounds then stop until the
-operators listen on the recorded ports, or list the actual peer ports in `bootstrap_peers`. A peer port that the operator cannot reach is not checked either.
+**What remains.** A new port on the same host is not checked, but a mistyped one [no longer stops the rounds](bug-mistyped-peer-ports.md). A peer port that the operator cannot reach is not checked either.
 A new validator that runs release 0.3 does not count: a second test showed that its closed connection looks like a dead forwarder.

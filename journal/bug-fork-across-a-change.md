@@ -34,8 +34,18 @@ After a real fork has been resolved, anyone who holds a header of the abandoned 
 Since a backup without `origin` counts as a copy, the first finder's script no longer forks. With `validator confirm` added to it, it passed 5 of 5 runs.
 `fails_and_the_survivor_alerts_after_a_fork_that_drops_a_new_bank` covers that case with processes.
 
-## Open: the keys of both sides were replaced
+## If the entries of both sides were replaced
 
-An independent, model-run test of the comparison found that no alert is raised if the forgotten rounds replaced the survivor and all restored validators. Neither side then has the other as a peer.
-A fix would compare with every former validator at its last address, indefinitely, and offer it only the headers up to its last round. That was not attempted, because the transport dials only peers.
-`tests/known_bugs/operator/fork_across_replaced_peers.py` shows it.
+**Found by** an independent, model-run test of the comparison.
+
+**Symptom.** No alert was raised if the forgotten rounds replaced the keys, or the addresses, of the survivor and of all restored validators.
+
+**Cause.** The transport dialed only peers, and neither side had the other as one.
+
+**Fix.** A validator also compares with each key and address of an earlier configuration, newest first. It offers only the headers up to that entry's last round: validators that have forgotten their own replacement differ no later than that.
+It skips an address that now belongs to itself or to a linked peer, which would count the handshake as refused.
+
+**Cost.** One connection attempt for each former entry after a start, every 10 minutes, and every 5 s without a quorum, one at a time. It sends nothing beyond the TLS handshake unless the former key answers.
+A successor that has a quorum can take 10 minutes to see a fork.
+
+**Test.** `a_fork_is_detected_on_both_sides_if_it_drops_the_new_addresses_of_all_validators` timed out without the fix. The finder's script passes, with and without the successors running.

@@ -20,11 +20,17 @@ run_tests() {
   done <<<"$crate_executables" | .ci/require-passed-test
 }
 
+process_ids=()
 for value in avx512 1; do
-  export ZKPOT_DISABLE_SIMD=$value
-  run_tests zkpot-simd
-  run_tests zkpot-proof
-  run_tests zkpot-node signatures::
+  (
+    export ZKPOT_DISABLE_SIMD=$value
+    run_tests zkpot-simd
+    run_tests zkpot-proof
+    run_tests zkpot-node signatures::
+  ) &
+  process_ids+=($!)
 done
-unset ZKPOT_DISABLE_SIMD
+for process_id in "${process_ids[@]}"; do
+  wait "$process_id"
+done
 cargo test -p zkpot-simd --lib --tests

@@ -2,21 +2,37 @@
 
 use std::sync::Arc;
 
+use parking_lot::Mutex;
 use zkpot_consensus::History;
 use zkpot_consensus::{HeaderComparison, compare_header};
-use zkpot_ledger::{FinalHeader, Round};
+use zkpot_ledger::{Configuration, FinalHeader, Round};
 
+use crate::archive::retired::{FormerAddress, ValidatorHistory};
 use crate::signatures::ValidatorScheme;
+use crate::storage::Store;
 use crate::view::ReplicaView;
 
 pub(crate) struct ForkDetector {
     view: Arc<ReplicaView>,
     history: Box<dyn History + Send + Sync>,
+    store: Arc<Store>,
+    validator_history: Mutex<ValidatorHistory>,
 }
 
 impl ForkDetector {
-    pub fn new(view: Arc<ReplicaView>, history: impl History + Send + Sync + 'static) -> Self {
-        Self { view, history: Box::new(history) }
+    pub fn new(
+        view: Arc<ReplicaView>,
+        history: impl History + Send + Sync + 'static,
+        store: Arc<Store>,
+        genesis: &Configuration,
+    ) -> Self {
+        let validator_history = Mutex::new(ValidatorHistory::new(genesis));
+        Self { view, history: Box::new(history), store, validator_history }
+    }
+
+    /// Returns the newest first. It blocks.
+    pub fn list_former_addresses(&self) -> Vec<FormerAddress> {
+        self.validator_history.lock().list_former_addresses(&self.store)
     }
 
     pub fn has_quorum(&self) -> bool {

@@ -216,7 +216,12 @@ impl Node {
         let history = StorageService::create_history(Arc::clone(&store), Arc::clone(&metrics));
         let changes = Arc::new(CommitteeChanges::new(Arc::clone(&view), history));
         let history = StorageService::create_history(Arc::clone(&store), Arc::clone(&metrics));
-        let fork_detector = Some(Arc::new(ForkDetector::new(Arc::clone(&view), history)));
+        let fork_detector = Some(Arc::new(ForkDetector::new(
+            Arc::clone(&view),
+            history,
+            Arc::clone(&store),
+            &genesis,
+        )));
         let settings = TransportSettings {
             identity: tls_identity.clone(),
             genesis_hash: genesis.get_hash(),

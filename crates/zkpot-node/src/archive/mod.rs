@@ -10,7 +10,7 @@ mod readback;
 mod reader;
 mod reconstruction;
 mod requests;
-mod retired;
+pub(crate) mod retired;
 mod server;
 mod shard_files;
 mod status;

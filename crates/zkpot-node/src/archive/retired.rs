@@ -1,5 +1,6 @@
 //! The validators that have left the committee, and may still hold the only shards of a period.
 
+use std::cmp::Reverse;
 use std::collections::BTreeMap;
 
 use zkpot_ledger::{
@@ -8,8 +9,17 @@ use zkpot_ledger::{
 
 use crate::storage::Store;
 
+/// A key and peer address that an earlier configuration has, and the newest lacks.
+pub(crate) struct FormerAddress {
+    pub key: PublicKey,
+    pub address: String,
+    pub last_round: Round,
+    /// The member that has `address` now.
+    pub current_key: Option<PublicKey>,
+}
+
 /// Every validator of the stored configurations.
-pub(super) struct ValidatorHistory {
+pub(crate) struct ValidatorHistory {
     /// The activation round of the last configuration that has been read.
     newest_round: Round,
     newest_hash: ConfigurationHash,
@@ -17,6 +27,8 @@ pub(super) struct ValidatorHistory {
     members: Vec<Validator>,
     /// Each validator that a later configuration lacks, with that configuration's activation round.
     retired: BTreeMap<PublicKey, (Round, Validator)>,
+    /// Likewise for each key and peer address.
+    former_addresses: BTreeMap<(PublicKey, String), Round>,
 }
 
 impl ValidatorHistory {
@@ -26,6 +38,7 @@ impl ValidatorHistory {
             newest_hash: genesis.get_hash(),
             members: genesis.validators.clone(),
             retired: BTreeMap::new(),
+            former_addresses: BTreeMap::new(),
         }
     }
 
@@ -44,6 +57,23 @@ impl ValidatorHistory {
             .collect()
     }
 
+    /// Returns each key and peer address that no member has, newest first.
+    pub fn list_former_addresses(&mut self, store: &Store) -> Vec<FormerAddress> {
+        self.read_new_configurations(store);
+        let mut addresses = Vec::new();
+        for ((key, address), end_round) in &self.former_addresses {
+            let member = self.members.iter().find(|member| member.peer_address == *address);
+            addresses.push(FormerAddress {
+                key: *key,
+                address: address.clone(),
+                last_round: end_round - 1,
+                current_key: member.map(|member| member.public_key),
+            });
+        }
+        addresses.sort_by_key(|entry| Reverse(entry.last_round));
+        addresses
+    }
+
     /// Stops before a configuration that is damaged, or has not been fetched yet.
     fn read_new_configurations(&mut self, store: &Store) {
         for activation_round in store.get_activation_rounds() {
@@ -58,6 +88,12 @@ impl ValidatorHistory {
             }
             let Some(hash) = final_header.header.scheduled_configuration_hash else { return };
             (self.newest_round, self.newest_hash) = (activation_round, hash);
+            let get_address = |entry: &Validator| (entry.public_key, entry.peer_address.clone());
+            let previous = self.members.iter().map(|entry| (get_address(entry), activation_round));
+            self.former_addresses.extend(previous);
+            for entry in &settings.validators {
+                self.former_addresses.remove(&get_address(entry));
+            }
             for validator in std::mem::replace(&mut self.members, settings.validators) {
                 if self.members.iter().all(|other| other.public_key != validator.public_key) {
                     self.retired.insert(validator.public_key, (activation_round, validator));

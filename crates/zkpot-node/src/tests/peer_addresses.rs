@@ -80,3 +80,15 @@ fn a_removed_validator_does_not_count_as_a_reachable_peer() {
     cluster.finalize_round(2);
     wait_until(|| fetch_metrics(&cluster, 0).contains("zkpot_reachable_peers 3\n"));
 }
+
+#[test]
+fn validators_that_never_listen_on_their_recorded_ports_stay_linked_across_restarts() {
+    let mut cluster = TestCluster::start(4);
+    let configs = cluster.configs.clone();
+    let _ports = change_addresses(&mut cluster, 0..2);
+    cluster.configs = configs;
+    (1..=5).for_each(|round| drop(cluster.finalize_round(round)));
+    (0..4).for_each(|index| cluster.stop_node(index));
+    cluster.start_nodes(0..4);
+    cluster.finalize_round(6);
+}

@@ -246,3 +246,34 @@ fn a_fork_is_detected_on_both_sides_if_it_drops_the_new_key_of_the_survivor() {
     }
     assert!(cluster.fetch_text("/metrics").1.contains("zkpot_conflicting_record 1\n"));
 }
+
+#[test]
+fn a_fork_is_detected_on_both_sides_if_it_drops_the_new_addresses_of_all_validators() {
+    let (mut cluster, _) = create_snapshots();
+    cluster.start_nodes(0..4);
+    // No link is dialed at a former host.
+    let ports = [(); 4].map(|()| zkpot_devnet::PortLease::acquire_any().unwrap());
+    let edits = (cluster.validators.iter().zip(&ports)).map(|(entry, port)| {
+        let peer_address = format!("localhost:{}", port.get_port());
+        Edit::ReplaceValidator(Validator { peer_address, ..entry.clone() })
+    });
+    cluster.submit_to(0, &cluster.sign_change(3, edits.collect())).unwrap();
+    cluster.finalize_round(4);
+    stop_nodes(&mut cluster);
+    let configs = cluster.configs.clone();
+    for (config, port) in cluster.configs.iter_mut().zip(&ports) {
+        config.peer_listen_address.set_port(port.get_port());
+    }
+    cluster.start_nodes(0..4);
+    (5..=9).for_each(|round| drop(cluster.finalize_round(round)));
+    stop_nodes(&mut cluster);
+    cluster.configs[..3].clone_from_slice(&configs[..3]);
+    run_script(&cluster, 0..3, r#"rm -r "$1"; mv "$2" "$1""#);
+    confirm_round(&mut cluster, 0..3, 1);
+    cluster.start_nodes(0..3);
+    wait_until(|| cluster.fetch_text("/v1/records/9").0 == 200);
+    cluster.start_node(3);
+    for index in [3, 0] {
+        wait_until(|| !fetch_conflicting_headers(&cluster, index).is_empty());
+    }
+}

@@ -15,20 +15,22 @@ use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite};
 use tokio::net::TcpStream;
 use tokio::sync::Semaphore;
 use tokio::task::spawn_blocking;
-use tokio_rustls::TlsConnector;
 use tokio_rustls::server::StartHandshake;
 use zkpot_consensus::{HeaderComparison, TrafficClass};
-use zkpot_ledger::{ConfigurationHash, FinalHeader, MAX_HEADER_LENGTH, Round};
+use zkpot_ledger::{ConfigurationHash, FinalHeader, MAX_HEADER_LENGTH, PublicKey, Round};
 use zkpot_tls::rustls::ServerConfig;
 use zkpot_tls::{ClientPolicy, Identity};
 
-use super::outbound::{connect_anonymously, create_anonymous_connector};
+use super::outbound::{connect_anonymously, connect_tls, create_anonymous_connector};
 use super::wire::{ConnectionError, HANDSHAKE_TIMEOUT, read_value, run_with_timeout, write_value};
 use super::{Context, Peer};
+use crate::archive::retired::FormerAddress;
 use crate::fork_detection::ForkDetector;
 
 pub(super) const ALPN_PROTOCOL: &[u8] = b"zkpot-comparison/1";
 const RETRY_INTERVAL: Duration = Duration::from_secs(5);
+/// A validator with a quorum dials the former addresses this seldom, because most stay unused.
+const FORMER_ADDRESS_INTERVAL: Duration = Duration::from_secs(600);
 /// The limit that clients apply to a header with its certificate.
 const MAX_FRAME_LENGTH: usize = 2 * MAX_HEADER_LENGTH;
 /// The latest round, and a bisection of the others.
@@ -113,14 +115,17 @@ fn compute_verdict(detector: &ForkDetector, other: FinalHeader) -> Verdict {
 /// Compares the ledgers whenever the link to `peer` may not show a fork, until the task is aborted.
 pub(super) async fn repeat_comparisons(context: Arc<Context>, peer: Arc<Peer>) {
     let Some(detector) = &context.fork_detector else { return };
-    let connector = create_anonymous_connector(&peer, ALPN_PROTOCOL);
+    let connector = create_anonymous_connector(peer.public_key, ALPN_PROTOCOL);
     let lane = &peer.inbound_lanes[TrafficClass::Control as usize];
     loop {
         tokio::time::sleep(RETRY_INTERVAL).await;
         // A peer to which this validator is retired keeps a link that carries no record.
         let is_unlinked = !lane.is_open() || !detector.has_quorum();
         if peer.get_roles().is_active && is_unlinked && detector.get_final_round() > 0 {
-            let search = search_for_fork(&context, &peer, &connector, detector);
+            let search = async {
+                let connection = connect_anonymously(&context, &peer, &connector).await?;
+                search_for_fork(&context, connection, detector, Round::MAX).await
+            };
             if let Err(error) = run_with_timeout("comparison", HANDSHAKE_TIMEOUT, search).await {
                 tracing::debug!(peer = peer.get_name(), %error, "cannot compare the ledgers");
             }
@@ -128,17 +133,59 @@ pub(super) async fn repeat_comparisons(context: Arc<Context>, peer: Arc<Peer>) {
     }
 }
 
+/// Compares the ledgers with whatever runs at the former keys and addresses. Validators that have
+/// forgotten the change of their own entries and of this validator's are no peers in either history.
+pub(super) async fn repeat_former_comparisons(context: Arc<Context>) {
+    let Some(detector) = &context.fork_detector else { return };
+    let mut last_start_time: Option<Instant> = None;
+    loop {
+        tokio::time::sleep(RETRY_INTERVAL).await;
+        let is_recent =
+            last_start_time.is_some_and(|time| time.elapsed() < FORMER_ADDRESS_INTERVAL);
+        if is_recent && detector.has_quorum() {
+            continue;
+        }
+        last_start_time = Some(Instant::now());
+        let reader = Arc::clone(detector);
+        let Ok(entries) = spawn_blocking(move || reader.list_former_addresses()).await else {
+            continue;
+        };
+        for FormerAddress { key, address, last_round, current_key } in entries {
+            // That member would count the former key's handshake as a refused connection.
+            if current_key.is_some_and(|key| is_linked(&context, &key)) {
+                continue;
+            }
+            let search = async {
+                let connector = create_anonymous_connector(key, ALPN_PROTOCOL);
+                let connection = connect_tls(&context, key, &address, &connector, None).await?;
+                // A former member is shown no header of a later round.
+                search_for_fork(&context, connection, detector, last_round).await
+            };
+            if let Err(error) = run_with_timeout("comparison", HANDSHAKE_TIMEOUT, search).await {
+                tracing::debug!(address, %error, "cannot compare the ledgers");
+            }
+        }
+    }
+}
+
+/// Returns whether `key` is this validator's, or that of an active peer that dials it.
+fn is_linked(context: &Context, key: &PublicKey) -> bool {
+    let is_open = |peer: Arc<Peer>| {
+        peer.get_roles().is_active && peer.inbound_lanes[TrafficClass::Control as usize].is_open()
+    };
+    *key == context.public_key || context.find_peer(key).is_some_and(is_open)
+}
+
 /// The first round that differs has the same configuration in both histories, so the search reaches
 /// a certificate that both validators can check.
 async fn search_for_fork(
     context: &Context,
-    peer: &Peer,
-    connector: &TlsConnector,
+    mut connection: impl AsyncRead + AsyncWrite + Unpin,
     detector: &Arc<ForkDetector>,
+    last_round: Round,
 ) -> Result<(), ConnectionError> {
-    let mut connection = connect_anonymously(context, peer, connector).await?;
     write_value(&mut connection, context.genesis_hash).await?;
-    let mut round = detector.get_final_round();
+    let mut round = detector.get_final_round().min(last_round);
     let mut rounds = 1..round + 1;
     while !rounds.is_empty() {
         let reader = Arc::clone(detector);

@@ -100,7 +100,7 @@ impl IntroductionAcceptor {
 /// Introduces this validator whenever `peer` has no connection to it, until the task is aborted.
 pub(super) async fn repeat_introductions(context: Arc<Context>, peer: Arc<Peer>) {
     let Some(changes) = &context.committee_changes else { return };
-    let connector = create_anonymous_connector(&peer, ALPN_PROTOCOL);
+    let connector = create_anonymous_connector(peer.public_key, ALPN_PROTOCOL);
     let lane = &peer.inbound_lanes[TrafficClass::Control as usize];
     loop {
         tokio::time::sleep(RETRY_INTERVAL).await;

@@ -202,6 +202,8 @@ impl Transport {
         });
         let accept_peers = inbound::accept_peers(Arc::clone(&context), listener);
         supervisor.spawn_task(runtime, "peer listener", accept_peers);
+        let comparisons = comparison::repeat_former_comparisons(Arc::clone(&context));
+        supervisor.spawn_task(runtime, "fork detection", comparisons);
         Self { context, runtime: runtime.clone(), supervisor: supervisor.clone() }
     }
 

@@ -15,7 +15,7 @@ use tokio::net::{TcpStream, lookup_host};
 use tokio_rustls::TlsConnector;
 use tokio_rustls::client::TlsStream;
 use zkpot_consensus::{Event, TrafficClass};
-use zkpot_ledger::BootId;
+use zkpot_ledger::{BootId, PublicKey};
 
 use super::queue::SendQueue;
 use super::wire::{
@@ -109,13 +109,13 @@ async fn open_connection(
     address: &str,
     connector: &TlsConnector,
 ) -> Result<Connection, ConnectionError> {
-    match connect_tls(context, peer, address, connector, None).await {
+    match connect_tls(context, peer.public_key, address, connector, None).await {
         // Release 0.2 closes a connection that lacks the preamble.
         Err(ConnectionError::Io(error))
             if matches!(error.kind(), ConnectionReset | UnexpectedEof) =>
         {
             let preamble = Preamble::new(context.public_key);
-            connect_tls(context, peer, address, connector, Some(preamble)).await
+            connect_tls(context, peer.public_key, address, connector, Some(preamble)).await
         }
         result => result,
     }
@@ -140,7 +140,7 @@ async fn send_hello(
 /// Without a `preamble` the connection begins with the ClientHello, so a load balancer can route it.
 pub(super) async fn connect_tls(
     context: &Context,
-    peer: &Peer,
+    peer_key: PublicKey,
     address: &str,
     connector: &TlsConnector,
     preamble: Option<Preamble>,
@@ -148,7 +148,7 @@ pub(super) async fn connect_tls(
     let (host, _) = address.rsplit_once(':').unwrap_or_default();
     let complete_handshake = |stream: TcpStream| async move {
         set_user_timeout(&stream, WRITE_TIMEOUT)?;
-        let mut stream = context.decorate_stream(peer.public_key, stream);
+        let mut stream = context.decorate_stream(peer_key, stream);
         run_with_timeout("handshake", HANDSHAKE_TIMEOUT, async {
             if let Some(preamble) = preamble {
                 write_value(&mut stream, preamble).await?;
@@ -198,7 +198,7 @@ async fn run_link(
     let protocols = connections.iter().map(|(stream, _)| stream.get_ref().1.alpn_protocol());
     let wire_version = protocols.flat_map(parse_wire_version).min();
     peer.queues.iter().for_each(|queue| queue.reset(wire_version));
-    tracing::info!(peer = peer.get_name(), wire_version, "connected");
+    tracing::info!(peer = peer.get_name(), address, wire_version, "connected");
     peer.report_connection(context);
 
     let run_connection = async |((connection, _), queue): ((Connection, _), &SendQueue)| {
@@ -276,9 +276,12 @@ async fn write_chunk(
     Ok(())
 }
 
-/// Returns a connector for `alpn_protocol` that authenticates only `peer`.
-pub(super) fn create_anonymous_connector(peer: &Peer, alpn_protocol: &[u8]) -> TlsConnector {
-    let mut tls_config = zkpot_tls::create_client_config(None, peer.public_key.0);
+/// Returns a connector for `alpn_protocol` that authenticates only `peer_key`.
+pub(super) fn create_anonymous_connector(
+    peer_key: PublicKey,
+    alpn_protocol: &[u8],
+) -> TlsConnector {
+    let mut tls_config = zkpot_tls::create_client_config(None, peer_key.0);
     tls_config.alpn_protocols = vec![alpn_protocol.to_vec()];
     TlsConnector::from(Arc::new(tls_config))
 }
@@ -292,7 +295,7 @@ pub(super) async fn connect_anonymously(
     let addresses = peer.addresses.borrow().clone();
     let mut attempts = Vec::new();
     for address in &addresses {
-        attempts.push(Box::pin(connect_tls(context, peer, address, connector, None)));
+        attempts.push(Box::pin(connect_tls(context, peer.public_key, address, connector, None)));
     }
     Ok(select_ok(attempts).await?.0)
 }

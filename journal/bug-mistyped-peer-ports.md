@@ -1,0 +1,19 @@
+# Mistyped peer ports in a change stopped the ledger
+
+**Found by** an independent, model-run test of the `change` commands.
+
+**Symptom.** A change gave two of four validators ports on which they never listened. Rounds stopped two rounds after its activation, so no other change could be recorded.
+
+**Cause.** Rule V4 dropped a former address once a quorum held two more rounds. That quorum was still linked through the former addresses.
+
+**Tried.** The commands cannot refuse such a change. All validators may change their ports at once, and until they restart, a right port is as closed as a mistyped one.
+Keeping the last working address only in memory would hide the mistake until enough validators had restarted.
+
+**Fix.** A member's last three former ports on its current host stay among the stored former addresses. TLS proves the key there as anywhere.
+R11 is unchanged: while it fetches a state, a validator still dials only the newest address. Former hosts expire as before, because the commands check new ones.
+
+**Cost.** Each new link to such a validator races up to three more connections. The format is unchanged.
+A validator that adopted a later state knows no former port, and needs `bootstrap_peers` to reach those validators.
+Clients use only the recorded `api_url`. If over f of those are mistyped, rounds continue, and submissions get `no_quorum` until the validators listen on them.
+
+**Test.** `validators_that_never_listen_on_their_recorded_ports_stay_linked_across_restarts` stopped at round 5 without the fix. The finder's script passes.
