@@ -42,8 +42,10 @@ pub enum CuratorError {
     )]
     UnreadableBenchmark(Box<ReadError>),
     #[error(
-        "banks know this holdout: {known_count} of its {row_count} {label} rows are in {origin}; \
-         nothing was sent"
+        "banks know this holdout: {known_count} of its {row_count} {label} rows are in {origin}, \
+         which coincidence does not explain; nothing was sent. Schedule a holdout without those \
+         rows. Split a file before oversampling it, and if new transactions equal old ones, add a \
+         column that distinguishes them"
     )]
     KnownRows { known_count: usize, row_count: usize, label: &'static str, origin: String },
     #[error(

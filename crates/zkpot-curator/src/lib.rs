@@ -4,6 +4,7 @@
 //! Every step follows from its state directory and the final records, so it can be killed at any
 //! point.
 
+mod coincidence;
 mod comparison;
 mod curator;
 mod demand;
@@ -12,6 +13,7 @@ mod event;
 mod history;
 mod inspection;
 mod intake;
+mod known_rows;
 mod ledger_scan;
 mod publication;
 mod row_matching;

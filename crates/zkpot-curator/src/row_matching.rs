@@ -13,20 +13,8 @@ use crate::share::Share;
 
 /// The counts of this many distinct rows have a common divisor only if the rows were copied.
 const MIN_COPIED_ROW_COUNT: usize = 16;
-/// The repeated rows whose neighbours are searched. Each search reads the whole benchmark.
-const MAX_SAMPLE_SIZE: usize = 64;
-/// The nearest rows with which each of them is compared.
-const NEIGHBOR_COUNT: usize = 8;
-
-/// How closely distinct rows surround the repeated rows of a label. Rows recur by chance only where
-/// similar rows occur too, and copies add no distinct row, so no oversampling raises either field.
-pub(crate) struct Density {
-    /// The fraction of them that differ from another row in at most half of the columns, rounded up.
-    pub neighbor_fraction: f64,
-    /// The mean probability that one of them arises from the cells that it shares with a near row,
-    /// and the remaining cells of another row of its label. It is at least that of independent columns.
-    pub recombination_chance: f64,
-}
+/// The known rows from which a share of matches is estimated.
+const MAX_SAMPLE_SIZE: usize = 1 << 14;
 
 /// The rows of a known benchmark that have one label, indexed for the rows of one schema.
 pub(crate) struct RowIndex<'a> {
@@ -35,6 +23,8 @@ pub(crate) struct RowIndex<'a> {
     sorted_rows: Vec<&'a [i16]>,
     /// Those that differ in `columns`.
     distinct_rows: Vec<&'a [i16]>,
+    /// The share of `distinct_rows` that `sorted_rows` has more than once.
+    repeated: Share,
 }
 
 struct SharedColumn<'a> {
@@ -69,102 +59,43 @@ impl<'a> RowIndex<'a> {
         let groups = Vec::from_iter(sorted_rows.chunk_by(|a, b| get_codes(a).eq(get_codes(b))));
         let distinct_rows = Vec::from_iter(groups.iter().map(|group| group[0]));
         let copy_count = groups.iter().map(|group| group.len()).fold(0, compute_gcd);
-        if groups.len() >= MIN_COPIED_ROW_COUNT {
-            sorted_rows = sorted_rows.into_iter().step_by(copy_count).collect();
-        }
-        Self { columns, sorted_rows, distinct_rows }
+        let copy_count = if groups.len() >= MIN_COPIED_ROW_COUNT { copy_count } else { 1 };
+        let count = groups.iter().filter(|group| group.len() > copy_count).count();
+        let repeated = Share { count, total: groups.len() };
+        let sorted_rows = sorted_rows.into_iter().step_by(copy_count).collect();
+        Self { columns, sorted_rows, distinct_rows, repeated }
     }
 
-    /// Returns the share of the known rows that another one matches.
-    pub fn count_duplicates(&self) -> Share {
-        self.count_matches(self)
+    /// Returns the share of the rows of `other` that another row of this index matches.
+    /// `other` indexes the same benchmark.
+    pub fn estimate_matches(&self, other: &Self) -> Share {
+        let total = other.sorted_rows.len();
+        let sample = other.sorted_rows.iter().step_by(total.div_ceil(MAX_SAMPLE_SIZE).max(1));
+        let sample_size = sample.len();
+        let count = sample.filter(|row| self.contains_duplicate(row)).count();
+        Share::from_fraction(Share { count, total: sample_size }.get_fraction(), total)
     }
 
-    /// Likewise for the rows of `other`, which indexes the same benchmark.
-    pub fn count_matches(&self, other: &Self) -> Share {
-        let count = other.sorted_rows.iter().filter(|row| self.contains_duplicate(row)).count();
-        Share { count, total: other.sorted_rows.len() }
+    /// Returns the share of the distinct rows that occur more than once.
+    pub fn get_repeated_share(&self) -> Share {
+        self.repeated
     }
 
-    pub fn get_distinct_count(&self) -> usize {
-        self.distinct_rows.len()
-    }
-
-    /// Samples the repeated rows. `other` indexes the other label of the same benchmark.
-    pub fn estimate_density(&self, other: &Self) -> Density {
-        let mut repeated_rows = self.distinct_rows.clone();
-        repeated_rows.retain(|row| self.contains_duplicate(row));
-        let step = repeated_rows.len().div_ceil(MAX_SAMPLE_SIZE).max(1);
-        let sample = repeated_rows.iter().step_by(step);
-        let densities = Vec::from_iter(sample.map(|row| self.compute_row_density(row, other)));
-        let compute_mean = |get_field: fn(&Density) -> f64| {
-            densities.iter().map(get_field).sum::<f64>() / densities.len().max(1) as f64
-        };
-        Density {
-            neighbor_fraction: compute_mean(|density| density.neighbor_fraction),
-            recombination_chance: compute_mean(|density| density.recombination_chance)
-                .max(self.estimate_independent_chance(&repeated_rows)),
-        }
-    }
-
-    /// Returns the probability that a new row matches a known one if the columns are independent, among
-    /// all rows or among the repeated ones. It does not depend on how often those are repeated.
-    fn estimate_independent_chance(&self, repeated_rows: &[&[i16]]) -> f64 {
-        let mut probability = self.compute_collision_probability(&self.distinct_rows);
-        if repeated_rows.len() > 1 {
-            probability = probability.max(self.compute_collision_probability(repeated_rows));
-        }
-        self.distinct_rows.len() as f64 * probability
-    }
-
-    /// Returns the probability that two rows are equal if each cell is drawn from one of `rows`.
-    fn compute_collision_probability(&self, rows: &[&[i16]]) -> f64 {
-        let compute_column_probability = |column: &SharedColumn| {
-            let mut codes = Vec::from_iter(rows.iter().map(|row| column.get_query_code(row)));
-            codes.sort_unstable();
-            let groups = codes.chunk_by(u16::eq);
-            groups.map(|group| (group.len() as f64 / rows.len() as f64).powi(2)).sum::<f64>()
-        };
-        self.columns.iter().map(compute_column_probability).product()
-    }
-
-    /// `row` is one of `distinct_rows`.
-    fn compute_row_density(&self, row: &[i16], other: &Self) -> Density {
-        // The query schema's intervals can join distinct rows.
-        if has_match(&self.columns, &self.distinct_rows, &|column| column.get_query_code(row), row)
-        {
-            return Density { neighbor_fraction: 1.0, recombination_chance: 1.0 };
-        }
-        let indexes = Vec::from_iter(self.columns.iter().map(|column| column.known_index));
-        let own_rows = self.distinct_rows.iter().filter(|known| !std::ptr::eq(**known, row));
-        let all_rows = own_rows.clone().chain(&other.distinct_rows);
-        let mut neighbors = Vec::from_iter(all_rows.clone().map(|known| {
-            (indexes.iter().filter(|index| known[**index] != row[**index]).count(), *known)
-        }));
-        if neighbors.len() > NEIGHBOR_COUNT {
-            neighbors.select_nth_unstable_by_key(NEIGHBOR_COUNT, |(distance, _)| *distance);
-            neighbors.truncate(NEIGHBOR_COUNT);
-        }
-        let has_cells = |known: &[i16], indexes: &[usize]| {
-            indexes.iter().all(|index| known[*index] == row[*index])
-        };
-        let chances = neighbors.iter().map(|(_, neighbor)| {
-            let (shared, remaining): (Vec<_>, Vec<_>) =
-                indexes.iter().partition(|index| neighbor[**index] == row[**index]);
-            match own_rows.clone().filter(|known| has_cells(known, &remaining)).count() {
-                0 => 0.0,
-                count => {
-                    let similar_rows = all_rows.clone().filter(|known| has_cells(known, &shared));
-                    (similar_rows.count() * count) as f64 / self.distinct_rows.len() as f64
-                }
+    /// Returns the codes of the distinct rows, for each shared column.
+    pub fn list_distinct_columns(&self) -> Vec<Vec<u16>> {
+        let mut columns = vec![Vec::new(); self.columns.len()];
+        for row in &self.distinct_rows {
+            for (codes, column) in columns.iter_mut().zip(&self.columns) {
+                codes.push(to_code(row[column.known_index]));
             }
-        });
-        let has_neighbor =
-            neighbors.iter().any(|(distance, _)| *distance <= indexes.len().div_ceil(2));
-        Density {
-            neighbor_fraction: f64::from(u8::from(has_neighbor)),
-            recombination_chance: chances.fold(0.0, f64::max).min(1.0),
         }
+        columns
+    }
+
+    /// Returns the known codes that match `row`, which has the query schema, for each shared column.
+    pub fn list_code_ranges(&self, row: &[i16]) -> Vec<RangeInclusive<u16>> {
+        let columns = self.columns.iter();
+        columns.map(|column| column.get_known_codes(to_code(row[column.query_index]))).collect()
     }
 
     /// Returns whether a known row matches `row`, which has the query schema.

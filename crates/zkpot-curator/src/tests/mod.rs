@@ -2,6 +2,7 @@
 
 mod comparison;
 mod intake;
+mod reuse_corpus;
 mod scheduled;
 
 use std::fs;

@@ -4,7 +4,7 @@ use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
 
 use super::*;
-use crate::scheduled::KnownRows;
+use crate::known_rows::KnownRows;
 
 /// Returns rows of six integers below `value_count`.
 fn generate_rows(seed: u64, row_count: usize, value_count: u32) -> Vec<[u32; 6]> {
@@ -261,9 +261,7 @@ fn accepts_new_rows_of_any_cardinality() {
     }
 }
 
-/// A known issue: duplicates of an oversampled benchmark raise the share that chance could explain.
 #[test]
-#[should_panic(expected = "the known frauds are accepted")]
 fn refuses_a_twelfth_of_the_frauds_of_an_unevenly_oversampled_benchmark() {
     let [frauds, new_frauds] = [0, 1].map(|seed| generate_rows(seed, 120, 8000));
     let [negatives, new_negatives] = [2, 3].map(|seed| generate_rows(seed, 2000, 8000));
