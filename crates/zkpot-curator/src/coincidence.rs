@@ -66,8 +66,13 @@ impl DistinctRows {
                 let count_other = |indexes| other.count_rows(ranges, indexes) as f64;
                 let remaining_count = count_own(&remaining);
                 let independent: f64 = remaining.iter().map(|index| frequencies[*index]).product();
-                let mut expected_count =
-                    count_own(&shared) * independent.max(remaining_count / row_count);
+                let mut frequency = independent.max(remaining_count / row_count);
+                let shared_count = count_own(&shared);
+                if shared_count > 0.0 && remaining_count > 0.0 && remaining.len() == 1 {
+                    frequency =
+                        frequency.max(self.estimate_local_frequency(ranges, &shared, &remaining));
+                }
+                let mut expected_count = shared_count * frequency;
                 // The other label's rows count as far as the remaining cells predict this label.
                 // Then a model needs no memory of the row, as for a fixed amount at any merchant.
                 if remaining_count > 0.0 {
@@ -79,6 +84,35 @@ impl DistinctRows {
             }
         }
         chance.min(1.0)
+    }
+
+    /// Returns the frequency of the `remaining` cells among the rows that lack one `shared` cell.
+    /// It exceeds their overall frequency at the centre of a cluster.
+    fn estimate_local_frequency(
+        &self,
+        ranges: &[CodeRange],
+        shared: &[usize],
+        remaining: &[usize],
+    ) -> f64 {
+        let (mut count, mut total) = (0, 0);
+        for start in (0..self.row_count).step_by(BLOCK_LENGTH) {
+            let [shared_counts, remaining_counts] = [shared, remaining].map(|indexes| {
+                let mut counts = [0; BLOCK_LENGTH];
+                indexes.iter().for_each(|index| {
+                    self.add_matches(*index, &ranges[*index], start, &mut counts)
+                });
+                counts
+            });
+            let pairs =
+                shared_counts.into_iter().zip(remaining_counts).take(self.row_count - start);
+            for (_, remaining_count) in
+                pairs.filter(|(count, _)| usize::from(*count) + 1 == shared.len())
+            {
+                count += usize::from(usize::from(remaining_count) == remaining.len());
+                total += 1;
+            }
+        }
+        count as f64 / (total + 1) as f64
     }
 
     /// Returns the number of cells in `range` without `own_count`, or what the nearest cells suggest.

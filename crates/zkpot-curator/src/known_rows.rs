@@ -112,7 +112,7 @@ impl<'a> KnownRows<'a> {
         let duplicates = indexes.each_ref().map(|index| index.estimate_matches(index));
         let row_count = duplicates[0].total + duplicates[1].total;
         let mut distinct_rows = None;
-        for (own, other) in [(1, 0), (0, 1)] {
+        for (own, other) in [(0, 1), (1, 0)] {
             let index = &indexes[own];
             // A few frauds without a duplicate would be too small a sample to show any difference.
             let duplicate_share = match duplicates[own].count {

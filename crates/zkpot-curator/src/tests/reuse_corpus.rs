@@ -24,6 +24,8 @@ enum Population {
     OneHot { amount_count: i32 },
     /// Unique rows, except that `fraction` of the negative rows are drawn from 300 payments.
     Recurring { fraction: f64 },
+    /// Four values in each column. A fraud is one of some skewed profiles, with a few changed cells.
+    Profiles { column_count: usize, profile_count: i32, noise: f64 },
     /// Columns of the card data, multiplied by `scale` and rounded.
     Cards { column_count: usize, scale: f64 },
 }
@@ -106,6 +108,15 @@ impl Population {
                     return population.generate_row(label, &mut payment_rng);
                 }
                 population.generate_row(label, rng)
+            }
+            Self::Profiles { column_count, profile_count, noise } => {
+                let population = Self::Uniform { column_count, value_count: 4 };
+                let mut profile_rng = StdRng::seed_from_u64(draw_skewed(rng, profile_count) as u64);
+                let profile = population.generate_row(label, &mut profile_rng);
+                let cells = population.generate_row(label, rng).into_iter().zip(profile);
+                let select =
+                    |(free, fixed)| if !label || rng.random_bool(noise) { free } else { fixed };
+                cells.map(select).collect()
             }
             Self::Cards { .. } => unreachable!("card rows are sampled from a table"),
         }
@@ -260,6 +271,40 @@ fn accepts_fresh_rows_and_refuses_reused_ones_of_each_population() {
                 }
             }
         }
+    }
+}
+
+#[test]
+fn accepts_fresh_frauds_that_vary_around_profiles() {
+    let mut rng = StdRng::seed_from_u64(0);
+    for (column_count, profile_count, noise) in [(8, 100, 0.1), (12, 30, 0.05), (20, 20, 0.02)] {
+        let case = Case {
+            population: Population::Profiles { column_count, profile_count, noise },
+            oversampling: Oversampling::None,
+            origin: Origin::Fresh,
+            schema_change: SchemaChange::None,
+            row_counts: [4000, 800],
+            holdout_fraction: 0.25,
+        };
+        let (refusal, _) = case.run_check(&Table::default(), &mut rng);
+        assert!(refusal.is_none(), "{case:?}: {refusal:?}");
+    }
+}
+
+#[test]
+fn accepts_fresh_rows_after_many_benchmarks_of_each_population() {
+    let mut rng = StdRng::seed_from_u64(0);
+    for population in POPULATIONS {
+        let mut generate_benchmark = || {
+            let table = [(false, 400), (true, 40)].map(|(label, row_count)| {
+                population.generate_rows(label, row_count, &Table::default(), &mut rng)
+            });
+            build_benchmark(&table, table[0][0].len(), 1.0)
+        };
+        let holdout = generate_benchmark();
+        let mut known_rows = KnownRows::new(&holdout);
+        let result = (0..30).try_for_each(|_| known_rows.add_benchmark(&generate_benchmark()));
+        assert!(result.is_ok(), "{population:?}: {result:?}");
     }
 }
 
