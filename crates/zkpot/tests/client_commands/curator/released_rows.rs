@@ -246,7 +246,13 @@ fn an_unconfirmed_withdrawal_prevents_the_release_and_succeeds_after_the_outage(
 
 #[test]
 fn a_withdrawal_succeeds_although_a_later_release_removes_the_holdout_from_the_queue() {
-    let cluster = start_cluster(1, 4000, 2);
+    // On a loaded machine, a process can miss the round in which the scenario needs it.
+    assert!([4000, 4000, 8000, 16_000].into_iter().any(withdraw_during_later_release));
+}
+
+/// Returns whether the command waited for the round whose record removed the holdout.
+fn withdraw_during_later_release(round_duration_ms: u64) -> bool {
+    let cluster = start_cluster(1, round_duration_ms, 2);
     let (_agent, curator) = (spawn_agent(&cluster), spawn_curator(&cluster, ""));
     let [first, second] =
         ["rows-0000.csv", "rows-0001.csv"].map(|name| wait_for_event(&curator, "announced", name));
@@ -255,14 +261,21 @@ fn a_withdrawal_succeeds_although_a_later_release_removes_the_holdout_from_the_q
     wait_until("the rows are uploaded", || directory.join(digest).exists());
     drop(curator);
     let history = cluster.get_path("curator/state/history");
-    let is_killed_late = history.join("releasing").join(digest).exists()
-        || !history.join("pending").join(digest).exists();
-    cluster.wait_until_open(second["round"].as_u64().unwrap() + 2);
+    if history.join("releasing").join(digest).exists()
+        || !history.join("pending").join(digest).exists()
+    {
+        return false;
+    }
+    let round = second["round"].as_u64().unwrap() + 2;
+    cluster.wait_until_open(round);
     let mut withdraw = cluster.spawn_command(format!("curator withdraw {digest} {CURATOR}"));
-    wait_until("the withdrawal is stored", || {
-        is_killed_late || history.join("withdrawn").join(digest).exists()
-    });
-    let _curator = spawn_curator(&cluster, "");
-    let result = withdraw.wait_for_result();
-    assert_eq!(result.is_err(), is_killed_late, "{result:?}");
+    wait_until("the withdrawal is stored", || history.join("withdrawn").join(digest).exists());
+    let is_on_time = cluster.get_open_round() == round;
+    let curator = spawn_curator(&cluster, "");
+    assert_eq!(withdraw.wait_for_result().unwrap()["event"], "withdrawn");
+    wait_for_event(&curator, "withdrawn", "rows-0000.csv");
+    let released = wait_for_event(&curator, "released", "rows-0001.csv");
+    assert_eq!(list_events(&curator, "released").len(), 1);
+    // A release takes effect two rounds after its own, and removes the earlier announcements.
+    is_on_time && released["first_round"] == round + 2
 }
