@@ -1,6 +1,6 @@
 //! Publishing a scheduled benchmark's rows.
 
-use std::sync::atomic::{AtomicU32, Ordering};
+use std::sync::atomic::{AtomicU32, AtomicUsize, Ordering};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -23,6 +23,8 @@ const RETRY_TIMEOUT: Duration = Duration::from_secs(10);
 const RETRY_DELAY: Duration = Duration::from_millis(100);
 /// The validators that wait for their upload usually fetch the rows from a peer first.
 const MAX_CONCURRENT_UPLOAD_COUNT: usize = 3;
+/// Validators queue for a slot in random order, each after a delay of up to this duration.
+const MAX_QUEUE_JITTER: Duration = Duration::from_millis(50);
 /// After an upload, peers get this long, plus its duration, before the next upload starts.
 const PEER_FETCH_DELAY: Duration = Duration::from_secs(1);
 /// An upload first gets this long, plus its duration at [`MIN_UPLOAD_BYTES_PER_SECOND`].
@@ -141,17 +143,19 @@ impl Client {
         let (endpoints, file) = (self.get_endpoints(), Bytes::from(benchmark.encode_file()));
         let (slots, timeout_factor) =
             (Semaphore::new(MAX_CONCURRENT_UPLOAD_COUNT), AtomicU32::new(1));
+        let (validator_count, expected) = (endpoints.len(), get_quorum_size(endpoints.len()));
         let upload = Upload {
             digest,
             release,
             file,
             slots,
+            turn_count: AtomicUsize::new(0),
             next_start_time: watch::Sender::new(Instant::now()),
             timeout_factor,
+            missing_answer_count: watch::Sender::new(expected),
         };
         let mut uploads: FuturesUnordered<_> =
             endpoints.iter().map(|endpoint| upload.supply_validator(endpoint)).collect();
-        let (validator_count, expected) = (endpoints.len(), get_quorum_size(endpoints.len()));
         let (mut stored_count, mut failure_count, mut end_time) = (0, 0, None);
         while let Some(result) = receive_until(&mut uploads, end_time).await {
             stored_count += usize::from(result.is_ok());
@@ -174,18 +178,28 @@ struct Upload {
     release: BenchmarkRelease,
     file: Bytes,
     slots: Semaphore,
+    /// How often a slot was taken. The first upload of each slot does not wait for `next_start_time`.
+    turn_count: AtomicUsize,
     next_start_time: watch::Sender<Instant>,
     /// Doubles whenever uploads time out, because the sender's own link may be the slow one.
     timeout_factor: AtomicU32,
+    /// How many more validators must say whether they have the file, until a quorum has.
+    missing_answer_count: watch::Sender<usize>,
 }
 
 impl Upload {
     /// Returns once `endpoint` has stored the file, from this client or from a peer.
     async fn supply_validator(&self, endpoint: &Endpoint) -> Result<(), RequestError> {
         // A validator that does not answer gets no slot.
-        if self.is_stored(endpoint).await? {
+        let is_stored = self.is_stored(endpoint).await?;
+        self.missing_answer_count.send_modify(|count| *count = count.saturating_sub(1));
+        if is_stored {
             return Ok(());
         }
+        // Most of a quorum is correct, but faulty validators could be the first to answer.
+        let mut receiver = self.missing_answer_count.subscribe();
+        drop(timeout(BASE_UPLOAD_TIMEOUT, receiver.wait_for(|count| *count == 0)).await);
+        sleep(MAX_QUEUE_JITTER.mul_f64(rand::random())).await;
         loop {
             let slot = tokio::select! {
                 biased;
@@ -193,7 +207,8 @@ impl Upload {
                 result = self.wait_until_stored(endpoint) => return result,
             };
             let start_time = *self.next_start_time.borrow();
-            if start_time > Instant::now() {
+            let turn_index = self.turn_count.fetch_add(1, Ordering::Relaxed);
+            if turn_index >= MAX_CONCURRENT_UPLOAD_COUNT && start_time > Instant::now() {
                 tokio::select! {
                     () = sleep_until(start_time) => {}
                     result = self.wait_until_stored(endpoint) => return result,

@@ -32,3 +32,23 @@ async fn supplies_a_quorum_itself_if_peers_do_not_and_faulty_validators_stall_th
 async fn stalled_uploads_release_their_slots() {
     assert!(upload_benchmark(&[Behaviour::Swallowing; 6], true).await.0 >= 5);
 }
+
+#[tokio::test]
+async fn a_stalling_validator_gets_no_slot_for_answering_first() {
+    let benchmark = SyntheticPopulation::new(1, 4).unwrap().generate_benchmark(0, 200, [7; 32]);
+    let (benchmark, key) = (benchmark.unwrap(), zkpot_ledger::testing::derive_key(1, "curator", 0));
+    // It gets one of three slots with a probability of at most 3/5.
+    for _ in 0..40 {
+        let cluster = MockCluster::start(1).await;
+        cluster.set_behaviours(&[Behaviour::Swallowing]);
+        cluster.lock_ledger().has_peer_exchange = true;
+        cluster.lock_ledger().is_first_validator_fastest = true;
+        let client = cluster.create_client();
+        client.upload_benchmark(&key, &benchmark, cluster.genesis.schedule[0]).await.unwrap();
+        let ledger = cluster.lock_ledger();
+        if ledger.upload_count == ledger.upload_receivers.len() {
+            return;
+        }
+    }
+    panic!("the stalling validator got an upload in each release");
+}
