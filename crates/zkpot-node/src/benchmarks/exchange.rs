@@ -1,8 +1,12 @@
 //! Fetches missing benchmarks from peers, and serves stored ones to them.
 //!
 //! The digest authenticates a file, so any peer may supply it.
+//!
+//! A feature schema's digest names a file of one chunk, which holds the digest of its public benchmark.
+//! A peer of an older release ignores that request, as it does for any file that it lacks.
 
 mod download;
+mod schema_search;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs::File;
@@ -16,10 +20,11 @@ use tokio::sync::mpsc::UnboundedReceiver;
 use tokio::task::spawn_blocking;
 use tokio::time::{Instant, sleep_until};
 use zkpot_files::FileFormat;
-use zkpot_ledger::{BenchmarkDigest, PublicKey};
+use zkpot_ledger::{BenchmarkDigest, Digest, PublicKey};
 use zkpot_model::Benchmark;
 
 use self::download::{Download, Request};
+use self::schema_search::SchemaSearch;
 use super::BenchmarkStore;
 use crate::transport::{BenchmarkDelivery, PeerMessage, Transport};
 
@@ -52,6 +57,9 @@ struct Exchange {
     downloads: BTreeMap<BenchmarkDigest, Download>,
     /// The scheduled benchmarks that all peers have been offered.
     announced: BTreeSet<BenchmarkDigest>,
+    /// The schemas whose benchmark all peers have been told, with its digest.
+    announced_schemas: BTreeSet<(Digest, BenchmarkDigest)>,
+    search: SchemaSearch,
 }
 
 /// Runs until `messages` closes.
@@ -62,8 +70,10 @@ pub(crate) async fn exchange_benchmarks(
 ) {
     let mut inventory = store.inventory.subscribe();
     inventory.mark_changed();
-    let (downloads, announced) = Default::default();
-    let mut exchange = Exchange { store, transport, downloads, announced };
+    let (downloads, announced, announced_schemas) = Default::default();
+    let search = SchemaSearch::new(BTreeSet::new(), BTreeSet::new());
+    let mut exchange =
+        Exchange { store, transport, downloads, announced, announced_schemas, search };
     loop {
         let next_due =
             exchange.downloads.iter().map(|(digest, d)| (d.get_due_time(), *digest)).min();
@@ -79,6 +89,7 @@ pub(crate) async fn exchange_benchmarks(
             }
             Ok(()) = inventory.changed() => exchange.follow_inventory().await,
             Some(digest) = wait_until_due => exchange.handle_timeout(digest),
+            () = sleep_until(exchange.search.query_time) => exchange.query_schemas().await,
         }
     }
 }
@@ -88,8 +99,12 @@ impl Exchange {
         let (scheduled, needed) = {
             let inventory = self.store.inventory.borrow();
             let scheduled: BTreeSet<_> = inventory.scheduled.keys().copied().collect();
-            let needed = &(&scheduled | &inventory.required) - &inventory.refused;
-            (scheduled, needed)
+            let (schemas, validator_keys) = (&inventory.schemas, &inventory.validator_keys);
+            if (schemas, validator_keys) != (&self.search.schemas, &self.search.validator_keys) {
+                self.search = SchemaSearch::new(schemas.clone(), validator_keys.clone());
+            }
+            let needed = &(&scheduled | &inventory.required) | &self.search.list_confirmed();
+            (scheduled, &needed - &inventory.refused)
         };
         let look_up_files = |store: &BenchmarkStore| {
             needed.into_iter().partition(|digest| store.contains_benchmark(*digest))
@@ -107,6 +122,42 @@ impl Exchange {
             self.broadcast_message(BenchmarkMessage::Offer(*digest));
         }
         self.announced = available;
+        self.announce_schemas().await;
+    }
+
+    /// Answers in advance, because a peer's next query may be seconds away.
+    async fn announce_schemas(&mut self) {
+        let schemas = self.search.schemas.clone();
+        let list_found = move |store: &BenchmarkStore| {
+            let find_entry = |schema| Some((schema, store.find_schema_benchmark(schema)?));
+            BTreeSet::from_iter(schemas.into_iter().filter_map(find_entry))
+        };
+        let found = self.store.run_blocking(list_found).await;
+        for (schema, digest) in found.difference(&self.announced_schemas) {
+            let chunk = Bytes::copy_from_slice(&digest.0);
+            self.broadcast_message(BenchmarkMessage::Chunk(BenchmarkDigest(schema.0), 0, chunk));
+        }
+        self.announced_schemas = found;
+    }
+
+    /// Asks all peers for the benchmark of each feature schema that has none here.
+    async fn query_schemas(&mut self) {
+        let (schemas, confirmed) = (self.search.schemas.clone(), self.search.list_confirmed());
+        let has_confirmed = !confirmed.is_empty();
+        let list_missing = move |store: &BenchmarkStore| {
+            // The file may have been here without its index entry.
+            confirmed.into_iter().for_each(|digest| store.repair_schema_index(digest));
+            let is_missing = |schema: &Digest| store.find_schema_benchmark(*schema).is_none();
+            Vec::from_iter(schemas.into_iter().filter(is_missing))
+        };
+        let missing_schemas = self.store.run_blocking(list_missing).await;
+        self.search.start_query(&missing_schemas);
+        for schema in missing_schemas {
+            self.broadcast_message(BenchmarkMessage::ChunkRequest(BenchmarkDigest(schema.0), 0));
+        }
+        if has_confirmed {
+            self.follow_inventory().await;
+        }
     }
 
     async fn handle_message(&mut self, peer: PublicKey, message: BenchmarkMessage) {
@@ -121,8 +172,12 @@ impl Exchange {
                 download.add_offer(peer, Instant::now());
             }
             BenchmarkMessage::ChunkRequest(digest, index) => {
-                let read = move |store: &BenchmarkStore| {
-                    Some(read_chunk(&store.find_path(digest)?, index))
+                let read = move |store: &BenchmarkStore| match store.find_path(digest) {
+                    Some(path) => Some(read_chunk(&path, index)),
+                    None => {
+                        let found = store.find_schema_benchmark(Digest(digest.0))?;
+                        Some(Ok(Bytes::copy_from_slice(&found.0)))
+                    }
                 };
                 let Some(chunk) = self.store.run_blocking(read).await else { return };
                 match chunk {
@@ -133,6 +188,11 @@ impl Exchange {
                 }
             }
             BenchmarkMessage::Chunk(digest, index, chunk) => {
+                if let Ok(found) = chunk[..].try_into()
+                    && self.search.add_answer(peer, Digest(digest.0), BenchmarkDigest(found))
+                {
+                    return self.follow_inventory().await;
+                }
                 self.handle_chunk(peer, digest, index, chunk).await;
             }
         }

@@ -20,7 +20,9 @@ use zkpot_consensus::{Event, Verdict};
 use zkpot_files::{
     Access, FileErrorKind, FileFormat, IfExists, create_directory, write_atomically_with,
 };
-use zkpot_ledger::{ACTIVATION_DELAY, BenchmarkDigest, Digest, LedgerState, Round, TransactionId};
+use zkpot_ledger::{
+    ACTIVATION_DELAY, BenchmarkDigest, Digest, LedgerState, PublicKey, Round, TransactionId,
+};
 use zkpot_model::Benchmark;
 use zkpot_proof::Verifier;
 
@@ -71,6 +73,10 @@ struct Inventory {
     historical: BTreeSet<BenchmarkDigest>,
     /// Those that a proof waits for.
     required: BTreeSet<BenchmarkDigest>,
+    /// The current and the next feature schema, each of which should have a public benchmark.
+    schemas: BTreeSet<Digest>,
+    /// The current validators, whose answers name those benchmarks.
+    validator_keys: BTreeSet<PublicKey>,
     /// The files that this process has stored. A look-up is outdated once it changes.
     write_count: u64,
 }
@@ -467,6 +473,17 @@ impl BenchmarkStore {
                     .is_some_and(|new| inventory.scheduled.get(digest) == Some(new))
             });
             std::mem::replace(&mut inventory.scheduled, scheduled.clone()) != scheduled
+        });
+        let next_schema = newest.get_next_schema(round + 1).map(|next| next.schema_digest);
+        let schemas =
+            next_schema.into_iter().chain([newest.get_schema_digest(round + 1)]).collect();
+        let validators = ledger.get_configuration().validators.iter();
+        let validator_keys = validators.map(|validator| validator.public_key).collect();
+        self.inventory.send_if_modified(|inventory| {
+            let is_modified =
+                inventory.schemas != schemas || inventory.validator_keys != validator_keys;
+            (inventory.schemas, inventory.validator_keys) = (schemas, validator_keys);
+            is_modified
         });
         self.cache.lock().open_digests = open.map(|entry| entry.digest).collect();
     }

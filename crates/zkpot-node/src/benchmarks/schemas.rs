@@ -38,7 +38,10 @@ impl BenchmarkStore {
         create_directory(&directory, Access::OwnerOnly).map_err(StorageError::Io)?;
         let (path, text) = (directory.join(schema_digest.to_string()), digest.to_string());
         write_atomically(&path, text.as_bytes(), Access::OwnerOnly, IfExists::Replace)
-            .map_err(StorageError::File)
+            .map_err(StorageError::File)?;
+        // The exchange tells the peers.
+        self.inventory.send_modify(|_| {});
+        Ok(())
     }
 
     /// Likewise indexes `digest`, unless its schema has a benchmark already.

@@ -127,6 +127,22 @@ fn a_benchmark_from_a_peer_is_found_by_its_schema() {
 }
 
 #[test]
+fn the_unscheduled_benchmark_of_the_next_schema_is_fetched_from_peers_and_repaired() {
+    let mut cluster = TestCluster::new(4, ApiAccess::Plaintext);
+    let (digest, schema_digest) = add_benchmark(&mut cluster, 5);
+    let change = ScheduledSchema { first_round: 1000, schema_digest };
+    cluster.consortium.settings.schema_changes.push(change);
+    cluster.configs[0].benchmarks.clear();
+    cluster.start_nodes(0..4);
+    let endpoint = cluster.connect_to(0);
+    let is_found =
+        || cluster.runtime.block_on(endpoint.find_schema_benchmark(schema_digest)) == Ok(digest);
+    wait_until(is_found);
+    fs::remove_file(cluster.get_path(&format!("data-0/benchmarks/{digest}"))).unwrap();
+    wait_until(is_found);
+}
+
+#[test]
 fn every_scheduled_public_benchmark_is_fetched_and_repaired_and_its_damage_is_counted() {
     let mut cluster = TestCluster::new(2, ApiAccess::Plaintext);
     let (digest, _) = add_benchmark(&mut cluster, 4);
