@@ -20,7 +20,7 @@ load or import of a benchmark and the second verification try again. `a_lack_of_
 **Three more places**, which were found by reading:
 
 - A commit that could not create the next segment of the log stopped the validator. It now waits for a descriptor, and counts as a hung write after 10 s. A spare descriptor would not help, because another thread can take it
-  between its closing and the next `open`. `a_write_waits_for_a_file_descriptor_for_the_next_segment` shows it.
+  between its closing and the next `open`. `a_write_waits_for_a_file_descriptor_for_the_next_segment` shows it. SIGTERM waits for that commit too.
 - A listing of the shards that failed counted as empty, and the log told the operator to repair the disk. The archive job could then remove an abandoned pack but keep its shards. It now tries again, and an inventory
   has the shards of the last listing. `a_lack_of_file_descriptors_is_no_damage` checks the log.
 - The scrub repeated a round for ever if its reads always failed with `ETIMEDOUT`, and the check of the open rounds ended at that file. Both now continue. The round counts in `zkpot_damaged_rounds` until a read succeeds,
