@@ -26,8 +26,12 @@ The test is `test_stated_missing_value_applies_to_a_categorical_column`.
 An independent, model-run test then found that a new category was missing although the benchmarks had empty cells and no -999: 88 of 324 flagged rows changed, and 27 before. Missing cells in the
 benchmark's column now leave the code unseen (`test_new_category_is_not_missing`). Without such cells, a new category there is still read as missing.
 
-**Not fixed.** A split on a set of categories does not show whether training had missing values. An unnamed sentinel there shares one code with every unseen category, and either reading is
-wrong for the other. It stays unseen, and the report lists it under `unnamed_categories`. `test_unnamed_missing_value_applies_to_a_set_of_categories` is expected to fail.
+**The guess was removed.** A split on a set of categories does not show whether training had missing values, so an unnamed sentinel stayed unseen there. Under thresholds, an independent,
+model-run test showed that one empty cell in the import's benchmark left a later -999 unseen: 110 of 354 flagged rows changed.
 
-An independent, model-run test showed the other side of the shared code under thresholds. One empty cell in the import's benchmark leaves a later -999 unseen: 110 of 354 flagged rows changed.
-A benchmark does not show how later rows write a missing value. `test_unnamed_missing_value_applies_to_thresholds` is expected to fail with one such cell.
+The sentinel and every new category have one code, and no benchmark shows which of them later rows will have. If any split separates the two, the import now asks for
+`--missing-category COLUMN=-999` or `--missing-category COLUMN` (`forest/unnamed_missing_values.rs`). The check reads the forest's operations, so it also covers XGBoost in a pipeline, an imputer with
+`missing_values=-999` and LightGBM's `zero_as_missing`, which had the same fault.
+
+The tests are `test_unnamed_missing_value_applies_to_thresholds`, `test_unnamed_missing_value_applies_to_a_set_of_categories` and `test_new_category_is_not_missing`.
+The cost is one more option for such imports. A benchmark with both the sentinel and new categories still gives them one code, which the comparison counts.

@@ -11,12 +11,7 @@ to all text; only PyArrow's index names were known; names were sorted as text.
 **Fix.** Categories follow the file's number format. An earlier header wins over a record that looks like data. A column of only ambiguous numbers needs `--decimal-mark`. Quotes are removed
 only after a space, and still match an older schema that lacks them. The metadata of pandas identifies an index. Numbers in part names are compared by value.
 
-**Not fixed: float16** gives another digest from Parquet than from CSV, which has its shortest decimal. Unlike a float32's, that decimal is another number for XGBoost.
-A model that was fitted on float16 differed on 72 of 488 flagged rows with the decimals, and on none with the exact values. One digest would thus make right imports wrong.
-Letting an existing schema choose the reading does not avoid that. One digest means one prediction for both files, whereas XGBoost predicts differently on them, so one of the two imports must
-disagree with its library. Today each agrees on its own file. Rounding a forest's inputs to float16 would only move the disagreement to the CSV file.
-
-**Tests.** The last five tests of `crates/zkpot-train/tests/csv.rs`, and the last three of `parquet.rs`. The float16 case of `test_every_format_gives_the_same_benchmark` is expected to fail.
+**Tests.** The last five tests of `crates/zkpot-train/tests/csv.rs`, and the last three of `parquet.rs`.
 
 **Cost.** A new schema from an affected file has another digest. Some files with thousands separators need `--decimal-mark`.
 
@@ -39,17 +34,48 @@ and a formatted numeral matches its plain one. Polars' hexadecimal part names we
 | The Parquet text `5,000` became a schema's category 5, in 249 of 1,000 rows. | The fix for `1,500` tried a decimal comma for every unnamed number. | It must give a fraction, or the schema must have a fraction and only numbers below 100. | `test_thousands_of_a_data_frame_do_not_match_units` |
 | With a schema, `1.085` was still read as 1085 if 97% of the cells were `1`. | The outliers had to be over 5% of the cells. | That share is not needed if the integers have under three digits. | `test_rare_rate_with_a_point_is_refused_in_a_decimal_comma_file` |
 
-A new schema from a file whose column has only grouped numbers needs `--decimal-mark`, and one from Parquet text such as `1 234` has another digest.
-A new schema still reads `1.085` beside `150` in a decimal-comma file as 1085, because grouped integers look the same.
-A decimal-comma file with integers below 100 and a rare real `1.200` needs `--decimal-mark` if the schema has that value as an outlier.
+## Removing the guesses
 
-**Still open.** Parquet text does not show its decimal mark. A fix needs evidence from the whole column, or a schema that keeps both readings; neither was attempted.
-An independent, model-run test found the first case. Each test is expected to fail.
+Each of those fixes moved a guess. A new schema still read `1.085` beside `150` as 1085, and Parquet's `1,500` was text, 1500 or 1.5, depending on the schema. An independent, model-run test found three more cases:
+`1.085` was 1085 if it first occurred after record 200, `--decimal-mark` did not apply to Parquet's categories, and a model's `5,000` was bound to the schema's 5, which changed 427 of 623 flagged rows.
 
-| Case | Test |
-| --- | --- |
-| A schema from the text `1,500` does not match a later number 1.5: 613 of 900 cells were unseen, and reported as such. | `test_schema_of_ambiguous_texts_matches_later_numbers` |
-| New schemas from the text `1,205` and from its CSV file have different digests. | `test_csv_and_data_frame_give_one_schema_for_a_grouped_number` |
-| The text `1,000` with a decimal comma does not match the 1 of a schema of integers. | `test_text_with_an_ambiguous_comma_matches_its_decimal_comma_file` |
+**Fix.** Each column has a `NumberFormat`, which says which readings its own cells, the delimiter, the schema or the user have established. Every cell is checked against it, and one with an open reading
+is refused. Integers are no evidence any more. A model's categories in a column get one mark together (`resolve_numerals`), or the import is refused.
+A stored schema keeps its codes. Its text `1,500` now also matches 1.5, and its `5,000` no longer matches a model's 5.
 
-The thousands `5,000` still match 5 in a schema of small fractions, and `1,500` matches 1.5 in any schema that lacks 1500.
+A generated comparison wrote seven sets of numbers in four styles, with both marks, as three kinds of CSV and as Parquet:
+
+| Files | Count | Another benchmark: before, now | Refused: before, now |
+| --- | --- | --- | --- |
+TABLE
+
+What remains needs a column that is valid with the file's own mark and means the other, such as `1.085` for 1085 in a file with decimal points, and no schema that contradicts it. Such a file equals a clean one.
+
+**Tests.** In `python/tests/test_table_formats.py`, those that use `read_with_stated_mark`, `test_reading_that_the_schema_contradicts_is_refused`, `test_schema_of_ambiguous_texts_matches_later_numbers`
+and the three tests of a model's marks.
+
+**Cost.** Files with grouped integers and Parquet text such as `1,205` need `--decimal-mark` more often. A new schema from such Parquet text has its CSV file's digest, and not the earlier one.
+
+## float16
+
+A float16 gave another digest from Parquet than from CSV, which has its shortest decimal. This entry first argued that no fix exists: XGBoost that was fitted on float16 differed on 72 of 488 flagged
+rows with the decimals, and one digest means one prediction for both files. That overlooked two things. A model is fitted on one of the two readings, and shows which. And the exact reading
+was as wrong for a model that was fitted on the CSV file, with no change reported.
+
+**Fix.** Parquet gives the shortest decimal, which equals that of pandas for all 63,488 finite values. A schema that has exact values keeps that reading, so stored schemas give their old digests.
+If a column has only such decimals and a forest's splits lie at the exact values, the forest rounds its input to float16 (`forest/float16_inputs.rs`). A scaler computes in float16 if all columns have
+that type, which the Python package now infers. These are changed rows of 3,000, of which 300 to 470 are flagged, on a benchmark from Parquet:
+
+| Model | Fitted on float16: before, now | Fitted on the CSV file: before, now |
+| --- | --- | --- |
+| XGBoost | 0, 0 | 116, 0 |
+| StandardScaler and XGBoost | 91, 0 | 116, 0 |
+| Random forest; histogram boosting | 0, 0 | 1, 0 |
+| LightGBM; CatBoost | 0, 0 | 0, 0 |
+| StandardScaler and logistic regression | 1, 1 | 1, 3 |
+
+The first version missed two of four columns, because it took the knot that mirrors a column's extreme for a value. That changed 15 rows.
+
+**Tests.** `test_every_float16_has_the_value_of_its_csv_file`, `test_schema_of_exact_float16_values_keeps_them` and `test_model_of_either_float16_file_is_exact_on_their_benchmark`.
+
+**Cost.** A new schema from float16 Parquet has another digest than before. A network reads the decimal, which is within half a unit of the float16's last bit.

@@ -17,4 +17,10 @@ The export selects columns by index, and omits unused inputs and steps.
 
 **CatBoost's labels.** An independent, model-run test found CatBoost in a pipeline refused with Boolean or float labels, which its ONNX export rejects. The exported copy now gets integer labels.
 The test is `test_catboost_in_a_pipeline_takes_any_binary_labels`.
-A threshold wrapper around `LinearSVC` is still refused, at a `Gather` node of its export. No fix was tried, and `test_tuned_threshold_applies_to_a_linear_svc` is expected to fail.
+
+**Threshold wrappers.** `TunedThresholdClassifierCV` and `FixedThresholdClassifier` around `LinearSVC` were refused. skl2onnx compares their threshold with the second of two probabilities, whichever method
+the wrapper calls. So `response_method="decision_function"`, the threshold `"auto"` on a raw score, and wrappers around a search failed too. The export now moves a raw score's threshold into the
+linear model's intercept, or converts it to a probability (`_threshold_wrappers.py`). The test is `test_threshold_wrapper_applies_to_a_raw_score`.
+
+**New categories.** An independent, model-run test found a right XGBoost import refused if 4% of the rows had a new category. XGBoost 3.2 reads one as the next in sorted order. The comparison now
+gives it a missing value, as the manual says. The test is `test_new_category_is_missing_in_the_comparison_with_xgboost`.

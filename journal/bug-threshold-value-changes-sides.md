@@ -50,8 +50,8 @@ An independent, model-run test then had 6 changed rows reported where 55 of 360 
 wider than a run, so it missed the value next to a knot. Values between two thresholds in one code were never drawn. Both are drawn now, and that import is refused with an estimate of 30.
 The table is from before this change.
 
-**Still open.** On 48 further seeds of that test, 2 of 85 accepted imports exceeded the limit, each with 23 changed rows of about 200. One value had 12 or 17 of them, and a fetched benchmark
-does not show how a code's rows divide among its values. `test_accepted_estimate_is_within_the_limit_if_one_value_decides` is expected to fail.
+On 48 further seeds of that test, 2 of 85 accepted imports still exceeded the limit, each with 23 changed rows of about 200. One value had 12 or 17 of them, and a fetched benchmark
+does not show how a code's rows divide among its values. That led to the [bound](#an-upper-bound).
 
 **Tests.** `test_estimate_shows_values_that_share_a_code` and `test_estimate_shows_values_between_two_thresholds_in_one_code`.
 
@@ -64,3 +64,18 @@ midpoints, and the first bug returned.
 
 **Fix.** Only an extra digit 5 now indicates a midpoint. A threshold with more decimals than the benchmark's values is dropped by itself.
 The test is `test_training_values_with_more_decimals_do_not_hide_changed_rows`.
+
+## An upper bound
+
+**Fix.** `value_ranges.rs` finds the rows whose source prediction can differ from the integer model's for any values with their codes. A forest follows both sides of a split within a cell's
+interval, and sums each tree's least and greatest leaf. A network uses interval arithmetic. On a fetched benchmark, `changed_row_count` is now that bound.
+
+**Refusing by the bound was rejected.** XGBoost's thresholds are values, and the codes do not exclude a smaller value in the same code. On 400 scattered postal codes, the bound was 144 to 216 of
+482 to 712 flagged rows, and no row had changed. Two tables can have the same codes, with a right import on one and a wrong one on the other, so no rule can accept exactly the right ones.
+
+A forest is instead refused if the limit is exceeded in the worst plausible case: values have the schema's resolution, and a known value is alone in its code unless the estimate gives other values
+half of the code's rows. With a quarter instead of half, 13 of 20 right XGBoost imports on runs of identifiers were refused, instead of 1.
+
+RESULTS
+
+**Tests.** `test_import_is_refused_if_one_value_of_a_code_can_exceed_the_limit` and `test_changed_row_count_of_a_fetched_benchmark_is_an_upper_bound`.

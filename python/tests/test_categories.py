@@ -16,6 +16,7 @@ from onnxmltools.convert.common.data_types import FloatTensorType
 from sklearn.base import clone
 from sklearn.compose import make_column_transformer
 from sklearn.ensemble import HistGradientBoostingClassifier
+from sklearn.impute import SimpleImputer
 from sklearn.linear_model import LogisticRegression
 from sklearn.pipeline import make_pipeline
 from sklearn.preprocessing import OneHotEncoder
@@ -70,10 +71,7 @@ def check_refusal(model_path, benchmark, expected, *options):
         pd.Series(["0742", "5411", None]),
         pd.Series([742, 5411, None], dtype="float64"),
         pd.Series([573.2, 0.1, 1e-7, None], dtype="float32"),
-        pytest.param(
-            pd.Series([573.5, 0.1, None], dtype="float16"),
-            marks=pytest.mark.xfail(strict=True, reason="CSV has a float16's shortest decimal"),
-        ),
+        pd.Series([573.5, 0.1, None], dtype="float16"),
         pd.Series([True, False, None], dtype="boolean"),
         pd.Series([2**62 + 1, 2**62 + 2, None], dtype="Int64"),
         pd.Series([Decimal(2365), Decimal(0), None], dtype=pd.ArrowDtype(pa.decimal128(38, 18))),
@@ -220,52 +218,50 @@ def test_stated_missing_value_applies_to_a_categorical_column(is_named):
     rows = features.assign(fraud=labels)
     public_rows = rows if is_named else rows[codes != -999]
     benchmark = Benchmark.from_rows(public_rows, "fraud", categorical_columns=["code"])
-    model = Model.from_estimator(booster, benchmark, missing_value=-999)
+    stated = {} if is_named else {"code": "-999"}
+    model = Model.from_estimator(booster, benchmark, missing_value=-999, missing_categories=stated)
     actual = model.predict(Benchmark.from_rows(rows, schema_from=benchmark))
     assert (actual == (booster.predict(matrix) > 0.5)).all()
 
 
-@pytest.mark.parametrize(
-    "missing_cell_count",
-    [
-        0,
-        pytest.param(
-            1, marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="one shared code")
-        ),
-    ],
-)
-def test_unnamed_missing_value_applies_to_thresholds(missing_cell_count):
+def import_with_missing_category(estimator, benchmark, name, text, **options):
+    """Imports `estimator` with the missing category `text`, after checking that it needs one."""
+    for stated in [{}, {name: "-99"}]:
+        with pytest.raises(InputError, match=f"-999 .*{name}.*missing_categories"):
+            Model.from_estimator(estimator, benchmark, missing_categories=stated, **options)
+    return Model.from_estimator(estimator, benchmark, missing_categories={name: text}, **options)
+
+
+@pytest.mark.parametrize("kind", ["booster", "pipeline", "imputer"])
+@pytest.mark.parametrize("missing_cell_count", [0, 1])
+def test_unnamed_missing_value_applies_to_thresholds(kind, missing_cell_count):
     grades, amounts = np.tile([-999.0, 1, 2, 3, 4, 5], 300), np.arange(1800) // 6 % 10
     labels = (grades >= 4) | (grades == -999) & (amounts > 7) | (grades == 2)
     rows = pd.DataFrame({"amount": amounts, "grade": grades, "fraud": labels})
-    matrix = xgboost.DMatrix(*split_labels(rows), missing=-999)
-    booster = xgboost.train({"objective": "binary:logistic", "nthread": 1}, matrix, 20)
+    classifier = xgboost.XGBClassifier(n_estimators=20, missing=-999, n_jobs=1)
+    imputer = SimpleImputer(missing_values=-999.0, strategy="constant", fill_value=0)
+    estimator = make_pipeline(*[imputer] * (kind == "imputer"), classifier)
+    estimator.fit(*split_labels(rows))
+    options = {"missing_value": -999} if kind == "booster" else {}
+    estimator = classifier.get_booster() if kind == "booster" else estimator
     public_rows = rows.drop(rows.index[grades == -999][missing_cell_count:]).replace(-999, np.nan)
     benchmark = Benchmark.from_rows(public_rows, "fraud", categorical_columns=["grade"])
-    model = Model.from_estimator(booster, benchmark, missing_value=-999)
+    model = import_with_missing_category(estimator, benchmark, "grade", "-999", **options)
     assert (model.predict(Benchmark.from_rows(rows, schema_from=benchmark)) == rows["fraud"]).all()
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it shares unseen categories' code")
 def test_unnamed_missing_value_applies_to_a_set_of_categories():
     rows = generate_coded_rows([-999, 0, 1, 2]).astype({"code": int})
     options = {"missing": -999, "feature_types": ["q", "c"]}
     classifier = clone(CLASSIFIERS["xgboost"]).set_params(**options).fit(*split_labels(rows))
     benchmark = Benchmark.from_rows(rows[rows["code"] >= 0], "fraud", categorical_columns=["code"])
-    model = Model.from_estimator(classifier, benchmark, categories={"code": None})
+    model = import_with_missing_category(
+        classifier, benchmark, "code", "-999", categories={"code": None}
+    )
     assert (model.predict(Benchmark.from_rows(rows, schema_from=benchmark)) == rows["fraud"]).all()
 
 
-@pytest.mark.parametrize(
-    "has_missing_cells",
-    [
-        True,
-        pytest.param(
-            False,
-            marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="one shared code"),
-        ),
-    ],
-)
+@pytest.mark.parametrize("has_missing_cells", [True, False])
 def test_new_category_is_not_missing(has_missing_cells):
     grades = np.tile([np.nan, 1, 2, 3, 4, 5], 300)
     features = pd.DataFrame({"amount": np.arange(len(grades)) // 6 % 10, "grade": grades})
@@ -275,6 +271,17 @@ def test_new_category_is_not_missing(has_missing_cells):
     rows = features.assign(fraud=labels)
     public_rows = rows if has_missing_cells else rows.dropna()
     benchmark = Benchmark.from_rows(public_rows, "fraud", categorical_columns=["grade"])
-    model = Model.from_estimator(booster, benchmark, missing_value=-999)
+    model = import_with_missing_category(booster, benchmark, "grade", None, missing_value=-999)
     later = Benchmark.from_rows(rows.replace({"grade": {5: 6}}), schema_from=benchmark)
     assert (model.predict(later) == labels).all()
+
+
+def test_new_category_is_missing_in_the_comparison_with_xgboost():
+    classifier = clone(CLASSIFIERS["xgboost"])
+    classifier.fit(*split_labels(generate_coded_rows(["BE", "CH", "DE"])))
+    # XGBoost 3.2 reads an unknown category as the next one in sorted order.
+    rows = generate_coded_rows(["BE", "AT", "CH", "DE"])
+    benchmark = Benchmark.from_rows(rows, "fraud")
+    features = split_labels(rows)[0].assign(code=rows["code"].cat.remove_categories("AT"))
+    actual = Model.from_estimator(classifier, benchmark).predict(benchmark)
+    assert (actual == classifier.predict(features)).all()

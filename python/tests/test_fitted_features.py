@@ -18,8 +18,14 @@ from sklearn.base import clone
 from sklearn.calibration import CalibratedClassifierCV
 from sklearn.compose import make_column_transformer
 from sklearn.ensemble import HistGradientBoostingClassifier
+from sklearn.frozen import FrozenEstimator
 from sklearn.linear_model import LogisticRegression, Perceptron, SGDClassifier
-from sklearn.model_selection import GridSearchCV, TunedThresholdClassifierCV
+from sklearn.model_selection import (
+    FixedThresholdClassifier,
+    GridSearchCV,
+    TunedThresholdClassifierCV,
+)
+from sklearn.neural_network import MLPClassifier
 from sklearn.pipeline import make_pipeline
 from sklearn.preprocessing import OneHotEncoder, StandardScaler
 from sklearn.svm import LinearSVC
@@ -324,13 +330,26 @@ def test_estimate_shows_values_between_two_thresholds_in_one_code(tmp_path):
         Model.from_estimator(classifier, create_fetched_benchmark(rows, tmp_path))
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the estimate is not a bound")
-def test_accepted_estimate_is_within_the_limit_if_one_value_decides(tmp_path):
+def test_import_is_refused_if_one_value_of_a_code_can_exceed_the_limit(tmp_path):
     classifier, rows = fit_identifier_runs(34, 60, 10, 0)
-    fetched = create_fetched_benchmark(rows, tmp_path)
-    actual = Model.from_estimator(classifier, fetched).predict(fetched)
-    expected = classifier.predict(split_labels(rows)[0]).astype(bool)
-    assert 10 * (actual != expected).sum() <= (actual | expected).sum()
+    with pytest.raises(FidelityError, match=r'(?s)up to .*"code".*validation'):
+        Model.from_estimator(classifier, create_fetched_benchmark(rows, tmp_path))
+
+
+@pytest.mark.parametrize("name", ["logistic", "network", "scaled lightgbm", *BOOSTERS])
+def test_changed_row_count_of_a_fetched_benchmark_is_an_upper_bound(name, tmp_path):
+    rows = generate_prices(2000)
+    network = make_pipeline(StandardScaler(), MLPClassifier([8], random_state=0, tol=0.01))
+    classifier = clone(network if name == "network" else CLASSIFIERS[name])
+    classifier.fit(*split_labels(rows.assign(fraud=rows["fraud"] | (rows["fee"] > 50.5))))
+    benchmark, fetched = (
+        Benchmark.from_rows(rows, "fraud"),
+        create_fetched_benchmark(rows, tmp_path),
+    )
+    model = Model.from_estimator(classifier, benchmark)
+    report = model.evaluate(fetched)
+    counts = model.report["changed_row_count"], report["estimated_changed_row_count"]
+    assert max(counts) <= report["changed_row_count"] < report["flagged_row_count"] / 5
 
 
 def test_rare_sentinel_requires_the_missing_value_of_an_onnx_booster(tmp_path):
@@ -347,6 +366,33 @@ def test_rare_sentinel_requires_the_missing_value_of_an_onnx_booster(tmp_path):
     assert "--missing-value" in subprocess.run(command, capture_output=True, text=True).stderr
 
 
-@pytest.mark.xfail(strict=True, raises=InputError, reason="a Gather node of its export is invalid")
-def test_tuned_threshold_applies_to_a_linear_svc(benchmark):
-    Model.from_estimator(TunedThresholdClassifierCV(LinearSVC()).fit(FEATURES, LABELS), benchmark)
+@pytest.mark.parametrize(
+    "wrapper",
+    [
+        TunedThresholdClassifierCV(LinearSVC(), cv=2),
+        FixedThresholdClassifier(LinearSVC()),
+        FixedThresholdClassifier(LinearSVC(fit_intercept=False), threshold=0.7),
+        FixedThresholdClassifier(LinearSVC(), threshold=0.7, pos_label=0),
+        FixedThresholdClassifier(make_pipeline(StandardScaler(), LinearSVC()), threshold=-0.7),
+        make_pipeline(StandardScaler(), FixedThresholdClassifier(LinearSVC(), threshold=0.7)),
+        FixedThresholdClassifier(GridSearchCV(LinearSVC(), {"C": [1]}, cv=2), threshold=0.7),
+        FixedThresholdClassifier(FrozenEstimator(LinearSVC().fit(FEATURES, LABELS)), threshold=0.7),
+        FixedThresholdClassifier(SGDClassifier(alpha=0.1, random_state=0)),
+        FixedThresholdClassifier(LogisticRegression(), threshold=0.9),
+        FixedThresholdClassifier(
+            LogisticRegression(), threshold=2.0, response_method="decision_function"
+        ),
+        FixedThresholdClassifier(
+            HISTOGRAM_BOOSTING, threshold=2.0, response_method="decision_function"
+        ),
+    ],
+)
+@pytest.mark.parametrize("threshold", [None, 0.2])
+def test_threshold_wrapper_applies_to_a_raw_score(wrapper, threshold, benchmark, benchmark_rows):
+    wrapper, features = clone(wrapper).fit(FEATURES, LABELS), benchmark_rows[FEATURES.columns]
+    model = Model.from_estimator(wrapper, benchmark, threshold=threshold)
+    if threshold is None:
+        expected = wrapper.predict(features)
+    else:
+        expected = expit(wrapper.decision_function(features)) >= threshold
+    assert (model.predict(benchmark) != expected).sum() <= 10

@@ -1,12 +1,27 @@
 """A file's number format and the names of its parts change neither a benchmark nor a model."""
 
+import filecmp
+
 import numpy as np
 import pandas as pd
 import pytest
 from conftest import generate_rows, split_labels
 from sklearn.base import clone
+from sklearn.ensemble import RandomForestClassifier
+from sklearn.impute import SimpleImputer
+from sklearn.pipeline import make_pipeline
+from sklearn.preprocessing import MinMaxScaler, RobustScaler, StandardScaler
+from test_categories import CLASSIFIERS as CODE_CLASSIFIERS
+from test_categories import generate_coded_rows
 from test_estimators import BOOSTERS
 from zkpot import Benchmark, InputError, Model
+
+PIPELINES = {
+    "forest": RandomForestClassifier(11, max_depth=8, random_state=0),
+    "standard scaler": make_pipeline(StandardScaler(), BOOSTERS["xgboost"]),
+    "min-max scaler": make_pipeline(MinMaxScaler(), BOOSTERS["xgboost"]),
+    "robust scaler": make_pipeline(SimpleImputer(), RobustScaler(), BOOSTERS["xgboost"]),
+}
 
 
 @pytest.mark.parametrize(
@@ -27,33 +42,29 @@ def test_category_like_a_grouped_number_matches_its_own_text(category, schema_na
     classifier = clone(BOOSTERS["lightgbm"]).fit(*split_labels(rows))
     assert (Model.from_estimator(classifier, benchmark).predict(benchmark) == rows["fraud"]).all()
     assert Benchmark.from_rows(rows, schema_from=benchmark).digest == benchmark.digest
-    frame_benchmark = Benchmark.from_rows(rows, "fraud", categorical_columns=["rule"])
+    frame_benchmark = Benchmark.from_rows(rows, "fraud", decimal_mark="point")
     actual = Benchmark.from_rows(tmp_path / "rows.csv", schema_from=frame_benchmark)
     assert actual.digest == frame_benchmark.digest
     assert schema_name in benchmark.categories["rule"]
 
 
-@pytest.mark.parametrize(
-    "category",
-    [
-        "101,205",
-        "+1 242",
-        "1 234",
-        "1'000",
-        pytest.param(
-            "1,205",
-            marks=pytest.mark.xfail(
-                strict=True, raises=AssertionError, reason="a data frame has no decimal mark"
-            ),
-        ),
-    ],
-)
+def read_with_stated_mark(rows, decimal_mark, *arguments, **options):
+    """Returns the benchmark of `rows`, after checking that they need `decimal_mark`."""
+    with pytest.raises(InputError, match=r"ambiguous.*decimal_mark"):
+        Benchmark.from_rows(rows, *arguments, **options)
+    return Benchmark.from_rows(rows, *arguments, decimal_mark=decimal_mark, **options)
+
+
+@pytest.mark.parametrize("category", ["101,205", "+1 242", "1 234", "1'000", "1,205", "1,205.50"])
 def test_csv_and_data_frame_give_one_schema_for_a_grouped_number(category, tmp_path):
     rows = pd.DataFrame({"rule": pd.Categorical([category, "101", "205"] * 200)})
     rows["fraud"] = (rows["rule"] == category).astype(int)
     rows.to_csv(tmp_path / "rows.csv", index=False)
     expected = Benchmark.from_rows(tmp_path / "rows.csv", "fraud", categorical_columns=["rule"])
-    actual = Benchmark.from_rows(rows, "fraud", categorical_columns=["rule"])
+    if category == "1,205":
+        actual = read_with_stated_mark(rows, "point", "fraud")
+    else:
+        actual = Benchmark.from_rows(rows, "fraud")
     assert actual.digest == expected.digest
 
 
@@ -65,7 +76,7 @@ def test_thousands_of_a_data_frame_do_not_match_units(categories, tmp_path):
     named_rows = rows[rows["quantity"].isin(categories)]
     benchmark = Benchmark.from_rows(named_rows, "fraud", categorical_columns=["quantity"])
     expected = Benchmark.from_rows(tmp_path / "rows.csv", schema_from=benchmark)
-    assert Benchmark.from_rows(rows, schema_from=benchmark).digest == expected.digest
+    assert read_with_stated_mark(rows, "point", schema_from=benchmark).digest == expected.digest
 
 
 def write_decimal_comma_rows(categories, directory):
@@ -73,7 +84,8 @@ def write_decimal_comma_rows(categories, directory):
     rows = pd.DataFrame({"tier": pd.Categorical(categories * 200), "fee": 0.5})
     rows["fraud"] = rows["tier"].isin(categories[1::2]).astype(int)
     rows.to_csv(directory / "rows.csv", sep=";", decimal=",", index=False)
-    return rows, Benchmark.from_rows(directory / "rows.csv", "fraud", categorical_columns=["tier"])
+    options = {"categorical_columns": ["tier"], "decimal_mark": "comma"}
+    return rows, Benchmark.from_rows(directory / "rows.csv", "fraud", **options)
 
 
 @pytest.mark.parametrize("categories", [["500", "1.000", "2.500"], ["0,750", "1,500", "3,125"]])
@@ -89,22 +101,63 @@ def test_text_of_a_decimal_comma_file_matches_its_number(categories, tmp_path):
         ["1,500", "2,250", "3,125"],
         ["1,000", "1,500", "2,000"],
         ["1,500", "250,125"],
-        pytest.param(
-            ["1,000", "2,000", "3,000"],
-            marks=pytest.mark.xfail(
-                strict=True, raises=AssertionError, reason="the texts are read as thousands"
-            ),
-        ),
+        ["1,000", "2,000", "3,000"],
+        ["0,5", "1.500"],
     ],
 )
 def test_text_with_an_ambiguous_comma_matches_its_decimal_comma_file(categories, tmp_path):
-    rows, csv_benchmark = write_decimal_comma_rows(categories, tmp_path)
-    benchmark = Benchmark.from_rows(rows, "fraud", categorical_columns=["tier"])
-    for other_rows, expected in [(tmp_path / "rows.csv", benchmark), (rows, csv_benchmark)]:
-        assert Benchmark.from_rows(other_rows, schema_from=expected).digest == expected.digest
+    rows, expected = write_decimal_comma_rows(categories, tmp_path)
+    assert read_with_stated_mark(rows, "comma", "fraud").digest == expected.digest
+    assert read_with_stated_mark(rows, "comma", schema_from=expected).digest == expected.digest
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the text 1,500 does not match 1.5")
+@pytest.mark.parametrize("name", ["lightgbm", "xgboost", "logistic"])
+@pytest.mark.parametrize("separator", [",", "."])
+@pytest.mark.parametrize("codes", [["10", "1_000"], ["5", "10", "1_000"], ["10"]])
+def test_thousands_of_a_model_do_not_match_units(name, separator, codes):
+    rows = generate_coded_rows(["5", "10", "1000"])
+    fitted_rows = generate_coded_rows([code.replace("_", separator) for code in ["5_000", *codes]])
+    classifier = clone(CODE_CLASSIFIERS[name]).fit(*split_labels(fitted_rows))
+    benchmark = Benchmark.from_rows(rows, "fraud")
+    model = Model.from_estimator(classifier, benchmark, weight_bits=16)
+    features = split_labels(rows)[0].astype({"code": str}).replace("1000", f"1{separator}000")
+    features["code"] = features["code"].astype("category")
+    features["code"] = features["code"].cat.set_categories(fitted_rows["code"].cat.categories)
+    assert (model.predict(benchmark) == classifier.predict(features)).all()
+
+
+@pytest.mark.parametrize(
+    ("name", "codes"),
+    [
+        ("lightgbm", ["5,000", "1,000"]),
+        ("lightgbm", ["1,500", "10"]),
+        ("catboost", ["5.000", "10", "1000"]),
+    ],
+)
+def test_model_with_either_decimal_mark_is_refused(name, codes):
+    rows = generate_coded_rows(codes)
+    rows["fraud"] |= (rows["code"] == "10") & (rows["amount"] < 3)
+    classifier = clone(CODE_CLASSIFIERS[name]).fit(*split_labels(rows))
+    benchmark = Benchmark.from_rows(generate_coded_rows(["5", "1.5", "10", "1000"]), "fraud")
+    with pytest.raises(InputError, match="decimals or thousands"):
+        Model.from_estimator(classifier, benchmark)
+
+
+def test_units_of_a_model_do_not_match_thousands_in_a_schema_of_texts():
+    rows = generate_coded_rows(["5,000", "10", "1,000", "unlimited"])
+    classifier = clone(CODE_CLASSIFIERS["logistic"])
+    classifier.fit(*split_labels(generate_coded_rows(["5", "10", "1,000"])))
+    benchmark = Benchmark.from_rows(rows, "fraud")
+    actual = Model.from_estimator(classifier, benchmark, weight_bits=16).predict(benchmark)
+    assert (actual == classifier.predict(split_labels(rows)[0])).all()
+
+
+def test_decimal_mark_does_not_apply_to_typed_numbers():
+    rows = pd.DataFrame({"rate": [1.085, 150], "fraud": [0, 1]})
+    options = {"categorical_columns": ["rate"], "decimal_mark": "comma"}
+    assert Benchmark.from_rows(rows, "fraud", **options).categories == {"rate": ["150", "1.085"]}
+
+
 def test_schema_of_ambiguous_texts_matches_later_numbers(tmp_path):
     rows, _ = write_decimal_comma_rows(["0,750", "1,500", "2,250"], tmp_path)
     benchmark = Benchmark.from_rows(rows, "fraud", categorical_columns=["tier"])
@@ -153,8 +206,76 @@ def test_mixed_decimal_marks_are_refused_beside_a_grouped_amount(tmp_path):
         Benchmark.from_rows(tmp_path / "rows.csv", "fraud")
 
 
-@pytest.mark.xfail(strict=True, reason="a new schema cannot tell 1.085 from a grouped integer")
-def test_mixed_decimal_marks_are_refused_beside_a_three_digit_integer(tmp_path):
-    (tmp_path / "rows.csv").write_text("amount;rate;fraud\n0,5;1.085;1\n2;150;0\n3;7.462;0\n")
+@pytest.mark.parametrize("categorical_columns", [[], ["rate"]])
+@pytest.mark.parametrize("cells", [["150"], ["40000"], ["150"] * 300])
+def test_mixed_decimal_marks_are_refused_beside_integers(cells, categorical_columns, tmp_path):
+    path, options = tmp_path / "rows.csv", {"categorical_columns": categorical_columns}
+    rows = pd.DataFrame({"amount": 0.5, "rate": [*cells, "1.085", "7.462"]})
+    rows["fraud"] = rows.index % 2
+    rows.to_csv(path, sep=";", decimal=",", index=False)
+    rows["rate"] = rows["rate"].str.replace(".", "").astype(int)
+    expected = Benchmark.from_rows(rows, "fraud", **options)
+    assert read_with_stated_mark(path, "comma", "fraud", **options).digest == expected.digest
+    assert Benchmark.from_rows(path, schema_from=expected).digest == expected.digest
+
+
+def test_rate_with_a_point_is_refused_if_the_schema_has_rates_and_thousands(tmp_path):
+    rows = pd.DataFrame({"amount": 0.5, "rate": ["1.085", "150", "1400"] * 2, "fraud": [0, 1] * 3})
+    rows.to_csv(tmp_path / "rows.csv", sep=";", decimal=",", index=False)
+    benchmark = Benchmark.from_rows(rows.astype({"rate": float}), "fraud")
     with pytest.raises(InputError, match="ambiguous"):
-        Benchmark.from_rows(tmp_path / "rows.csv", "fraud")
+        Benchmark.from_rows(tmp_path / "rows.csv", schema_from=benchmark)
+
+
+@pytest.mark.parametrize("categorical_columns", [[], ["rate"]])
+@pytest.mark.parametrize(
+    ("values", "cell", "options"),
+    [
+        ([150, 1085], "1,085", {"sep": ";", "decimal": ","}),
+        ([150, 1085], "1.085", {}),
+        ([150, 1.085], "1,085", {}),
+    ],
+)
+def test_reading_that_the_schema_contradicts_is_refused(
+    values, cell, options, categorical_columns, tmp_path
+):
+    rows = pd.DataFrame({"amount": 0.5, "rate": values * 2, "fraud": [0, 1] * 2})
+    benchmark = Benchmark.from_rows(rows, "fraud", categorical_columns=categorical_columns)
+    rows.assign(rate=["150", cell] * 2).to_csv(tmp_path / "rows.csv", index=False, **options)
+    with pytest.raises(InputError, match="ambiguous"):
+        Benchmark.from_rows(tmp_path / "rows.csv", schema_from=benchmark)
+
+
+def test_every_float16_has_the_value_of_its_csv_file(tmp_path):
+    values = np.arange(1 << 16, dtype=np.uint16).view(np.float16)
+    rows = pd.DataFrame({"amount": values[np.isfinite(values)]})
+    rows["fraud"] = rows.index % 2
+    rows.to_csv(tmp_path / "rows.csv", index=False)
+    expected = Benchmark.from_rows(tmp_path / "rows.csv", "fraud")
+    expected.save(tmp_path / "csv")
+    for name, schema_from in [("new", None), ("existing", expected)]:
+        Benchmark.from_rows(rows, "fraud", schema_from=schema_from).save(tmp_path / name)
+        assert filecmp.cmp(tmp_path / f"{name}.values", tmp_path / "csv.values", shallow=False)
+
+
+@pytest.mark.parametrize("categorical_columns", [[], ["amount"]])
+def test_schema_of_exact_float16_values_keeps_them(categorical_columns):
+    rows = generate_rows(2000, seed=0).astype(np.float16)
+    options = {"categorical_columns": categorical_columns}
+    expected = Benchmark.from_rows(rows.astype(np.float64), "fraud", **options)
+    assert Benchmark.from_rows(rows, schema_from=expected).digest == expected.digest
+
+
+@pytest.mark.parametrize("name", ["xgboost", "lightgbm", "catboost", *PIPELINES])
+@pytest.mark.parametrize("is_fitted_on_csv", [False, True])
+def test_model_of_either_float16_file_is_exact_on_their_benchmark(name, is_fitted_on_csv, tmp_path):
+    rows = generate_rows(6000, seed=0).round(1)
+    rows = rows.assign(amount=rows["amount"] * 31.7).astype(np.float16).astype({"fraud": int})
+    benchmark = Benchmark.from_rows(rows[3000:], "fraud")
+    if is_fitted_on_csv:
+        rows.to_csv(tmp_path / "rows.csv", index=False)
+        rows = pd.read_csv(tmp_path / "rows.csv")
+    classifier = clone((BOOSTERS | PIPELINES)[name]).fit(*split_labels(rows[:3000]))
+    model = Model.from_estimator(classifier, benchmark)
+    assert (model.predict(benchmark) == classifier.predict(split_labels(rows[3000:])[0])).all()
+    assert model.report["estimator"]["benchmark"]["changed_row_count"] == 0

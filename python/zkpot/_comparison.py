@@ -73,7 +73,8 @@ def compare_with_estimator(
         # As in the importer, a measurement on the validation rows overrules an estimate.
         is_decisive = not (rows.is_estimated and len(row_sets) > 1)
         expected = expected_labels[name]
-        rounded_count = import_report.get(name, import_report)["changed_row_count"]
+        counts = import_report.get(name, import_report)
+        rounded_count = counts.get("estimated_changed_row_count", counts["changed_row_count"])
         changed_count, flagged_count = _native.compare_predictions(
             predictions[name].tobytes(), expected.tobytes(), name, rounded_count, is_decisive
         )

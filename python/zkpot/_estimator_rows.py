@@ -103,6 +103,11 @@ class EstimatorRows:
                         restore_integer(name) for name in [*names, missing_text] if name is not None
                     ]
                     names = list(dict.fromkeys(names))
+                if exported and is_instance(get_booster(estimator), "xgboost", "Booster"):
+                    # XGBoost 3.2 would read an unknown category as the next one in sorted order.
+                    matches = _native.match_categories(texts, exported)
+                    known_codes = [code for code, match in enumerate(matches) if match is not None]
+                    column = np.where(np.isin(column, known_codes), column, np.nan)
                 column = decode_categories(column, texts, names, missing_text)
             elif texts is None:
                 if feature_format.float_type == WIDENED_FLOAT32:
@@ -291,6 +296,8 @@ def decode_categories(
     is_text = any(isinstance(name, str) for name in names) or not all(
         re.fullmatch(r"-?\d+(\.\d+)?|true|false", text) for text in texts
     )
+    if not (is_text or names) and re.fullmatch(r"-?\d+(\.\d+)?", missing_text or ""):
+        missing_cell = parse_scalar(str(missing_text))
     texts = [*texts, UNNAMED_CATEGORY]
     cells = []
     for text, index in zip(

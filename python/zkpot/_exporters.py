@@ -71,6 +71,7 @@ def export_estimator(
     input_columns: list[str],
     positive_label: str | None,
     float_type: str,
+    has_own_threshold: bool,
 ) -> ExportedModel:
     """Serializes `estimator`. `input_columns` names its features, if it has no such names."""
     classes, column_count = None, len(input_columns or benchmark.feature_names)
@@ -105,7 +106,13 @@ def export_estimator(
                 elif index is not None:
                     numeric_names.add(name)
             content, dropped_indexes = export_sklearn(
-                estimator, fitted_names, column_count, categories, numeric_names, float_type
+                estimator,
+                fitted_names,
+                column_count,
+                categories,
+                numeric_names,
+                float_type,
+                has_own_threshold,
             )
         else:
             raise TypeError(

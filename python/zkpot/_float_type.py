@@ -1,9 +1,11 @@
-"""Infers whether a pipeline was fitted on float32 or on float64 values.
+"""Infers whether a pipeline was fitted on float16, float32 or float64 values.
 
 A scaler computes in its input's type, which decides the side of a value that lies on a split.
 """
 
 import json
+import warnings
+from contextlib import suppress
 from typing import Any
 
 import numpy as np
@@ -27,8 +29,9 @@ def list_float_types(
         for part in parts
         if getattr(part, "scale_", None) is not None
     ]
-    if parameters and all(parameter.dtype == np.float32 for parameter in parameters):
-        return ["float32"]
+    for name in ["float32", "float16"]:
+        if parameters and all(parameter.dtype == name for parameter in parameters):
+            return [name]
     # Other trees round an unchanged value to float32 themselves.
     if not any(hasattr(part, name) for part in parts for name in ["scale_", "func", "_predictors"]):
         return ["float64"]
@@ -44,16 +47,22 @@ def list_float_types(
             features = transformer.transform(features)
         return features.tocsc() if hasattr(features, "tocsc") else np.asarray(features)
 
-    counts = {}
-    for name in FLOAT_TYPES:
-        try:
-            estimator_rows = EstimatorRows(estimator, rows, FeatureFormat(input_columns, name))
-            _, features = estimator_rows.predict(transform_features)
-            counts[name] = count_split_cells(features, splits, has_float64_inputs)
-        except Exception:
-            # The export or the comparison reports an estimator that fails.
-            return FLOAT_TYPES
+    def count_cells(name: str) -> Any:
+        estimator_rows = EstimatorRows(estimator, rows, FeatureFormat(input_columns, name))
+        _, features = estimator_rows.predict(transform_features)
+        return count_split_cells(features, splits, has_float64_inputs)
+
+    try:
+        counts = {name: count_cells(name) for name in FLOAT_TYPES}
+    except Exception:
+        # The export or the comparison reports an estimator that fails.
+        return FLOAT_TYPES
     best = max(counts.values(), key=np.sum)
+    # Values beyond the range of float16 are an error or a warning.
+    with suppress(Exception), warnings.catch_warnings():
+        warnings.simplefilter("ignore")
+        if transformers and count_cells("float16").sum() > 2 * best.sum() + MAX_CHANCE_CELL_COUNT:
+            return ["float16"]
     likely = [name for name in counts if (best - counts[name]).sum() <= MAX_CHANCE_CELL_COUNT]
     # Some features may have had another type than the others.
     partial = [name for name in counts if (counts[name] - best).max() > MAX_CHANCE_CELL_COUNT]

@@ -52,7 +52,7 @@ class Model:
         categories: Mapping[str, Iterable[Label] | None] | None = None,
         missing_categories: Mapping[str, str | None] | None = None,
         missing_value: float | None = None,
-        float_type: Literal["float32", "float64"] | None = None,
+        float_type: Literal["float16", "float32", "float64"] | None = None,
         validation: RowSource | None = None,
         metric: str | None = None,
         validation_positive_label: Label | None = None,
@@ -78,8 +78,10 @@ class Model:
         check_type("benchmark", benchmark, Benchmark)
         if metric is not None and (validation is None or threshold is not None):
             raise InputError("metric requires validation, and excludes threshold")
-        if float_type not in (None, "float32", "float64"):
-            raise InputError(f'float_type is {float_type!r}, expected "float32" or "float64"')
+        if float_type not in (None, "float16", "float32", "float64"):
+            raise InputError(
+                f'float_type is {float_type!r}, expected "float16", "float32" or "float64"'
+            )
         estimator = unwrap_estimator(estimator)
         float_types: list[str] = (
             [float_type]
@@ -92,6 +94,7 @@ class Model:
             list_names(input_columns),
             format_label(positive_label),
             float_types[0],
+            has_own_threshold=threshold is None,
         )
         rows, is_label_stated = None, validation_positive_label is not None
         if validation is not None:

@@ -22,6 +22,7 @@ from sklearn.utils.validation import check_is_fitted
 from zkpot import _precision
 from zkpot._encoders import check_infrequent_categories, tabulate_encoders
 from zkpot._exporters import WIDENED_FLOAT32, is_instance, list_parts
+from zkpot._threshold_wrappers import replace_threshold_wrapper
 
 # The converter ignores these, and so would give other predictions.
 UNCONVERTED_LIGHTGBM_PARAMETERS = ["linear_tree", "linear_trees", "zero_as_missing"]
@@ -44,6 +45,7 @@ def export_sklearn(
     categories: dict[str, list[str]],
     numeric_names: set[str],
     float_type: str,
+    has_own_threshold: bool,
 ) -> tuple[bytes, set[int]]:
     """Returns the graph, and the indexes of the columns for which it has no input.
 
@@ -52,7 +54,7 @@ def export_sklearn(
     is_widened = float_type == WIDENED_FLOAT32
     float_type = "float64" if is_widened else float_type
     check_is_fitted(estimator)
-    estimator = copy.deepcopy(estimator)
+    estimator = replace_threshold_wrapper(copy.deepcopy(estimator), has_own_threshold)
     parts = list_parts(estimator)
     for part in parts:
         if hasattr(part, "_predictors"):

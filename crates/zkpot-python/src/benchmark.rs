@@ -74,7 +74,7 @@ impl Benchmark {
             let (values, categories) =
                 list_original_rows(&rows.benchmark, rows.original_values.as_ref(), source);
             let bytes = values.iter().flat_map(|value| value.to_ne_bytes()).collect();
-            Ok((bytes, categories.into_iter().map(|texts| texts.map(Vec::from)).collect()))
+            Ok((bytes, categories))
         })
     }
 

@@ -33,6 +33,5 @@ pub fn find_positive_class(classes: [String; 2], positive_label: Option<String>)
 /// Returns the index in `categories` of each of `texts`, in any spelling.
 #[pyfunction]
 pub fn match_categories(texts: Vec<String>, categories: Vec<String>) -> Vec<Option<usize>> {
-    let matcher = CategoryMatcher::new(&categories);
-    texts.iter().map(|text| matcher.find_index(text)).collect()
+    CategoryMatcher::match_model_texts(&texts, &categories)
 }

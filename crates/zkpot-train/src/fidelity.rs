@@ -39,6 +39,8 @@ pub struct FidelityError {
     flagged_row_count: usize,
     flagged_rows_per_change: usize,
     is_estimated: bool,
+    /// Whether the counts are those of [`Evaluation::doubtful_row_indexes`].
+    is_worst_case: bool,
     is_format_1: bool,
     losses: Vec<ColumnLoss>,
 }
@@ -69,15 +71,25 @@ pub fn check_fidelity(
     benchmark: &Benchmark,
     original_values: Option<&OriginalValues>,
 ) -> Result<(), FidelityError> {
-    let Evaluation { ref changed_row_indexes, flagged_row_count, .. } = *evaluation;
-    let changed_row_count = changed_row_indexes.len();
-    let flagged_rows_per_change = match (source, original_values) {
+    let (mut changed_row_indexes, mut flagged_row_count) =
+        (&evaluation.changed_row_indexes, evaluation.flagged_row_count);
+    let mut flagged_rows_per_change = match (source, original_values) {
         (SourceModel::Forest(_), None) => FLAGGED_ROWS_PER_ESTIMATED_CHANGE,
         _ => FLAGGED_ROWS_PER_CHANGE,
     };
-    if !exceeds_share(changed_row_count, flagged_row_count, flagged_rows_per_change) {
-        return Ok(());
+    let is_worst_case =
+        !exceeds_share(changed_row_indexes.len(), flagged_row_count, flagged_rows_per_change);
+    if is_worst_case {
+        let Evaluation { doubtful_row_indexes, predictions, .. } = evaluation;
+        changed_row_indexes = doubtful_row_indexes;
+        flagged_row_count = predictions.iter().filter(|&&is_flagged| is_flagged).count()
+            + doubtful_row_indexes.iter().filter(|&&index| !predictions[index]).count();
+        flagged_rows_per_change = FLAGGED_ROWS_PER_CHANGE;
+        if !exceeds_tolerance(changed_row_indexes.len(), flagged_row_count) {
+            return Ok(());
+        }
     }
+    let changed_row_count = changed_row_indexes.len();
     let stride = changed_row_count.div_ceil(SAMPLE_ROW_COUNT);
     let row_indexes = Vec::from_iter(changed_row_indexes.iter().copied().step_by(stride));
     let mut losses = match source {
@@ -100,6 +112,7 @@ pub fn check_fidelity(
         flagged_row_count,
         flagged_rows_per_change,
         is_estimated: original_values.is_none(),
+        is_worst_case,
         is_format_1: benchmark.get_schema().get_format_version() == 1,
         losses,
     })
@@ -333,10 +346,15 @@ impl fmt::Display for FidelityError {
             flagged_row_count,
             flagged_rows_per_change,
             is_estimated,
+            is_worst_case,
             is_format_1,
             losses,
         } = self;
-        let qualifier = if *is_estimated { "an estimated " } else { "" };
+        let qualifier = match (is_worst_case, is_estimated) {
+            (true, _) => "up to ",
+            (_, true) => "an estimated ",
+            _ => "",
+        };
         writeln!(
             formatter,
             "the integer model differs from the source model on {qualifier}{changed_row_count} of \

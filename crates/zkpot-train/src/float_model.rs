@@ -91,6 +91,19 @@ impl FloatModel {
         self.complete_logits(self.layers[0].compute_outputs(&inputs))
     }
 
+    /// Returns a lower and an upper bound on the logit of each row, given such `bounds` on its inputs.
+    pub(crate) fn compute_logit_ranges(&self, mut bounds: [Array2<f64>; 2]) -> [Array1<f64>; 2] {
+        for (index, FloatLayer { weights, biases }) in self.layers.iter().enumerate() {
+            let min_input = if index == 0 { f64::MIN } else { 0.0 };
+            // Finite inputs keep a weight of 0 from giving NaN.
+            let [min, max] = bounds.map(|bound| bound.mapv_into(|v| v.clamp(min_input, f64::MAX)));
+            let [positive, negative] = [f64::max, f64::min].map(|f| weights.mapv(|w| f(w, 0.0)));
+            bounds = [(&min, &max), (&max, &min)]
+                .map(|(first, second)| first.dot(&positive) + second.dot(&negative) + biases);
+        }
+        bounds.map(Array2::into_flat)
+    }
+
     /// Returns the logit of each row, given the `outputs` of the first layer before its ReLU.
     pub(crate) fn complete_logits(&self, mut outputs: Array2<f64>) -> Array1<f64> {
         for layer in &self.layers[1..] {

@@ -9,6 +9,7 @@ mod batches;
 mod categories;
 mod dataset;
 mod fidelity;
+mod float16;
 mod float_model;
 mod forest;
 mod import;
@@ -25,6 +26,7 @@ mod synthetic;
 pub mod table;
 mod threshold;
 mod trainer;
+mod value_ranges;
 
 pub use categories::{CategoryBindings, CategoryError, CategoryMatcher};
 pub use dataset::{Dataset, QuantizedDataset, view_features};

@@ -14,6 +14,7 @@ use zkpot_model::{
 use crate::quantizer::quantize_with_logit_step;
 use crate::source_network::decode_layers;
 use crate::threshold::choose_min_logit;
+use crate::value_ranges::PossibleChanges;
 use crate::{
     FloatModel, OriginalValues, QuantizationError, SourceForest, SourceModel, SourceNetwork,
     ThresholdError, generate_secret,
@@ -46,6 +47,10 @@ pub struct Evaluation {
     pub source_score: ConfusionMatrix,
     /// The rows on which the two forms disagree.
     pub changed_row_indexes: Vec<usize>,
+    /// An upper bound on their number, which is exact if the original values are known.
+    pub max_changed_row_count: usize,
+    /// Without original values, the rows that a forest changes if each has the worst plausible value.
+    pub doubtful_row_indexes: Vec<usize>,
     /// The number of rows that either form predicts positive.
     pub flagged_row_count: usize,
     /// By column, the categories that the source model distinguishes and the schema does not name.
@@ -182,16 +187,28 @@ impl ModelFile {
             Some(_) => Vec::new(),
             None => list_other_category_rows(benchmark, &unnamed_categories),
         };
-        let is_changed = |index: &usize| {
-            predictions[*index] != source_predictions[*index]
-                && uncompared_row_indexes.binary_search(index).is_err()
+        let is_compared = |index: &usize| uncompared_row_indexes.binary_search(index).is_err();
+        let is_changed = |&index: &usize| predictions[index] != source_predictions[index];
+        let changed_row_indexes =
+            Vec::from_iter((0..predictions.len()).filter(is_changed).filter(is_compared));
+        let changes = match original_values {
+            Some(_) => PossibleChanges::default(),
+            None => PossibleChanges::new(&self.source_model, benchmark, &predictions),
         };
+        let unchanged_indexes = changes.row_indexes.into_iter().filter(|index| !is_changed(index));
         Ok(Evaluation {
+            max_changed_row_count: changed_row_indexes.len()
+                + unchanged_indexes.filter(is_compared).count(),
+            doubtful_row_indexes: changes
+                .plausible_row_indexes
+                .into_iter()
+                .filter(is_compared)
+                .collect(),
             uncompared_row_count: uncompared_row_indexes.len(),
             unnamed_categories,
             integer_score: compute_score(&predictions),
             source_score: compute_score(&source_predictions),
-            changed_row_indexes: (0..predictions.len()).filter(is_changed).collect(),
+            changed_row_indexes,
             flagged_row_count: (0..predictions.len()).filter(is_flagged).count(),
             predictions,
         })

@@ -15,12 +15,14 @@ use zkpot_model::{
 
 use crate::forest::KnownValues;
 use crate::shared_codes::SharedCodes;
-use crate::{SourceForest, SourceModel, SourceNetwork, view_features};
+use crate::{InputType, SourceForest, SourceModel, SourceNetwork, view_features};
 
 /// The codes on each side of a code whose numbers of rows show whether its own rows share a value.
 const NEIGHBOUR_COUNT: usize = 8;
 /// They do if they exceed this multiple of the neighbours' median, plus one.
 const REPETITION_RATIO: usize = 3;
+/// A code counts as shared if the estimate gives this share of its rows another than its main value.
+const MIN_SHARED_PROBABILITY: f64 = 0.5;
 
 /// The unrounded features of one benchmark. No digest covers them, and no validator receives them.
 #[derive(BorshSerialize, BorshDeserialize)]
@@ -77,17 +79,31 @@ impl FileFormat for OriginalValues {
 
 /// Returns the rows of `benchmark` as the source `model` reads them: `values`, or else an estimate. A
 /// categorical cell is an index into its column's texts, or beyond them if its text is not known.
-pub fn list_original_rows<'a>(
-    benchmark: &'a Benchmark,
-    values: Option<&'a OriginalValues>,
+pub fn list_original_rows(
+    benchmark: &Benchmark,
+    values: Option<&OriginalValues>,
     model: Option<&SourceModel>,
-) -> (Array2<f64>, Vec<Option<&'a [String]>>) {
+) -> (Array2<f64>, Vec<Option<Vec<String>>>) {
     let mut rows = OriginalRows::new(benchmark, values, None);
     if let Some(SourceModel::Forest(forest)) = model {
         rows = rows.with_forest(forest);
     }
-    let categories = (0..benchmark.get_feature_count()).map(|index| rows.get_categories(index));
-    (rows.select_rows(&Vec::from_iter(0..benchmark.get_row_count())), categories.collect())
+    let mut cells = rows.select_rows(&Vec::from_iter(0..benchmark.get_row_count()));
+    let categories = cells.columns_mut().into_iter().enumerate().map(|(index, mut column)| {
+        let mut texts = rows.get_categories(index).map(Vec::from);
+        if matches!(model, Some(SourceModel::Forest(forest)) if forest.has_float16_column(index)) {
+            let round = |value| InputType::Float16.convert_value(value);
+            match &mut texts {
+                Some(texts) => texts.iter_mut().for_each(|text| {
+                    *text = text.parse().map_or(text.clone(), |value| round(value).to_string());
+                }),
+                None => column.mapv_inplace(round),
+            }
+        }
+        texts
+    });
+    let categories = categories.collect();
+    (cells, categories)
 }
 
 /// The rows of a benchmark in their original units.
@@ -143,6 +159,13 @@ impl<'a> OriginalRows<'a> {
                 self.benchmark.get_schema().get_columns()[column_index].get_categories()
             }
         }
+    }
+
+    /// Returns whether the estimate shows `code` to hold several values in the column at `column_index`.
+    pub fn is_code_shared(&self, column_index: usize, code: u16) -> bool {
+        let RowSource::Estimated(estimators) = &self.source else { return false };
+        let codes = estimators[column_index].shared_codes.as_ref();
+        codes.is_some_and(|codes| codes.get_probability(code) >= MIN_SHARED_PROBABILITY)
     }
 
     /// Returns the rows at `row_indexes`. An estimated row depends only on the benchmark and its index.

@@ -38,6 +38,33 @@ pub(crate) fn fit_numeric_column(name: &str, mut values: Vec<f64>) -> FeatureCol
     FeatureColumn { name: name.into(), centre, step: deviation / STEPS_PER_DEVIATION, encoding }
 }
 
+/// Returns the values of its first benchmark that `column` publishes: its categories that are numbers,
+/// or its knots without those that [`Distribution::list_knot_values`] has computed. One computed
+/// knot remains, because it mirrors the value that is furthest from the median.
+pub(crate) fn list_observed_values(column: &FeatureColumn) -> Vec<f64> {
+    let knots = match &column.encoding {
+        ColumnEncoding::Linear => return Vec::new(),
+        ColumnEncoding::Categorical(names) => {
+            let numbers = names.iter().filter_map(|name| name.parse().ok());
+            return numbers.filter(|number: &f64| number.is_finite()).collect();
+        }
+        ColumnEncoding::Numeric { knots, .. } => knots,
+    };
+    let [min, max] = [0, Knots::MAX_CODE].map(|code| knots.interpolate_value(code, 0));
+    let (median, max_distance) = (min.midpoint(max), (max - min) / 2.0);
+    let is_computed = |value: f64| {
+        let doubling_count = (max_distance / (value - median).abs()).log2();
+        (doubling_count - doubling_count.round()).abs() < 1e-6
+    };
+    let codes = (0..=Knots::MAX_CODE).filter(|&code| knots.get_step(code) == 0.0);
+    let values = Vec::from_iter(codes.map(|code| knots.interpolate_value(code, 0)));
+    // The value that is furthest from the median coincides with a computed knot.
+    let is_furthest =
+        |value: f64| ((value - median).abs() * RANGE_FACTOR / max_distance - 1.0).abs() < 1e-6;
+    let observed = values.iter().filter(|&&value| !is_computed(value) || is_furthest(value));
+    observed.copied().collect()
+}
+
 /// Returns the mean and standard deviation of the clamped `values`, which are sorted, or of the
 /// original ones if the clamped ones are constant.
 fn compute_winsorized_moments(values: &[f64]) -> (f64, f64) {

@@ -93,6 +93,11 @@ impl<'a> SharedCodes<'a> {
         Self { knots, estimates, inner_values }
     }
 
+    /// Returns the probability that a row of `code` does not have the value that stands for it.
+    pub fn get_probability(&self, code: u16) -> f64 {
+        self.estimates.get(usize::from(code)).map_or(0.0, |estimate| estimate.probability)
+    }
+
     /// Returns the least or the greatest value of `code`, or `None` for a row that has its main value.
     /// A threshold within the code then has half of the other rows on each side, wherever they cluster.
     /// Each interval between two thresholds in the code gets as many rows as an end.
@@ -155,7 +160,7 @@ fn estimate_probability(window: &[KnotSample], row_count: f64) -> f64 {
 }
 
 /// Rounds `value` to a multiple of 10 to the power of `exponent`.
-fn round_value(value: f64, exponent: i32) -> f64 {
+pub(crate) fn round_value(value: f64, exponent: i32) -> f64 {
     let scale = 10f64.powi(exponent.abs());
     if exponent < 0 { (value * scale).round() / scale } else { (value / scale).round() * scale }
 }

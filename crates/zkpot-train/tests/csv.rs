@@ -392,7 +392,8 @@ fn column_that_may_have_the_other_decimal_mark_is_ambiguous() {
     assert_fails_with(&grouped_text, &options, &["line 2, column \"b\"", "--decimal-mark"]);
     assert_fails_with(text.replace("52.520", "-999"), &options, &["--decimal-mark"]);
     let stated = TableOptions { decimal_mark: Some(DecimalMark::Comma), ..options.clone() };
-    for (text, options) in [(text.into(), &stated), (text.replace("52.520", "520"), &options)] {
+    assert_fails_with(text.replace("52.520", "520"), &options, &["--decimal-mark"]);
+    for (text, options) in [(text.into(), &stated), (text.replace("52.520", "5,2"), &options)] {
         assert_eq!(read_bytes(text, options).unwrap().0.features[(0, 1)], 48137.0);
     }
     let file = write_file(grouped_text.as_bytes());

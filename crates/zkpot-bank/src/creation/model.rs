@@ -131,10 +131,7 @@ impl ModelInputs {
             matches!(&model, NewModel::Imported(model) if model.is_column_order_assumed);
         let (candidate, missing_categories) = match model {
             NewModel::Trained(source) => (self.choose_precision(source)?, Default::default()),
-            NewModel::Imported(mut model) => {
-                if let SourceModel::Forest(forest) = &mut model.source {
-                    forest.restore_unseen_categories(&self.benchmark_rows.benchmark);
-                }
+            NewModel::Imported(model) => {
                 if is_column_order_assumed && !self.has_benchmark_column_order {
                     return Err(UnstatedFact::UnnamedColumns.into());
                 } else if model.is_boundary_assumed && self.metric.is_none() {

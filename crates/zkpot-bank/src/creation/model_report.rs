@@ -30,9 +30,12 @@ pub struct ModelReport {
     #[serde(skip_serializing_if = "Option::is_none")]
     pub ranking_score: Option<f64>,
     pub float: Score,
+    /// An upper bound if `is_estimated`.
     pub changed_row_count: usize,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub estimated_changed_row_count: Option<usize>,
     pub flagged_row_count: usize,
-    /// Whether `float` and the two row counts rest on an estimate of the original values.
+    /// Whether `float` and `flagged_row_count` rest on an estimate of the original values.
     pub is_estimated: bool,
     pub uncompared_row_count: usize,
     #[serde(skip_serializing_if = "BTreeMap::is_empty")]
@@ -65,7 +68,9 @@ impl ModelReport {
             metric: None,
             ranking_score: None,
             float: Score::new(evaluation.source_score),
-            changed_row_count: evaluation.changed_row_indexes.len(),
+            changed_row_count: evaluation.max_changed_row_count,
+            estimated_changed_row_count: is_estimated
+                .then_some(evaluation.changed_row_indexes.len()),
             flagged_row_count: evaluation.flagged_row_count,
             is_estimated,
             uncompared_row_count: evaluation.uncompared_row_count,
@@ -114,7 +119,8 @@ impl fmt::Display for ModelReport {
         let (changed_count, row_count) = (self.changed_row_count, counts.get_row_count());
         let compared_count = row_count - self.uncompared_row_count as u64;
         let majority_count = counts.get_positive_count().max(counts.get_negative_count());
-        let qualifier = if self.is_estimated { "an estimated " } else { "" };
+        let qualifier = (self.estimated_changed_row_count)
+            .map_or(String::new(), |count| format!("an estimated {count} and at most "));
         writeln!(
             formatter,
             "\nRounding the weights and features changed {qualifier}{changed_count} of {compared_count} \

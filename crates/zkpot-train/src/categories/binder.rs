@@ -52,6 +52,11 @@ pub enum CategoryError {
          --missing-category COLUMN=TEXT, or that none does with --missing-category COLUMN"
     )]
     MissingCategory { name: String, texts: Vec<String> },
+    #[error(
+        "the mark in the model's category {text:?} of column {name:?} may separate decimals or \
+         thousands; train on numbers, or on text that spells them as the benchmark does"
+    )]
+    DecimalMark { name: String, text: String },
 }
 
 impl CategoryError {
@@ -88,6 +93,19 @@ struct ColumnState {
     /// The names that the model's categories have in [`CategoryBinder::resolve_text`].
     bound_names: HashSet<String>,
     bound_texts: Vec<String>,
+    /// The result of [`CategoryMatcher::resolve_numerals`] for the model's categories.
+    numerals: HashMap<String, String>,
+}
+
+impl ColumnState {
+    /// Returns the plain numeral of `text` if its value depends on the decimal mark, or else `text`.
+    fn get_plain_text<'a>(&'a self, text: &'a str) -> &'a str {
+        self.numerals.get(text).map_or(text, String::as_str)
+    }
+
+    fn list_spellings(&self, text: &str) -> &[usize] {
+        self.matcher.list_spellings(self.get_plain_text(text))
+    }
 }
 
 pub(crate) struct CategoryBinder<'a> {
@@ -108,6 +126,7 @@ impl<'a> CategoryBinder<'a> {
             is_missing_text_stated: false,
             bound_names: HashSet::new(),
             bound_texts: Vec::new(),
+            numerals: HashMap::new(),
         }));
         let names = Vec::from_iter(columns.iter().map(|column| &column.name));
         for (name, text) in missing_categories {
@@ -125,6 +144,7 @@ impl<'a> CategoryBinder<'a> {
         let Some(categories) = self.columns[column_index].get_categories() else {
             return to_key(text);
         };
+        let text = self.states[column_index].get_plain_text(text);
         let index = self.states[column_index].matcher.find_index(text);
         index.map_or_else(|| to_canonical(text), |index| categories[index].clone())
     }
@@ -132,7 +152,7 @@ impl<'a> CategoryBinder<'a> {
     /// Returns whether a cell of the column can have the model's category `text`.
     pub fn can_occur(&self, column_index: usize, text: &str) -> bool {
         match self.columns[column_index].get_categories() {
-            Some(_) => !self.states[column_index].matcher.list_spellings(text).is_empty(),
+            Some(_) => !self.states[column_index].list_spellings(text).is_empty(),
             None => format_numeral(&to_key(text)).is_some(),
         }
     }
@@ -174,7 +194,11 @@ impl<'a> CategoryBinder<'a> {
         support: MissingSupport,
     ) -> Result<(), CategoryError> {
         let column = &self.columns[column_index];
-        let state = &self.states[column_index];
+        let state = &mut self.states[column_index];
+        let numerals = state.matcher.resolve_numerals(texts).map_err(|text| {
+            CategoryError::DecimalMark { name: column.name.clone(), text: text.clone() }
+        })?;
+        state.numerals.extend(numerals.into_iter().map(|(text, numeral)| (text.clone(), numeral)));
         if state.missing_text.is_none() && !state.is_missing_text_stated {
             self.states[column_index].missing_text =
                 self.find_missing_text(column_index, texts, support)?;
@@ -190,7 +214,7 @@ impl<'a> CategoryBinder<'a> {
         }
         let categories = column.get_categories().unwrap_or_default();
         for text in texts {
-            let indexes = self.states[column_index].matcher.list_spellings(text).iter();
+            let indexes = self.states[column_index].list_spellings(text).iter();
             let candidates = Box::<[_]>::from_iter(indexes.map(|&index| categories[index].clone()));
             if !candidates.iter().all(|candidate| texts_by_name.contains_key(candidate)) {
                 let text = text.as_str().into();

@@ -2,10 +2,15 @@
 
 use std::collections::HashMap;
 
+use half::f16;
 use unicode_normalization::UnicodeNormalization;
 use zkpot_model::{MAX_NAME_LENGTH, normalize_category};
 
-use crate::table::{list_formatted_numerals, parse_formatted_numeral};
+use crate::float16;
+use crate::table::{
+    DecimalMark, infer_decimal_mark, list_category_numerals, list_formatted_numerals,
+    list_numerals, parse_formatted_numeral,
+};
 
 /// What programs write for a missing cell. No new schema names one of these.
 pub(crate) const MISSING_MARKERS: [&str; 7] = ["", "NaN", "nan", "NULL", "null", "#N/A", "<NA>"];
@@ -62,6 +67,20 @@ fn remove_quotes(text: &str) -> &str {
     text.strip_prefix('"').and_then(|text| text.strip_suffix('"')).map_or(text, str::trim)
 }
 
+/// Returns the plain numerals that a model's category `text` may stand for. A fraction that is
+/// exactly a float16 may stand for its shortest decimal.
+fn list_model_numerals(text: &str) -> Vec<String> {
+    let text = remove_quotes(text);
+    let number = text.parse().ok().filter(|&number: &f64| {
+        number.fract() != 0.0 && float16::classify_number(number) == (true, false)
+    });
+    let decimal = number.map(|number| float16::to_shortest_decimal(f16::from_f64(number)));
+    list_formatted_numerals(text)
+        .into_iter()
+        .chain(decimal.map(|value| value.to_string()))
+        .collect()
+}
+
 /// Finds a text in a list of categories: as it is written, or else as the only other spelling of
 /// the same number or of the same Unicode text.
 pub struct CategoryMatcher {
@@ -74,9 +93,9 @@ pub struct CategoryMatcher {
 }
 
 impl CategoryMatcher {
-    /// Indexes `categories`. A model's texts are from a file whose decimal mark is not known.
+    /// Indexes a schema's `categories`. A model's texts are from a file whose decimal mark is not known.
     pub fn new(categories: &[String]) -> Self {
-        Self::index_categories(categories, |text| list_formatted_numerals(remove_quotes(text)))
+        Self::index_categories(categories, list_model_numerals)
     }
 
     /// Equals [`Self::new`] for cells whose reader has applied the file's decimal mark.
@@ -86,13 +105,34 @@ impl CategoryMatcher {
         })
     }
 
+    /// Returns the index in `model_texts` of each of a table's `categories`, as an import binds them.
+    pub fn match_model_texts(categories: &[String], model_texts: &[String]) -> Vec<Option<usize>> {
+        let matcher = Self::new(categories);
+        // The import refuses a model whose decimal mark is open.
+        let numerals = matcher.resolve_numerals(model_texts).unwrap_or_default();
+        let texts = model_texts.iter().map(|text| numerals.get(text).unwrap_or(text).clone());
+        let texts = Vec::from_iter(texts);
+        let mut inverse_matcher = Self::index_categories(&texts, |_| Vec::new());
+        inverse_matcher.indexes_by_numeral.clear();
+        let mut indexes =
+            Vec::from_iter(categories.iter().map(|name| inverse_matcher.find_index(name)));
+        for (text_index, text) in texts.iter().enumerate() {
+            if let Some(index) = matcher.find_index(text) {
+                indexes[index].get_or_insert(text_index);
+            }
+        }
+        indexes
+    }
+
     fn index_categories(categories: &[String], list_numerals: fn(&str) -> Vec<String>) -> Self {
+        let marks = Vec::from_iter(categories.iter().filter_map(|text| infer_decimal_mark(text)));
+        let has_decimal_commas = !marks.is_empty() && !marks.contains(&DecimalMark::Point);
         let (mut exact_indexes, mut indexes_by_key) = (HashMap::new(), HashMap::<_, Vec<_>>::new());
         let mut indexes_by_numeral = HashMap::<_, Vec<_>>::new();
         for (index, text) in categories.iter().enumerate() {
             exact_indexes.entry(normalize_category(text).into()).or_insert(index);
             indexes_by_key.entry(to_key(text)).or_default().push(index);
-            for numeral in list_numerals(text) {
+            for numeral in list_category_numerals(&to_key(text), has_decimal_commas) {
                 indexes_by_numeral.entry(numeral).or_default().push(index);
             }
         }
@@ -103,6 +143,61 @@ impl CategoryMatcher {
     pub fn find_index(&self, text: &str) -> Option<usize> {
         let exact_index = self.exact_indexes.get(&*normalize_category(text)).copied();
         exact_index.or_else(|| Some(<[_; 1]>::try_from(self.list_spellings(text)).ok()?[0]))
+    }
+
+    /// Returns the plain numeral of each of a model's `texts` such as `5,000`, whose value depends on
+    /// the decimal mark. All have one mark. If the other texts and the categories leave both possible,
+    /// it returns one such text as the error.
+    pub(super) fn resolve_numerals<'a>(
+        &self,
+        texts: &'a [String],
+    ) -> Result<HashMap<&'a String, String>, &'a String> {
+        let list_readings = |text: &str| list_numerals(remove_quotes(text), &DecimalMark::ALL);
+        let open_texts = Vec::from_iter(texts.iter().filter(|text| {
+            list_readings(text).len() > 1
+                && !self.exact_indexes.contains_key(&*normalize_category(text))
+        }));
+        let is_named = |numeral: &String| {
+            self.indexes_by_key.contains_key(numeral)
+                || self.indexes_by_numeral.contains_key(numeral)
+        };
+        let Some(&example) =
+            open_texts.iter().find(|text| list_readings(text).iter().any(is_named))
+        else {
+            return Ok(HashMap::new());
+        };
+        let shown_marks = Vec::from_iter(texts.iter().filter_map(|text| infer_decimal_mark(text)));
+        let has_integers = texts.iter().any(|text| text.trim().parse::<i64>().is_ok());
+        // A format that pads fractions with zeros writes no bare integers.
+        let has_padding = |mark: DecimalMark, zeros: &str| {
+            has_integers
+                && open_texts.iter().any(|text| {
+                    !text.contains(mark.get_group_separator())
+                        && remove_quotes(text).ends_with(zeros)
+                })
+        };
+        let read_texts = |mark: DecimalMark| -> HashMap<_, _> {
+            let read_text = |text| list_numerals(remove_quotes(text), &[mark]).pop();
+            HashMap::from_iter(open_texts.iter().filter_map(|&text| Some((text, read_text(text)?))))
+        };
+        let mut marks = Vec::from(DecimalMark::ALL);
+        marks.retain(|mark| match shown_marks.is_empty() {
+            true => !has_padding(*mark, "000"),
+            false => shown_marks.contains(mark),
+        });
+        if marks.len() > 1 {
+            marks.retain(|&mark| read_texts(mark).values().any(is_named));
+            if marks.iter().any(|&mark| has_padding(mark, "0")) {
+                return Err(example);
+            }
+        }
+        let [mark] = marks[..] else { return Err(example) };
+        let mut numerals = read_texts(mark);
+        // A leading zero keeps a fraction such as `1.085` from being read as thousands again.
+        for numeral in numerals.values_mut().filter(|numeral| numeral.contains('.')) {
+            numeral.insert(usize::from(numeral.starts_with('-')), '0');
+        }
+        Ok(numerals)
     }
 
     /// Returns the indexes of all spellings of `text`. A formatted numeral matches a plain one, but

@@ -4,27 +4,31 @@ mod boosting;
 mod builder;
 pub(crate) mod category_hash;
 mod cutting;
+mod float16_inputs;
 mod histogram;
 pub(crate) mod input;
 mod known_values;
 mod leaf_paths;
 mod quantizer;
 mod split_quantizer;
+mod sum_ranges;
 mod unnamed_categories;
+mod unnamed_missing_values;
 
 use std::{fmt, io};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use ndarray::Array2;
 use rayon::prelude::*;
-use zkpot_model::{Benchmark, FeatureSchema, Forest, MISSING_CODE, Tree, to_code};
+use zkpot_model::{Benchmark, Forest, Tree, to_code};
 
 pub use self::boosting::{ForestSize, train_forest};
 pub(crate) use self::builder::{ForestBuilder, find_text_category};
 pub(crate) use self::input::Cell;
-use self::input::{CategoryIds, ForestInput, Operation, UNNAMED_NUMBER};
+use self::input::{CategoryIds, ForestInput, Operation};
 pub(crate) use self::known_values::{KnownValues, find_last_digit_exponent};
 pub use self::quantizer::SourceForestError;
+pub(crate) use self::sum_ranges::{SumBuffers, SumRanges};
 use crate::OriginalValues;
 use crate::original_values::OriginalRows;
 
@@ -108,40 +112,6 @@ impl SourceForest {
         let replacement = Operation::new_replacement((value as f32).into(), f64::NAN);
         self.inputs.iter_mut().for_each(|input| input.operations.push(replacement.clone()));
         self
-    }
-
-    /// Equals [`Self::with_missing_value`] for the model's own `value`. A categorical column that does
-    /// not name it gives it the code of all other categories. That code becomes missing too, if the
-    /// thresholds show that the column had missing values in training.
-    pub(crate) fn with_stated_missing_value(mut self, value: f64, schema: &FeatureSchema) -> Self {
-        for (index, column) in schema.get_columns().iter().enumerate() {
-            let is_value = |name: &String| {
-                Cell::Category(name).to_number().is_some_and(|number| number as f32 == value as f32)
-            };
-            if column.get_categories().is_some_and(|names| !names.iter().any(is_value))
-                && self.iter_number_splits(index).next().is_some()
-                && self.has_many_missing_directions(index)
-            {
-                let replacement = Operation::new_replacement(UNNAMED_NUMBER, f64::NAN);
-                for input in self.inputs.iter_mut().filter(|input| input.column_index == index) {
-                    input.operations.push(replacement.clone());
-                }
-            }
-        }
-        self.with_missing_value(value)
-    }
-
-    /// Makes the unnamed categories unseen again in each column in which `benchmark` has missing cells.
-    /// Its rows do not write a missing value as the number of [`Self::with_stated_missing_value`].
-    pub fn restore_unseen_categories(&mut self, benchmark: &Benchmark) {
-        let replacement = Operation::new_replacement(UNNAMED_NUMBER, f64::NAN);
-        for ForestInput { column_index, operations } in &mut self.inputs {
-            if operations.contains(&replacement)
-                && benchmark.iter_rows().any(|row| to_code(row[*column_index]) == MISSING_CODE)
-            {
-                operations.retain(|operation| *operation != replacement);
-            }
-        }
     }
 
     /// Returns the CatBoost forest that gives `hash` to each cell of a column that has none.

@@ -11,7 +11,7 @@ use super::error::unsupported;
 use super::json::{Label, parse_strictly, to_texts};
 use super::unmatched_hash::HashedColumn;
 use super::{ImportError, ImportOptions, ImportedModel};
-use crate::categories::{MissingSupport, PLACEHOLDERS};
+use crate::categories::{MissingSupport, PLACEHOLDERS, format_numeral};
 use crate::forest::category_hash::{find_known_hash, hash_category, list_spellings};
 use crate::forest::input::{ForestInput, Operation};
 use crate::forest::{ForestBuilder, SourceSplit, SourceTest, SourceTree, find_text_category};
@@ -468,6 +468,16 @@ fn read_hash(
     let texts = Vec::from_iter(texts);
     builder.binder.bind_categories(column_index, &texts, MissingSupport::Placeholder)?;
     let missing_hash = builder.binder.get_missing_text(column_index).map(hash_category);
+    // A hash such as that of `5.000` was found as a spelling of 5, which the other texts rule out.
+    let is_grouped = |text: &&String| {
+        format_numeral(text).is_some_and(|numeral| {
+            let name = builder.binder.resolve_text(column_index, text);
+            text.contains('.') && name != numeral && name == text.trim().replace('.', "")
+        })
+    };
+    if let Some(text) = texts.iter().find(is_grouped) {
+        return Err(CategoryError::DecimalMark { name, text: text.clone() }.into());
+    }
 
     // A few tested categories may all be rare. Integers that stand for texts are not.
     let is_any_expected = known_hashes.len() > MAX_RARE_CATEGORY_COUNT

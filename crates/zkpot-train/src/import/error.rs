@@ -89,6 +89,13 @@ pub enum ImportError {
          append an unused category before training, with cat.add_categories(\"_\" * 1000)"
     )]
     TruncatedCategories { name: String },
+    #[error(
+        "the model reads {value} as a missing value, but the schema does not name that category in \
+         column {name:?}, and so cannot distinguish it from a new category. If benchmarks write a \
+         missing value as {value} there, pass --missing-category COLUMN=TEXT with that number, which \
+         makes every unnamed category missing. If they do not, pass --missing-category COLUMN"
+    )]
+    UnnamedMissingValue { name: String, value: f32 },
     #[error(transparent)]
     ReboundFeature(#[from] ReboundFeature),
     #[error(transparent)]

@@ -30,7 +30,7 @@ use self::error::unsupported;
 pub use self::json::parse_category_lists;
 pub(crate) use self::missing_value::MissingValueRecord;
 use crate::names::match_names;
-use crate::{CategoryBindings, SourceModel, Threshold, onnx};
+use crate::{CategoryBindings, SourceForest, SourceModel, Threshold, onnx};
 
 /// The limit on a model file, before and after decompression.
 const MAX_FILE_LENGTH: u64 = 128 << 20;
@@ -197,9 +197,41 @@ fn import_content(
         model.missing_value_record = MissingValueRecord::Complete;
         model.source = match model.source {
             source if value.is_nan() => source,
-            SourceModel::Forest(forest) => forest.with_stated_missing_value(value, schema).into(),
+            SourceModel::Forest(forest) => forest.with_missing_value(value).into(),
             SourceModel::Network(_) => return Err(unsupported::MISSING_VALUE_OPTION),
         };
     }
+    if let SourceModel::Forest(mut forest) = model.source {
+        apply_missing_categories(&mut forest, schema, options)?;
+        model.source = forest.with_float16_columns(schema).into();
+    }
     Ok(model)
+}
+
+/// Makes the user state what the unnamed categories of a column are, if they include a number that
+/// `forest` reads as missing.
+fn apply_missing_categories(
+    forest: &mut SourceForest,
+    schema: &FeatureSchema,
+    options: &ImportOptions,
+) -> Result<(), ImportError> {
+    let names = Vec::from_iter(schema.get_columns().iter().map(|column| column.name.as_str()));
+    for (index, column) in schema.get_columns().iter().enumerate() {
+        let values = forest.list_unnamed_missing_values(index, column);
+        let Some(&value) = values.first() else { continue };
+        let mut entries = options.missing_categories.iter();
+        let stated_text = match entries.find(|(name, _)| match_names(&names, name) == [index]) {
+            Some((_, None)) => continue,
+            entry => entry.and_then(|(_, text)| text.as_ref()),
+        };
+        let stated_value = stated_text.and_then(|text| text.trim().parse::<f32>().ok());
+        match values.into_iter().find(|&value| Some(value as f32) == stated_value) {
+            Some(value) => forest.replace_unnamed_categories(index, value),
+            None => {
+                let (name, value) = (column.name.clone(), value as f32);
+                return Err(ImportError::UnnamedMissingValue { name, value });
+            }
+        }
+    }
+    Ok(())
 }

@@ -235,7 +235,7 @@ pub(super) fn import_forest(
     if let (Some(Some(value)), None, SourceModel::Forest(forest)) =
         (missing, options.missing_value, &model.source)
     {
-        model.source = forest.clone().with_stated_missing_value(value, schema).into();
+        model.source = forest.clone().with_missing_value(value).into();
     }
     Ok(model)
 }

@@ -6,7 +6,7 @@ use std::collections::{HashMap, HashSet};
 use unicode_normalization::UnicodeNormalization;
 use zkpot_model::{MAX_CATEGORY_COUNT, MAX_NAME_LENGTH, normalize_category};
 
-use super::cell::list_numerals;
+use super::cell::{NumberFormat, infer_decimal_mark, list_numerals};
 use super::{CellError, DecimalMark};
 use crate::categories::{
     AMBIGUOUS_MARKERS, CategoryMatcher, MISSING_MARKERS, format_numeral, is_marker, to_canonical,
@@ -30,10 +30,8 @@ pub(super) struct CategoryIndex {
     schema: Option<(CategoryMatcher, usize)>,
     /// Two texts that were read as one category.
     merged_spellings: Option<[String; 2]>,
-    /// The decimal marks that the column's numbers may have.
-    pub decimal_marks: Vec<DecimalMark>,
-    /// Whether a comma may be a decimal mark in spite of `decimal_marks`, as in the texts of Parquet.
-    pub is_comma_ambiguous: bool,
+    /// The format of the column's numbers, if it may have any.
+    pub format: Option<NumberFormat>,
 }
 
 /// The result of a [`CategoryIndex`].
@@ -59,8 +57,7 @@ impl CategoryIndex {
             schema: named_categories
                 .map(|names| (CategoryMatcher::new_for_cells(names), names.len())),
             merged_spellings: None,
-            decimal_marks: Vec::new(),
-            is_comma_ambiguous: false,
+            format: None,
         };
         for name in named_categories.unwrap_or_default() {
             index.insert_category(name.clone());
@@ -104,27 +101,57 @@ impl CategoryIndex {
 
     /// Returns the schema's form of `cell`, if that is a number in the file's format.
     fn find_numeral(&self, cell: &str) -> Result<Option<String>, CellError> {
-        let mut numerals = list_numerals(cell, &self.decimal_marks);
+        let Some(format) = self.format else { return Ok(None) };
+        let mut numerals = format.list_numerals(cell);
         let Some((matcher, named_count)) = &self.schema else {
             return if numerals.len() > 1 { Err(CellError::AmbiguousNumber) } else { Ok(None) };
         };
         let is_exact_name = self.indexes_by_name.get(cell).is_some_and(|index| index < named_count);
-        if self.decimal_marks.is_empty() || is_exact_name || numerals == [to_canonical(cell)] {
+        if is_exact_name || !format.is_ambiguous(cell) && numerals == [to_canonical(cell)] {
             return Ok(None);
         }
         let is_named = |numeral: &String| matcher.find_index(numeral).is_some();
+        let mut named_numerals = list_numerals(cell, &DecimalMark::ALL);
+        named_numerals.retain(is_named);
+        // Without a decimal mark, the likelier reading is that of thousands.
+        let likely_mark = format.decimal_mark.unwrap_or(match cell.contains(',') {
+            true => DecimalMark::Point,
+            false => DecimalMark::Comma,
+        });
+        if format.is_ambiguous(cell) {
+            let likely_numerals = list_numerals(cell, &[likely_mark]);
+            if named_numerals.iter().any(|numeral| !likely_numerals.contains(numeral)) {
+                return Err(CellError::AmbiguousNumber);
+            }
+        }
         let is_numeral = |category: &Category| format_numeral(&category.name).is_some();
-        if numerals.is_empty()
-            || self.is_comma_ambiguous
-                && !numerals.iter().any(is_named)
-                && may_have_decimal_comma(cell, &self.categories[..*named_count])
+        // Among texts, a cell keeps its own, unless that would match the reading of the other mark.
+        if numerals.len() != 1
+            || named_numerals.is_empty() && !self.categories[..*named_count].iter().all(is_numeral)
         {
-            numerals = list_numerals(cell, &DecimalMark::ALL);
-            numerals.retain(is_named);
-        } else if numerals.len() > 1 || !self.categories[..*named_count].iter().all(is_numeral) {
-            numerals.retain(is_named);
+            numerals = named_numerals;
         }
         if numerals.len() > 1 { Err(CellError::AmbiguousNumber) } else { Ok(numerals.pop()) }
+    }
+
+    /// Returns a category such as `1,500` that a new schema would name as a number, although no
+    /// category shows that decimal mark.
+    pub fn find_ambiguous_name(&self) -> Option<&str> {
+        let format = self.format.filter(|_| self.schema.is_none())?;
+        let names = self.categories.iter().map(|category| category.name.as_str());
+        let names = Vec::from_iter(names.filter(|name| !is_marker(name)));
+        let marks = Vec::from_iter(names.iter().filter_map(|name| infer_decimal_mark(name)));
+        let is_converted = parse_names(&names, format).is_some();
+        // Beside `0,5`, a column that stays text would still name `1.500` as 1.5.
+        let has_commas =
+            || parse_names(&names, NumberFormat::new_known(DecimalMark::Comma)).is_some();
+        if !is_converted && marks.contains(&DecimalMark::Comma) && has_commas() {
+            let has_two_readings = |name: &str| list_numerals(name, &DecimalMark::ALL).len() > 1;
+            let name = names.iter().find(|name| name.contains('.') && has_two_readings(name));
+            return name.copied();
+        }
+        let name = names.iter().find(|name| format.is_ambiguous(name))?;
+        (is_converted && marks.is_empty()).then_some(name)
     }
 
     fn insert_category(&mut self, name: String) -> usize {
@@ -141,13 +168,8 @@ impl CategoryIndex {
             entries.iter().map(|(_, category)| category.cell_count).sum::<usize>()
         };
         let cell_count = count_cells(&entries);
-        let is_ambiguous = |(_, category): &(usize, Category)| {
-            self.is_comma_ambiguous
-                && category.name.contains(',')
-                && list_numerals(&category.name, &DecimalMark::ALL).len() > 1
-        };
-        if self.schema.is_none() && !entries.iter().any(is_ambiguous) {
-            convert_numerals(&mut entries, &self.decimal_marks);
+        if let (None, Some(format)) = (&self.schema, self.format) {
+            convert_numerals(&mut entries, format);
         }
         let named_count =
             self.schema.map_or_else(|| choose_names(&mut entries), |(_, count)| count);
@@ -166,23 +188,8 @@ impl CategoryIndex {
     }
 }
 
-/// Returns whether `cell` is a fraction with a decimal comma. An integer such as `5,000` qualifies
-/// only if `named_categories` have a fraction, and no number of three digits.
-fn may_have_decimal_comma(cell: &str, named_categories: &[Category]) -> bool {
-    let is_fraction = |value: f64| value.fract() != 0.0;
-    let numerals = list_numerals(cell, &[DecimalMark::Comma]);
-    let mut named_values =
-        named_categories.iter().filter_map(|category| category.name.parse::<f64>().ok());
-    cell.contains(',')
-        && (numerals.iter().any(|numeral| numeral.parse().is_ok_and(is_fraction))
-            || named_values.clone().any(is_fraction)
-                && named_values.all(|value| value.abs() < 100.0))
-}
-
-/// Gives the categories plain numerals, if one of `decimal_marks` makes all of them numbers.
-fn convert_numerals(entries: &mut [(usize, Category)], decimal_marks: &[DecimalMark]) {
-    let names = entries.iter_mut().map(|(_, category)| &mut category.name);
-    let names = Vec::from_iter(names.filter(|name| !is_marker(name)));
+/// Returns the plain numerals of `names`, if one decimal mark of `format` makes all of them numbers.
+fn parse_names(names: &[&str], format: NumberFormat) -> Option<Vec<String>> {
     // Postal codes such as `560 001` and lists such as `101,205` are text, as are `+1 242`, `(1)`
     // and `1-`.
     let is_spaced_code = |name: &str| {
@@ -193,11 +200,18 @@ fn convert_numerals(entries: &mut [(usize, Category)], decimal_marks: &[DecimalM
             .iter()
             .any(|name| name.ends_with([')', '-']) || name.starts_with('+') && name.contains(' '))
     {
-        return;
+        return None;
     }
-    let numerals = decimal_marks.iter().find_map(|&mark| {
-        names.iter().map(|name| list_numerals(name, &[mark]).pop()).collect::<Option<Vec<_>>>()
-    });
+    let mut marks =
+        format.decimal_mark.map_or(DecimalMark::ALL.into(), |mark| vec![mark]).into_iter();
+    marks.find_map(|mark| names.iter().map(|name| list_numerals(name, &[mark]).pop()).collect())
+}
+
+/// Gives the categories plain numerals, if all of them are numbers in `format`.
+fn convert_numerals(entries: &mut [(usize, Category)], format: NumberFormat) {
+    let names = entries.iter_mut().map(|(_, category)| &mut category.name);
+    let names = Vec::from_iter(names.filter(|name| !is_marker(name)));
+    let numerals = parse_names(&Vec::from_iter(names.iter().map(|name| name.as_str())), format);
     let mut used_names = HashSet::<String>::from_iter(names.iter().map(|name| name.to_string()));
     for (name, numeral) in names.into_iter().zip(numerals.unwrap_or_default()) {
         if to_canonical(name) != numeral && used_names.insert(numeral.clone()) {

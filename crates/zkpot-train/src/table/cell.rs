@@ -18,7 +18,50 @@ pub enum DecimalMark {
 }
 
 impl DecimalMark {
-    pub(super) const ALL: [Self; 2] = [Self::Point, Self::Comma];
+    pub(crate) const ALL: [Self; 2] = [Self::Point, Self::Comma];
+
+    /// Returns the other mark, which separates thousands.
+    pub(crate) fn get_group_separator(self) -> char {
+        match self {
+            Self::Point => ',',
+            Self::Comma => '.',
+        }
+    }
+}
+
+/// What is known about how one column writes its numbers.
+#[derive(Clone, Copy)]
+pub(super) struct NumberFormat {
+    pub decimal_mark: Option<DecimalMark>,
+    /// Whether the other mark is known to separate thousands. Otherwise it may be the column's own
+    /// decimal mark.
+    pub is_grouping_known: bool,
+    /// Whether `decimal_mark` before three digits starts a fraction, or may separate the column's thousands.
+    pub is_fraction_known: bool,
+}
+
+impl NumberFormat {
+    pub fn new_known(decimal_mark: DecimalMark) -> Self {
+        Self { decimal_mark: Some(decimal_mark), is_grouping_known: true, is_fraction_known: true }
+    }
+
+    /// Returns whether the format leaves both readings of a `cell` such as `1.085` possible.
+    pub fn is_ambiguous(self, cell: &str) -> bool {
+        let is_open = |mark: DecimalMark| match cell.contains(mark.get_group_separator()) {
+            true => !self.is_grouping_known,
+            false => !self.is_fraction_known,
+        };
+        self.decimal_mark.is_none_or(is_open)
+            && parse_feature(cell, None) == Err(CellError::AmbiguousNumber)
+    }
+
+    /// Returns [`list_numerals`] for the decimal mark, or for both if it is not known.
+    pub fn list_numerals(self, cell: &str) -> Vec<String> {
+        self.decimal_mark.map_or_else(
+            || list_numerals(cell, &DecimalMark::ALL),
+            |mark| list_numerals(cell, &[mark]),
+        )
+    }
 }
 
 /// Removes surrounding white space, and the quotes that a space after the delimiter hid from the
@@ -34,7 +77,7 @@ pub(super) fn trim_category(cell: &str) -> &str {
 }
 
 /// Returns the distinct numerals that the category `cell` spells with any of `decimal_marks`.
-pub(super) fn list_numerals(cell: &str, decimal_marks: &[DecimalMark]) -> Vec<String> {
+pub(crate) fn list_numerals(cell: &str, decimal_marks: &[DecimalMark]) -> Vec<String> {
     let numerals =
         decimal_marks.iter().filter_map(|&mark| format_numeral(&to_numeral(cell, mark)?));
     let mut numerals = Vec::from_iter(numerals);
@@ -47,6 +90,17 @@ pub(super) fn list_numerals(cell: &str, decimal_marks: &[DecimalMark]) -> Vec<St
 pub(crate) fn parse_formatted_numeral(text: &str) -> Option<String> {
     let is_formatted = format_numeral(text).is_none() && !text.ends_with([')', '-']);
     is_formatted.then(|| list_numerals(text, &DecimalMark::ALL).into_iter().next())?
+}
+
+/// Returns the numerals that a schema's category `text` stands for. `1,500` is 1.5 if the column
+/// `has_decimal_commas`, and otherwise 1500 or 1.5. `1,000` is then not 1, which is a usual category.
+pub(crate) fn list_category_numerals(text: &str, has_decimal_commas: bool) -> Vec<String> {
+    let Some(numeral) = parse_formatted_numeral(text) else { return Vec::new() };
+    match list_numerals(text, &[DecimalMark::Comma]).pop().filter(|other| *other != numeral) {
+        Some(other) if has_decimal_commas => vec![other],
+        Some(other) if other.contains('.') => vec![numeral, other],
+        _ => vec![numeral],
+    }
 }
 
 /// Returns the numerals that the category `text` spells with either decimal mark, other than the one
@@ -63,7 +117,7 @@ pub(super) fn has_certain_grouping(cell: &str) -> bool {
 }
 
 /// Returns the decimal mark of `cell`, if only one of the two marks makes it a number.
-pub(super) fn infer_decimal_mark(cell: &str) -> Option<DecimalMark> {
+pub(crate) fn infer_decimal_mark(cell: &str) -> Option<DecimalMark> {
     match (parse_number(cell, DecimalMark::Point), parse_number(cell, DecimalMark::Comma)) {
         (Some(_), None) => Some(DecimalMark::Point),
         (None, Some(_)) => Some(DecimalMark::Comma),
@@ -146,10 +200,8 @@ fn parse_number(cell: &str, decimal_mark: DecimalMark) -> Option<f64> {
 
 /// Returns `cell` with a leading sign and a decimal point, and without thousands separators.
 fn to_numeral(cell: &str, decimal_mark: DecimalMark) -> Option<String> {
-    let (mark, group_separator) = match decimal_mark {
-        DecimalMark::Point => ('.', ','),
-        DecimalMark::Comma => (',', '.'),
-    };
+    let mark = if decimal_mark == DecimalMark::Point { '.' } else { ',' };
+    let group_separator = decimal_mark.get_group_separator();
     let (sign, magnitude) = split_sign(cell);
     if !magnitude.starts_with(|first: char| first.is_ascii_digit() || first == mark) {
         return None;

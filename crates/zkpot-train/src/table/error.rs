@@ -67,6 +67,8 @@ pub enum TableErrorKind {
     UnnamedColumn { line: u64, column_number: usize },
     #[error("{location}, column {column:?}: {value:?} {cause}")]
     Cell { location: RowLocation, column: String, value: String, cause: CellError },
+    #[error("column {column:?}: {value:?} {}", CellError::AmbiguousNumber)]
+    AmbiguousCategory { column: String, value: String },
     #[error("no row has the label {label:?} that --positive-label names")]
     PositiveLabelNotFound { label: String },
     #[error(
@@ -136,8 +138,8 @@ pub enum CellError {
     #[error("is infinite or exceeds the float32 range; correct the cell")]
     OutOfRange,
     #[error(
-        "is ambiguous; give all columns one decimal mark, and pass --decimal-mark point or \
-         --decimal-mark comma"
+        "is ambiguous, because its mark may separate decimals or thousands; give all columns one \
+         decimal mark, and pass --decimal-mark point or --decimal-mark comma"
     )]
     AmbiguousNumber,
     #[error("does not use the file's decimal mark; correct the cell or pass --decimal-mark")]

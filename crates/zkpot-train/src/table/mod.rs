@@ -17,7 +17,8 @@ use zkpot_model::{FeatureSchema, to_feature};
 
 pub use self::cell::{DecimalMark, parse_binary_label};
 pub(crate) use self::cell::{
-    GROUP_SEPARATORS, is_same_label, list_formatted_numerals, parse_formatted_numeral,
+    GROUP_SEPARATORS, infer_decimal_mark, is_same_label, list_category_numerals,
+    list_formatted_numerals, list_numerals, parse_formatted_numeral,
 };
 use self::columns::ColumnSelection;
 pub use self::error::{CellError, RowLocation, TableError, TableErrorKind};
@@ -134,7 +135,7 @@ fn read_table<T: Clone + Default + Send>(
                 },
             )
         };
-        rows?.check_labels(options)
+        rows?.check_categories()?.check_labels(options)
     };
     read_rows().map_err(|kind| TableError { path: path.to_owned(), kind })
 }

@@ -4,10 +4,10 @@ use ndarray::Array2;
 use zkpot_model::FeatureSchema;
 
 use super::categories::{CategoryIndex, ColumnCategories};
-use super::cell::{is_missing, is_same_label, parse_binary_label};
+use super::cell::{NumberFormat, is_missing, is_same_label, parse_binary_label};
 use super::columns::{ColumnSelection, Columns};
 use super::error::abbreviate_text;
-use super::{CellError, DecimalMark, TableErrorKind, TableOptions, TableSummary};
+use super::{CellError, TableErrorKind, TableOptions, TableSummary};
 use crate::categories::is_marker;
 use crate::{Dataset, QuantizedDataset};
 
@@ -82,18 +82,9 @@ impl<T: Clone + Default> Rows<T> {
         &mut self.features[self.labels.len() * self.feature_names.len()..]
     }
 
-    /// Sets the `decimal_marks` that numbers may have in the categorical feature at `index`.
-    pub fn set_category_marks(&mut self, index: usize, decimal_marks: Vec<DecimalMark>) {
-        self.categories[index].as_mut().expect("the feature is categorical").decimal_marks =
-            decimal_marks;
-    }
-
-    /// States that the categorical feature at `index` has numbers with a decimal point, and texts
-    /// that may have either mark.
-    pub fn set_typed_categories(&mut self, index: usize) {
-        let categories = self.categories[index].as_mut().expect("the feature is categorical");
-        categories.decimal_marks = vec![DecimalMark::Point];
-        categories.is_comma_ambiguous = true;
+    /// Sets the `format` of the numbers in the categorical feature at `index`.
+    pub fn set_category_format(&mut self, index: usize, format: NumberFormat) {
+        self.categories[index].as_mut().expect("the feature is categorical").format = Some(format);
     }
 
     /// Returns the value of `cell` in the categorical feature at `index`.
@@ -124,6 +115,17 @@ impl<T: Clone + Default> Rows<T> {
         };
         self.labels.push(label?);
         Ok(())
+    }
+
+    /// Refuses a category of the complete file that a new schema could name as either of two numbers.
+    pub fn check_categories(self) -> Result<Self, TableErrorKind> {
+        for (name, categories) in self.feature_names.iter().zip(&self.categories) {
+            if let Some(text) = categories.as_ref().and_then(CategoryIndex::find_ambiguous_name) {
+                let (column, value) = (name.clone(), abbreviate_text(text, 60));
+                return Err(TableErrorKind::AmbiguousCategory { column, value });
+            }
+        }
+        Ok(self)
     }
 
     /// Checks the labels of the complete file.

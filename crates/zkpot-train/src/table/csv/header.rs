@@ -4,26 +4,22 @@ use std::cmp::Reverse;
 use std::collections::HashSet;
 use std::io::Read;
 
-use zkpot_model::{FeatureColumn, FeatureSchema};
+use zkpot_model::FeatureSchema;
 
 use crate::names::match_names;
-use crate::schema_fitting::STEPS_PER_DEVIATION;
+use crate::schema_fitting::list_observed_values;
+use crate::table::TableErrorKind;
 use crate::table::cell::{
-    DecimalMark, has_certain_grouping, infer_decimal_mark, is_missing, list_numerals,
+    DecimalMark, NumberFormat, has_certain_grouping, infer_decimal_mark, is_missing, list_numerals,
     parse_binary_label, parse_feature, trim_cell,
 };
 use crate::table::columns::{Columns, join_cells};
-use crate::table::{CellError, TableErrorKind};
 
 const DELIMITERS: [u8; 4] = *b",;\t|";
 /// The header must be among this many records at the top of the file.
 const SAMPLE_RECORD_COUNT: usize = 200;
 /// The least number that has a thousands separator.
 const MIN_GROUPED_NUMBER: f64 = 1000.0;
-/// By Chebyshev's inequality, at most one in 64 values is this far from the mean.
-const OUTLIER_DEVIATION_COUNT: f64 = 8.0;
-/// A reading is doubtful if it makes over one in this many cells an outlier.
-const CELLS_PER_OUTLIER: usize = 20;
 
 pub(super) fn create_parser<R: Read>(text: R, delimiter: u8) -> csv::Reader<R> {
     csv::ReaderBuilder::new()
@@ -145,55 +141,53 @@ impl Sample {
         cells.filter(|cell| !is_missing(cell))
     }
 
-    /// Returns the decimal mark of each feature. It is the file's, or `None` for a column that has
-    /// only numbers such as `48.137`, unless both the file and `schema` show them to be thousands.
-    /// Integers beside them are no evidence if thousands would be outliers in `schema`, or,
-    /// without one, if they are a minority and have under three digits.
-    pub fn infer_feature_marks(
+    /// Returns the format of each feature, with the file's decimal mark. The other mark is known to
+    /// separate thousands only if it is the delimiter, or if the column's own cells or `schema` show it.
+    /// `schema` can also contradict either reading.
+    pub fn infer_feature_formats(
         &self,
         columns: &Columns,
         schema: Option<&FeatureSchema>,
-    ) -> Vec<Option<DecimalMark>> {
-        let mark = self.infer_decimal_mark(columns);
-        let separator = if mark == Some(DecimalMark::Comma) { b'.' } else { b',' };
+    ) -> Vec<NumberFormat> {
+        let decimal_mark = self.infer_decimal_mark(columns);
         let mut numbers =
             columns.iter_features(false).flat_map(|(_, column)| self.iter_cells(column));
         let has_grouping = numbers.any(|cell| has_certain_grouping(cell));
-        // Another column's grouping is no proof: coordinates and rates are often text with a point.
-        let is_grouped = |index: usize| {
-            let is_large = |column: &FeatureColumn| match column.get_categories() {
-                Some(names) => !names.iter().any(|name| name.contains('.')),
-                None => column.centre.abs() >= MIN_GROUPED_NUMBER,
+        let formats = columns.features.iter().enumerate().map(|(index, &column)| {
+            let Some(mark) = decimal_mark else {
+                return NumberFormat {
+                    decimal_mark,
+                    is_grouping_known: false,
+                    is_fraction_known: false,
+                };
             };
-            separator == self.delimiter
-                || has_grouping
-                    && schema.is_some_and(|schema| is_large(&schema.get_columns()[index]))
-        };
-        let is_ambiguous = |index: usize, column: usize| {
-            let cells = self.iter_cells(column).filter(|cell| !is_sentinel(cell));
-            let (ambiguous_cells, other_cells): (Vec<_>, Vec<_>) = cells.partition(|cell| {
-                cell.contains(char::from(separator))
-                    && parse_feature(cell, None) == Err(CellError::AmbiguousNumber)
-            });
-            if ambiguous_cells.is_empty() || other_cells.is_empty() {
-                return !ambiguous_cells.is_empty();
+            if self.iter_cells(column).any(|cell| infer_decimal_mark(cell) == Some(mark)) {
+                return NumberFormat::new_known(mark);
             }
-            let integers = other_cells.iter().map(|cell| cell.parse::<i16>().ok());
-            let Some(integers) = integers.collect::<Option<Vec<_>>>() else { return false };
-            let has_short_integers = integers.iter().all(|integer| integer.unsigned_abs() < 100);
+            let is_delimiter = mark.get_group_separator() == char::from(self.delimiter);
             let Some(feature) = schema.map(|schema| &schema.get_columns()[index]) else {
-                return integers.len() < ambiguous_cells.len() && has_short_integers;
+                return NumberFormat {
+                    is_grouping_known: is_delimiter,
+                    ..NumberFormat::new_known(mark)
+                };
             };
-            let values = ambiguous_cells.iter().filter_map(|cell| parse_feature(cell, mark).ok());
-            let outlier_count = values.filter(|&value| is_outlier(feature, value)).count();
-            let cell_count = ambiguous_cells.len() + integers.len();
-            (has_short_integers || outlier_count * CELLS_PER_OUTLIER > cell_count)
-                && 2 * outlier_count > ambiguous_cells.len()
-        };
-        let choose_mark = |(index, &column): (usize, &usize)| {
-            mark.filter(|_| is_grouped(index) || !is_ambiguous(index, column))
-        };
-        columns.features.iter().enumerate().map(choose_mark).collect()
+            let values = list_observed_values(feature);
+            let has_fractions = values.iter().any(|value| value.fract() != 0.0);
+            let has_thousands = values.iter().any(|value| value.abs() >= MIN_GROUPED_NUMBER);
+            // Another column's grouping is no proof: coordinates and rates are often text with a point.
+            let has_large_integers = has_thousands && !has_fractions;
+            let (is_grouped, is_fraction_known) = match feature.get_categories() {
+                Some(_) => (has_grouping && !has_fractions, false),
+                None => (
+                    has_large_integers
+                        || has_grouping && feature.centre.abs() >= MIN_GROUPED_NUMBER,
+                    !has_large_integers,
+                ),
+            };
+            let is_grouping_known = is_grouped || is_delimiter && (has_thousands || !has_fractions);
+            NumberFormat { decimal_mark, is_grouping_known, is_fraction_known }
+        });
+        formats.collect()
     }
 
     /// Returns the mark that most unambiguous feature cells use. If there are none, a comma as the
@@ -210,18 +204,6 @@ impl Sample {
             (!points.is_empty() || self.delimiter == b',').then_some(DecimalMark::Point)
         }
     }
-}
-
-/// Returns whether `column` is numeric, and `value` is over [`OUTLIER_DEVIATION_COUNT`] standard
-/// deviations from its centre.
-fn is_outlier(column: &FeatureColumn, value: f64) -> bool {
-    let max_distance = OUTLIER_DEVIATION_COUNT * STEPS_PER_DEVIATION * column.step;
-    column.get_categories().is_none() && (value - column.centre).abs() > max_distance
-}
-
-/// Returns whether `cell` is 0, -1 or minus some nines, which a column has in any number format.
-fn is_sentinel(cell: &str) -> bool {
-    ["0", "-1"].contains(&cell) || cell.trim_end_matches('9') == "-"
 }
 
 fn split_records(prefix: &[u8], delimiter: u8) -> Vec<Vec<String>> {

@@ -12,9 +12,10 @@ use std::io::{BufRead, Cursor, Read};
 use self::header::{Sample, create_parser};
 use self::records::{RecordReader, RowParser};
 use self::source::{MAX_LINE_LENGTH, decode_text};
+use super::cell::NumberFormat;
 use super::columns::{ColumnSelection, Columns};
 use super::rows::Rows;
-use super::{DecimalMark, TableErrorKind, TableOptions};
+use super::{TableErrorKind, TableOptions};
 
 /// The number of bytes in which the header and the decimal mark are searched: enough for a title, a
 /// header and a row of the greatest length.
@@ -35,19 +36,18 @@ pub(super) fn read_rows<T: Clone + Default + Send>(
 
     let mut reader = RecordReader::new(create_parser(Cursor::new(prefix).chain(text), delimiter));
     let title_line_count = reader.skip_header(&sample, columns)?;
-    let decimal_marks = match options.decimal_mark {
-        None => sample.infer_feature_marks(columns, selection.schema),
-        stated_mark => vec![stated_mark; columns.features.len()],
+    let formats = match options.decimal_mark {
+        None => sample.infer_feature_formats(columns, selection.schema),
+        Some(mark) => vec![NumberFormat::new_known(mark); columns.features.len()],
     };
     let mut rows = Rows::new(header, columns, selection);
     for (index, column) in columns.iter_features(true) {
         if selection.schema.is_some() || sample.has_only_numbers(column) {
-            let marks = decimal_marks[index].map_or(DecimalMark::ALL.into(), |mark| vec![mark]);
-            rows.set_category_marks(index, marks);
+            rows.set_category_format(index, formats[index]);
         }
     }
     let cell_count = header.iter().rposition(|name| !name.is_empty()).map_or(0, |index| index + 1);
-    let parser = RowParser { header, cell_count, columns, delimiter, decimal_marks, selection };
+    let parser = RowParser { header, cell_count, columns, delimiter, formats, selection };
     parser.parse_rows(reader, &mut rows, convert_feature)?;
     rows.summary.title_line_count = title_line_count;
     Ok(rows)

@@ -7,7 +7,9 @@ use csv::ByteRecord;
 use rayon::prelude::*;
 
 use super::header::Sample;
-use crate::table::cell::{parse_feature, parse_plain_feature, trim_category, trim_cell};
+use crate::table::cell::{
+    NumberFormat, parse_feature, parse_plain_feature, trim_category, trim_cell,
+};
 use crate::table::columns::{ColumnSelection, Columns};
 use crate::table::error::{RowLocation, abbreviate_text};
 use crate::table::rows::Rows;
@@ -33,19 +35,20 @@ impl Record {
         }
     }
 
-    fn parse_feature(
-        &self,
-        index: usize,
-        decimal_mark: Option<DecimalMark>,
-    ) -> Result<f64, CellError> {
+    fn parse_feature(&self, index: usize, format: NumberFormat) -> Result<f64, CellError> {
         if self.cells[index].is_empty() {
             return Err(CellError::Missing);
-        } else if decimal_mark == Some(DecimalMark::Point)
+        } else if format.decimal_mark == Some(DecimalMark::Point)
+            && (format.is_fraction_known || !self.cells[index].contains(&b'.'))
             && let Some(value) = parse_plain_feature(&self.cells[index])
         {
             return Ok(value);
         }
-        parse_feature(&self.get_cell(index), decimal_mark)
+        let cell = self.get_cell(index);
+        if format.decimal_mark.is_some() && format.is_ambiguous(&cell) {
+            return Err(CellError::AmbiguousNumber);
+        }
+        parse_feature(&cell, format.decimal_mark)
     }
 
     fn is_empty_from(&self, first_index: usize) -> bool {
@@ -122,8 +125,8 @@ pub(super) struct RowParser<'a> {
     pub cell_count: usize,
     pub columns: &'a Columns,
     pub delimiter: u8,
-    /// The decimal mark of each feature, if it is known.
-    pub decimal_marks: Vec<Option<DecimalMark>>,
+    /// The format of each feature.
+    pub formats: Vec<NumberFormat>,
     pub selection: &'a ColumnSelection<'a>,
 }
 
@@ -192,7 +195,7 @@ impl RowParser<'_> {
         self.check_layout(record)?;
         let mut missing_cell_count = 0;
         for (index, column) in self.columns.iter_features(false) {
-            let value = match record.parse_feature(column, self.decimal_marks[index]) {
+            let value = match record.parse_feature(column, self.formats[index]) {
                 Err(CellError::Missing) if admits_missing_values => f64::NAN,
                 result => result.map_err(|cause| self.describe_cell(record, column, cause))?,
             };
@@ -242,7 +245,7 @@ impl RowParser<'_> {
     fn resembles_data_row(&self, record: &Record) -> bool {
         let Columns { label, features, .. } = self.columns;
         let is_text = |&(_, column): &(_, usize)| {
-            record.parse_feature(column, None) == Err(CellError::NotANumber)
+            parse_feature(&record.get_cell(column), None) == Err(CellError::NotANumber)
         };
         record.cells.len() >= self.cell_count
             && (self.selection.options.positive_label.is_some()

@@ -2,6 +2,7 @@
 
 use std::borrow::Cow;
 
+use half::f16;
 use num_bigint::BigInt;
 use parquet::basic::{Compression, ConvertedType, LogicalType};
 use parquet::column::reader::{ColumnReader, ColumnReaderImpl, get_column_reader};
@@ -13,6 +14,7 @@ use zkpot_model::{ColumnEncoding, FeatureColumn};
 
 use super::pages::NonEmptyPages;
 use crate::categories::format_numeral;
+use crate::float16::to_shortest_decimal;
 use crate::table::cell::{check_feature, parse_feature, trim_cell};
 use crate::table::{CellError, DecimalMark, TableErrorKind};
 
@@ -23,6 +25,7 @@ const MAX_DECIMAL_LENGTH: usize = 128;
 pub(super) enum Cell {
     Number(f64),
     Float32(f32),
+    Float16(f16),
     /// A numeral, which is exact as a category.
     Decimal(String),
     /// An integer is exact as a category.
@@ -34,6 +37,13 @@ pub(super) enum Cell {
 }
 
 impl Cell {
+    /// Replaces a float16 by its value if `is_exact`, and otherwise by the decimal that CSV has for it.
+    pub fn widen_float16(&mut self, is_exact: bool) {
+        if let Self::Float16(value) = *self {
+            *self = Self::Number(if is_exact { value.into() } else { to_shortest_decimal(value) });
+        }
+    }
+
     /// Returns the value that the cell has in a CSV file. `column` is the schema's, if there is one.
     pub fn to_feature(
         &self,
@@ -45,6 +55,7 @@ impl Cell {
             Self::Float32(value) => {
                 check_feature((*value).into()).map(|_| widen_float(*value, column))
             }
+            Self::Float16(value) => check_feature(to_shortest_decimal(*value)),
             Self::Decimal(numeral) => parse_feature(numeral, Some(DecimalMark::Point)),
             Self::Integer(value) => Ok(*value as f64),
             Self::Boolean(value) => Ok(f64::from(*value)),
@@ -60,6 +71,7 @@ impl Cell {
             Self::Integer(value) => value.to_string().into(),
             Self::Boolean(value) => u8::from(*value).to_string().into(),
             Self::Float32(value) => value.to_string().into(),
+            Self::Float16(value) => to_shortest_decimal(*value).to_string().into(),
             Self::Decimal(numeral) => format_numeral(numeral).map_or(numeral.into(), Cow::Owned),
             Self::Text(text) => trim_cell(text).into(),
             Self::Binary => char::REPLACEMENT_CHARACTER.to_string().into(),
@@ -147,9 +159,7 @@ impl Annotation {
 
     fn convert_bytes(self, bytes: &[u8]) -> Cell {
         match (self, bytes) {
-            (Self::Float16, &[low, high]) => {
-                Cell::Number(half::f16::from_le_bytes([low, high]).into())
-            }
+            (Self::Float16, &[low, high]) => Cell::Float16(f16::from_le_bytes([low, high])),
             (Self::Decimal { scale }, _) if bytes.len() <= MAX_DECIMAL_LENGTH => {
                 format_decimal(&BigInt::from_signed_bytes_be(bytes), scale.into())
             }

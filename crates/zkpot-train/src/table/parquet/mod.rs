@@ -16,10 +16,12 @@ use serde_json::Value;
 use zkpot_model::FeatureSchema;
 
 use self::column::{Cell, CellReader};
+use super::cell::NumberFormat;
 use super::columns::{ColumnSelection, Columns};
 use super::error::{RowLocation, abbreviate_text};
 use super::rows::Rows;
-use super::{CellError, TableErrorKind, TableOptions};
+use super::{CellError, DecimalMark, TableErrorKind, TableOptions};
+use crate::float16;
 
 /// The magic number and the first byte of a Thrift struct, which no CSV header has.
 pub(super) const FILE_PREFIX: &[u8] = b"PAR1\x15";
@@ -46,13 +48,13 @@ pub(super) fn read_rows<T: Clone + Default>(
         let columns = Columns::select_columns(&header, &list_unnamed_indexes(&file), selection)?;
         let (_, rows) = table.get_or_insert_with(|| {
             let mut rows = Rows::new(&header, &columns, selection);
-            // A text such as `1 234` gets the name that it has in the data frame's CSV file.
             for (index, _) in columns.iter_features(true) {
-                rows.set_typed_categories(index);
+                rows.set_category_format(index, NumberFormat::new_known(DecimalMark::Point));
             }
             (header.clone(), rows)
         });
         let mut converter = RowConverter {
+            exact_float16_flags: vec![None; columns.features.len()],
             header,
             columns,
             schema: selection.schema,
@@ -157,6 +159,8 @@ struct RowConverter<'a, T, F> {
     admits_missing_values: bool,
     convert_feature: F,
     rows: &'a mut Rows<T>,
+    /// [`float16::has_exact_values`] of each feature, once it is needed.
+    exact_float16_flags: Vec<Option<bool>>,
     /// The number of this file's rows that have been appended.
     row_count: usize,
 }
@@ -196,7 +200,24 @@ impl<T: Clone + Default, F: Fn(usize, f64) -> T> RowConverter<'_, T, F> {
         for (index, reader) in feature_readers.iter_mut().enumerate() {
             let is_categorical = self.columns.categorical_flags[index];
             let column = self.schema.map(|schema| &schema.get_columns()[index]);
-            for (row_index, cell) in reader.read_cells(batch_row_count)?.iter().enumerate() {
+            let mut cells = reader.read_cells(batch_row_count)?;
+            if cells.iter().any(|cell| matches!(cell, Cell::Float16(_))) {
+                let is_exact = *self.exact_float16_flags[index]
+                    .get_or_insert_with(|| column.is_some_and(float16::has_exact_values));
+                cells.iter_mut().for_each(|cell| cell.widen_float16(is_exact));
+            }
+            if is_categorical && cells.iter().any(|cell| matches!(cell, Cell::Text(_))) {
+                // A text such as `1 234` gets the name that it has in the data frame's CSV file.
+                let default_format = NumberFormat {
+                    decimal_mark: Some(DecimalMark::Point),
+                    is_grouping_known: false,
+                    is_fraction_known: column.is_none(),
+                };
+                let format =
+                    self.options.decimal_mark.map_or(default_format, NumberFormat::new_known);
+                self.rows.set_category_format(index, format);
+            }
+            for (row_index, cell) in cells.iter().enumerate() {
                 let value = match is_categorical {
                     true if matches!(cell, Cell::Binary) => Err(CellError::Binary),
                     true => self.rows.index_category(index, &cell.to_category()),

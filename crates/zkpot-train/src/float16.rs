@@ -1,0 +1,56 @@
+//! The two readings of a float16: its exact value, and the shortest decimal, which CSV has for it.
+
+use std::sync::LazyLock;
+
+use half::f16;
+use zkpot_model::FeatureColumn;
+
+use crate::schema_fitting::list_observed_values;
+
+/// A float16 needs at most this many significant digits.
+const MAX_DIGIT_COUNT: i32 = 5;
+
+/// The shortest decimal of each finite float16 without a sign, by its bits.
+static DECIMALS: LazyLock<Vec<f64>> = LazyLock::new(|| {
+    (0..=f16::MAX.to_bits()).map(|bits| find_shortest_decimal(f16::from_bits(bits))).collect()
+});
+
+/// Of two decimals of one length, it takes the nearer, and then the even one, as NumPy does.
+fn find_shortest_decimal(value: f16) -> f64 {
+    let exact = f64::from(value);
+    if exact == 0.0 {
+        return exact;
+    }
+    let leading_exponent = exact.log10().floor() as i32;
+    let mut decimals = (0..MAX_DIGIT_COUNT).flat_map(|index| {
+        let exponent = leading_exponent - index;
+        let scale = 10f64.powi(exponent.abs());
+        let scaled = if exponent < 0 { exact * scale } else { exact / scale };
+        let nearest = scaled.round_ties_even();
+        // The interval that rounds to a power of 2 reaches further up than down.
+        [nearest, nearest + 1.0]
+            .map(|digits| if exponent < 0 { digits / scale } else { digits * scale })
+    });
+    decimals.find(|&decimal| f16::from_f64(decimal) == value).unwrap_or(exact)
+}
+
+/// Returns the shortest decimal that rounds to `value`.
+pub(crate) fn to_shortest_decimal(value: f16) -> f64 {
+    let decimal = DECIMALS.get(usize::from(value.to_bits() & 0x7fff));
+    decimal.map_or(value.into(), |decimal| decimal.copysign(value.into()))
+}
+
+/// Returns whether `number` is, as a float32, the exact value of a float16, and whether it is the
+/// shortest decimal of one.
+pub(crate) fn classify_number(number: f64) -> (bool, bool) {
+    let value = f16::from_f64(number);
+    (f32::from(value) == number as f32, to_shortest_decimal(value) as f32 == number as f32)
+}
+
+/// Returns whether `column` publishes more exact float16 values than shortest decimals. Release 0.3
+/// read Parquet in that way, and the column's codes are for those values.
+pub(crate) fn has_exact_values(column: &FeatureColumn) -> bool {
+    let classes = list_observed_values(column).into_iter().map(classify_number);
+    classes.map(|(is_exact, is_decimal)| i32::from(is_exact) - i32::from(is_decimal)).sum::<i32>()
+        > 0
+}
