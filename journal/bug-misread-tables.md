@@ -47,7 +47,9 @@ A generated comparison wrote seven sets of numbers in four styles, with both mar
 
 | Files | Count | Another benchmark: before, now | Refused: before, now |
 | --- | --- | --- | --- |
-TABLE
+| One mark, inferred | 1,120 | 50, 4 | 126, 202 |
+| One mark, stated | 1,120 | 50, 0 | 0, 0 |
+| A column with the other mark | 672 | 182, 56 | 250, 364 |
 
 What remains needs a column that is valid with the file's own mark and means the other, such as `1.085` for 1085 in a file with decimal points, and no schema that contradicts it. Such a file equals a clean one.
 

@@ -76,6 +76,10 @@ interval, and sums each tree's least and greatest leaf. A network uses interval 
 A forest is instead refused if the limit is exceeded in the worst plausible case: values have the schema's resolution, and a known value is alone in its code unless the estimate gives other values
 half of the code's rows. With a quarter instead of half, 13 of 20 right XGBoost imports on runs of identifiers were refused, instead of 1.
 
-RESULTS
+On 192 new imports of XGBoost and LightGBM, over eight distributions that put many values into few codes, the actual count never exceeded the bound. All 11 imports above the limit were refused.
+On the card data, the bound of five forests was 0 to 3 of about 74 flagged rows.
+
+**Cost.** Of the 181 imports within the limit, 15 more than before need `--validation`, and one of those had no changed row. Importing a card-data forest on a fetched benchmark took 8 to 15 s of processor time
+instead of 7 to 11, in one run of each. An accepted import can still exceed the limit if a value that the forest does not show shares a code with one that it does; the bound then includes those rows.
 
 **Tests.** `test_import_is_refused_if_one_value_of_a_code_can_exceed_the_limit` and `test_changed_row_count_of_a_fetched_benchmark_is_an_upper_bound`.
