@@ -210,6 +210,8 @@ impl Peers {
         let peer = self.get_or_insert(key, now);
         if peer.last_heard_at.replace(now).is_none() {
             peer.is_heartbeat_due = true;
+            // Rule F2: only a heartbeat from after the silence shows that the peer hears this validator.
+            peer.heartbeat.iter_mut().for_each(|(last, _)| last.is_receiving = false);
             peer.update_suspicion(now);
         }
     }

@@ -154,6 +154,17 @@ fn the_minority_side_refuses_and_nothing_of_it_is_recorded() {
 }
 
 #[test]
+fn an_isolated_validator_still_refuses_when_only_its_inbound_links_return() {
+    let mut cluster = Cluster::start(4);
+    cluster.partition([0]);
+    cluster.run_for(seconds(5));
+    cluster.drop_messages(|from, _, _| from == 0);
+    cluster.run_for(seconds(1));
+    let no_quorum = Response::Refused(Refusal::NoQuorum { expected: 3, actual: 1 });
+    assert_eq!(cluster.request_vote(0, &cluster.sign_submission(0, 1)), no_quorum);
+}
+
+#[test]
 fn an_even_split_gives_a_receipt_before_it_is_detected_and_no_quorum_afterwards() {
     let mut cluster = Cluster::start(31);
     cluster.partition(0..15);

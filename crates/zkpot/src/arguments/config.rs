@@ -40,6 +40,10 @@ impl ConfigArgument {
             Err(SessionError::Read(error)) => {
                 eprintln!("warning: the known configuration may be outdated: {error}");
             }
+            // The client has learned them, and a command that must write fails at its own file.
+            Err(SessionError::File(error)) => {
+                eprintln!("warning: cannot store the configuration changes: {error}");
+            }
             result => result?,
         }
         Ok(session)

@@ -74,6 +74,7 @@ impl RestoreArguments {
         })?;
         let genesis =
             restore_genesis(&state, used_digests, self.start_time, self.change.as_deref())?;
+        genesis.check_rules_supported()?;
         genesis.write_file(&self.output, IfExists::Fail)?;
         let is_carried = |digest| {
             state

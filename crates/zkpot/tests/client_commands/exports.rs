@@ -5,7 +5,7 @@ use std::process::Command;
 
 use serde_json::Value;
 
-use crate::cluster::PROGRAM;
+use crate::cluster::{AUDITOR, Cluster, PROGRAM, Workspace};
 use crate::stored_formats::{assert_contains, extract_archive};
 
 const OPTIONS: &str = "--config auditor.toml --export export";
@@ -66,4 +66,18 @@ fn check_damaged_export(archive_name: &str, directory: &str) {
         }
         fs::write(&path, content).unwrap();
     }
+}
+
+#[test]
+fn a_restore_from_an_export_refuses_a_rules_version_that_this_release_lacks() {
+    let cluster = Cluster::start_with(Workspace::with_generated_data(), 1, |_| {});
+    cluster.read_record(1);
+    cluster.run_command(format!("ledger export {AUDITOR} --last-round 1 --output export")).unwrap();
+    cluster.write_text("edits.toml", "[[edits]]\nset_rules_version = 1000");
+    let failure = cluster.get_failure(format!(
+        "genesis restore {AUDITOR} --export export --change edits.toml --output refused \
+         --start-time 2099-01-01T00:00:00Z"
+    ));
+    assert!(failure.contains("has rules version 1000"), "{failure}");
+    assert!(!cluster.get_path("refused").exists());
 }

@@ -160,3 +160,13 @@ fn fails_and_the_survivor_alerts_after_a_fork_that_drops_a_new_bank() {
         result.is_err_and(|report| report["conflicting_round"].is_u64())
     });
 }
+
+#[test]
+fn reports_although_a_configuration_change_cannot_be_stored() {
+    let cluster = Cluster::start_with(Workspace::with_generated_data(), 1, |_| {});
+    approve_change(&cluster, "change", "[[edits]]\nset_max_verification_cost = 1000", 1);
+    cluster.run_command("change submit change --config operator-0/operator.toml --wait").unwrap();
+    fs::create_dir_all(cluster.get_path("auditor/state/configurations.zkt")).unwrap();
+    let (Ok(report) | Err(report)) = cluster.run_command(format!("status {AUDITOR}"));
+    assert_eq!(report["quorum_size"], 1, "{report}");
+}
