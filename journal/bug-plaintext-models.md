@@ -23,3 +23,13 @@ so an unneeded passphrase file now counts only for a Python model that has no fi
 
 **`model evaluate`.** A later model-run test found that `model evaluate --config` left the stored copies plain, because it opened the session before the model had needed the passphrase.
 It now reads the model first. The test is `model_evaluate_encrypts_the_stored_copies_once_it_has_needed_the_passphrase`.
+
+## A decrypted identity
+
+**Found by** an independent, model-run test of the bank's clients.
+
+**Symptom.** After `zkpot decrypt` on `identity.age`, and a later `encrypt` of only the key and the model, all copies opened without a passphrase.
+
+**Cause.** Only a missing identity got the passphrase.
+
+**Fix.** A plain identity is encrypted whenever a passphrase is in use. The test is `a_directory_encrypts_a_decrypted_identity_once_there_is_a_passphrase_again`.

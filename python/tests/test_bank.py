@@ -12,7 +12,7 @@ from pathlib import Path
 
 import pytest
 from conftest import COMMAND, create_model, generate_rows, run_command, run_devnet, run_process
-from zkpot import Bank, Model, WaitTimeoutError
+from zkpot import Bank, InputError, Model, WaitTimeoutError
 
 EXAMPLE = Path(__file__).parents[2] / "examples" / "model_to_receipt.py"
 
@@ -51,6 +51,11 @@ def test_unsent_copy_does_not_replace_the_seed_of_a_loaded_model(devnet, benchma
     Bank(config).register(Model.load(path))
     (stored,) = config.parent.glob("state/models/[!u]*.zkm")
     assert stored.read_bytes() == path.read_bytes()
+
+
+def test_negative_retry_seconds_is_an_input_error():
+    with pytest.raises(InputError, match="retry_seconds is -1"):
+        Bank("bank.toml", retry_seconds=-1)
 
 
 def test_timeout_covers_the_lock_of_another_process(devnet, benchmark):

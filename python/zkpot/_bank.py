@@ -89,6 +89,8 @@ class Bank:
         `passphrase` decrypts the key, and encrypts the copies of models in the state directory.
         `retry_seconds` is how long a transient refusal is retried.
         """
+        if not 0 <= retry_seconds < 2**32:
+            raise InputError(f"retry_seconds is {retry_seconds}, expected 0 to {2**32 - 1}")
         # A core dump would contain the secret key.
         resource.setrlimit(resource.RLIMIT_CORE, (0, resource.getrlimit(resource.RLIMIT_CORE)[1]))
         self._native = _native.Bank(config, passphrase, retry_seconds)

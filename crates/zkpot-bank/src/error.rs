@@ -41,6 +41,11 @@ pub enum BankError {
          state directory or by someone else who had the key; registering again"
     )]
     ReplacedRegistration(Round),
+    #[error(
+        "the record of round {0} lacks this bank's saved registration, as it can after a restore of \
+         the validators; registering again"
+    )]
+    LostRegistration(Round),
     #[error("the bank had registered no model by cut-off round {0}")]
     Unregistered(Round),
     #[error(

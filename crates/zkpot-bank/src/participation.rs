@@ -9,7 +9,7 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use zkpot_api::ErrorCode;
-use zkpot_client::{ReadError, TransactionKind, get_time_ms};
+use zkpot_client::{ReadError, SessionError, TransactionKind, get_time_ms};
 use zkpot_files::{Access, IfExists, lock_path, write_atomically};
 use zkpot_ledger::{Header, Round, RoundBenchmark, Transaction};
 use zkpot_model::PrivateModel;
@@ -22,6 +22,8 @@ use crate::{Bank, BankError, OutcomeName, ProgressEvent, SendOptions, SendReport
 
 /// Locked while a process chooses the seed of a model, and stores its copy for the others.
 const SEED_LOCK_NAME: &str = "seeds";
+/// How long a wait for a holdout pauses after a failed read.
+const OUTAGE_RETRY_DELAY: Duration = Duration::from_secs(1);
 
 /// What to do in a round, once the facts have been read.
 pub(crate) struct Plan {
@@ -93,14 +95,27 @@ impl Bank {
     ) -> Result<SendReport, BankError> {
         let (model, mut is_first_step) = (model_file.get_private_model(), true);
         let (mut refused_cutoff_round, mut has_registered) = (None, false);
+        let mut has_waited = false;
         self.wait_for_deadline(0).await?;
         loop {
             let (round, outage) = (self.session.get_next_round(), outage.take());
             let plan = self.plan_round(Goal::SubmitModel, round, model, refused_cutoff_round);
-            // A short outage must not end a wait of many rounds.
+            // An outage must not end a wait of many rounds.
             let plan = match std::mem::take(&mut is_first_step) {
                 true => options.limit_read(round, plan).await?,
-                false => plan.await?,
+                false => match plan.await {
+                    Err(BankError::Session(SessionError::Read(
+                        ReadError::Absent { .. }
+                        | ReadError::Failed { .. }
+                        | ReadError::Unconfirmed { .. }
+                        | ReadError::NoQuorum { .. },
+                    ))) if has_waited => {
+                        tokio::time::sleep(OUTAGE_RETRY_DELAY).await;
+                        self.try_synchronize().await?;
+                        continue;
+                    }
+                    result => result?,
+                },
             };
             match plan.step {
                 NextStep::Register => {
@@ -140,6 +155,7 @@ impl Bank {
                 _ => {
                     (self.report_progress)(ProgressEvent::AwaitingHoldout { round });
                     self.wait_for_deadline(round).await?;
+                    has_waited = true;
                 }
             }
         }

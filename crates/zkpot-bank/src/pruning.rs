@@ -16,9 +16,7 @@ use zkpot_files::{FileError, attach_path, lock_path};
 use zkpot_ledger::{ACTIVATION_DELAY, RecordHeader, Round};
 
 use crate::bank::MODEL_DIRECTORY;
-use crate::registration::{
-    ARCHIVE_SUFFIX, UNSENT_PREFIX, format_model_name, format_schema_model_name,
-};
+use crate::registration::{ARCHIVE_SUFFIX, UNSENT_PREFIX, format_model_name};
 use crate::{Bank, BankError, OutcomeName, SendReport};
 
 /// The rounds for which a submission's file is kept after its round.
@@ -29,9 +27,9 @@ const PRUNE_TIMEOUT: Duration = Duration::from_secs(2);
 /// The modification times of models' copies, by file name.
 type Copies = BTreeMap<String, SystemTime>;
 
-/// The names of copies, by what this directory has sent on this chain.
+/// The names of copies, by what this bank has sent from this directory on this chain.
 struct ModelUsage {
-    /// They are in no transaction. Another chain may share the directory.
+    /// They are in no transaction. Another chain or bank may share the directory.
     foreign: BTreeSet<String>,
     /// They were only submitted to public benchmarks.
     unregistered: BTreeSet<String>,
@@ -144,7 +142,7 @@ impl Bank {
 
         let (mut names, mut commitments) = (BTreeSet::new(), Vec::new());
         for round in BTreeSet::from_iter(deciding_rounds) {
-            names.insert(format_schema_model_name(configuration.get_schema_digest(round)));
+            names.extend(self.format_schema_model_names(configuration.get_schema_digest(round)));
             commitments.extend(self.find_registration(round).await?.map(|(_, saved)| saved));
         }
         for kind in [TransactionKind::Registration, TransactionKind::Submission] {
@@ -164,7 +162,9 @@ impl Bank {
         let configuration = self.get_client().get_chain().get_newest().clone();
         let schemas = configuration.schema_changes.iter().map(|change| change.schema_digest);
         for schema_digest in schemas.chain([configuration.schema_digest]) {
-            names.remove(&format_schema_model_name(schema_digest));
+            for name in self.format_schema_model_names(schema_digest) {
+                names.remove(&name);
+            }
         }
         for kind in [TransactionKind::Registration, TransactionKind::Submission] {
             for round in send_log.list_rounds(kind)?.into_iter().rev() {

@@ -25,12 +25,15 @@ pub(crate) fn format_model_name(commitment: Commitment) -> String {
     format!("{commitment}.zkm")
 }
 
-/// Returns the name of the copy of the agent's last model for a feature schema.
-pub(crate) fn format_schema_model_name(schema_digest: Digest) -> String {
-    format!("schema-{schema_digest}.zkm")
-}
-
 impl Bank {
+    /// Returns the name of the copy of this bank's agent's last model for a feature schema, and the name
+    /// that earlier releases gave it. They are equal while the bank's id is unknown.
+    pub(crate) fn format_schema_model_names(&self, schema_digest: Digest) -> [String; 2] {
+        let suffix = self.session.find_own_bank_id().map(|id| format!("-bank-{id}"));
+        [suffix.unwrap_or_default(), String::new()]
+            .map(|suffix| format!("schema-{schema_digest}{suffix}.zkm"))
+    }
+
     /// Stores a copy of the model, which a later round needs even if the file has been replaced by
     /// then, and registers its commitment.
     pub async fn register_model(
@@ -234,8 +237,13 @@ impl Bank {
         let (open_round, rounds) =
             (self.session.get_next_round(), self.session.get_send_log().list_rounds(kind)?);
         let mut commitments = self.list_commitments(kind, open_round + 1)?;
-        if let Some(round) = rounds.into_iter().rfind(|round| *round <= open_round) {
+        let later_count = commitments.len();
+        // A round may have only the transactions of another bank or chain.
+        for round in rounds.into_iter().rev().filter(|round| *round <= open_round) {
             commitments.extend(self.list_commitments(kind, round)?);
+            if commitments.len() > later_count {
+                break;
+            }
         }
         Ok(commitments)
     }

@@ -111,3 +111,37 @@ async fn keeps_a_copy_of_the_model_that_a_new_one_replaces() {
         assert!(paths.iter().any(|path| std::fs::read(path).unwrap() == expected), "{paths:?}");
     }
 }
+
+#[tokio::test]
+async fn registers_again_if_the_record_lacks_its_saved_registration() {
+    let model = SyntheticPopulation::new(1, 4).unwrap().train_bank_model(0, &[], 0).unwrap();
+    let cluster = MockCluster::start_with(1, |consortium| {
+        let settings = &mut consortium.settings;
+        settings.timing.round_duration_ms = 2_000;
+        settings.schema_digest = model.get_private_model().schema_digest.into();
+        let curator = settings.validators[0].operator_key;
+        let evaluation = Evaluation::Holdout { cutoff_round: 997, curator };
+        settings.schedule.push(ScheduledBenchmark {
+            first_round: 999,
+            digest: [7; 32].into(),
+            evaluation,
+        });
+    })
+    .await;
+    // The validators give receipts, and their records stay empty.
+    (0..100).for_each(|_| cluster.lock_ledger().append_round(&[]));
+    let directory = tempfile::tempdir().unwrap();
+    cluster.open_session(&directory);
+    let model_path = directory.path().join("model");
+    model.write_file(&model_path, IfExists::Fail).unwrap();
+
+    let agent = Agent::new(Bank::open(&directory.path().join("bank.toml")).unwrap(), &model_path);
+    let (mut saved_count, mut has_cause) = (0, false);
+    let run = agent.unwrap().run_rounds(Round::MAX, |event| {
+        has_cause |= event.to_string().contains("lacks this bank's saved registration");
+        saved_count +=
+            u32::from(matches!(event, Event::Registration(r) if r.outcome == OutcomeName::Saved));
+        if saved_count == 2 { Err(has_cause) } else { Ok(()) }
+    });
+    assert_eq!(tokio::time::timeout(Duration::from_secs(60), run).await, Ok(Err(true)));
+}

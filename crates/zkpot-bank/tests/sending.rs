@@ -11,8 +11,9 @@ use std::time::{Duration, UNIX_EPOCH};
 
 use tempfile::TempDir;
 use zkpot_api::ErrorCode;
-use zkpot_bank::{Bank, OutcomeName, SendOptions, SendReport};
-use zkpot_client::get_time_ms;
+use zkpot_bank::{Bank, OutcomeName, ProgressEvent, SendOptions, SendReport};
+use zkpot_client::{TransactionKind, get_time_ms};
+use zkpot_files::{FileFormat, IfExists};
 use zkpot_ledger::{
     Body, Evaluation, Registration, Round, ScheduledBenchmark, Settings, Transaction,
 };
@@ -236,4 +237,56 @@ async fn pruning_removes_a_copy_that_was_never_sent() {
         bank.try_prune_state(&report).await;
     }
     assert!(!path.exists());
+}
+
+#[tokio::test]
+async fn a_bank_ignores_the_transactions_of_another_one_in_its_state_directory() {
+    let fixture = Fixture::new(1).await;
+    let (bank, options) = (fixture.open_bank(), SendOptions::default());
+    let key_path = fixture.directory.path().join("key");
+    fixture.cluster.get_consortium().bank_keys[1].write_file(&key_path, IfExists::Replace).unwrap();
+    let (banks, mut headers) = ([bank, fixture.open_bank()], Vec::new());
+    for (bank, model) in banks.iter().zip(&fixture.models) {
+        headers.push(bank.register_model(model, &options).await.unwrap().header);
+    }
+    for (bank, expected) in banks.iter().zip(headers) {
+        let actual =
+            bank.get_session().get_send_log().list_headers(TransactionKind::Registration, 1);
+        assert_eq!(actual.unwrap(), [expected]);
+    }
+}
+
+#[tokio::test]
+async fn an_outage_does_not_end_the_wait_for_a_holdout() {
+    let fixture = Fixture::with_settings(1, |settings| {
+        settings.timing.round_duration_ms = 1_000;
+        settings.timing.start_time_ms -= 3_000;
+        let (digest, curator) = (settings.schedule[0].digest, settings.validators[0].operator_key);
+        for (first_round, cutoff_round, digest) in [(3, 1, digest), (999, 997, [9; 32].into())] {
+            let evaluation = Evaluation::Holdout { cutoff_round, curator };
+            settings.schedule.push(ScheduledBenchmark { first_round, digest, evaluation });
+        }
+        settings.schedule[0].digest = [1; 32].into();
+    })
+    .await;
+    (0..200).for_each(|_| fixture.cluster.lock_ledger().append_round(&[]));
+    let (sender, mut waits) = tokio::sync::mpsc::unbounded_channel();
+    let bank = fixture.open_bank().with_progress(move |event| {
+        if let ProgressEvent::AwaitingHoldout { round } = event {
+            sender.send(round).unwrap();
+        }
+    });
+    let interrupt_service = async {
+        waits.recv().await;
+        fixture.cluster.set_behaviours(&[Behaviour::Failing; 7]);
+        tokio::time::sleep(Duration::from_secs(4)).await;
+        fixture.cluster.set_behaviours(&[]);
+        let open_round = bank.get_client().get_open_round();
+        while waits.recv().await <= Some(open_round) {}
+    };
+    let options = SendOptions::default();
+    tokio::select! {
+        result = bank.register_and_submit(&fixture.models[0], &options) => panic!("{result:?}"),
+        () = interrupt_service => {}
+    }
 }

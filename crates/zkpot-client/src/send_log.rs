@@ -239,8 +239,22 @@ impl<'a> SendLog<'a> {
         Ok(rounds)
     }
 
-    /// Returns this chain's stored transactions of `kind` in `round`. A damaged file is left out,
-    /// so that it cannot keep a bank from proving again.
+    /// Returns whether `header` belongs to another bank that shares the state directory.
+    fn is_from_other_bank(&self, header: &Header) -> bool {
+        let (session, sender) = (self.session, &header.sender);
+        let find_sender_id = || {
+            let configuration = session.get_client().get_configuration(header.round);
+            configuration.find_bank_id(sender).or_else(|| session.find_bank_id(sender))
+        };
+        header.body.get_kind() != BodyKind::Governance
+            && session.get_key().is_ok_and(|key| key.get_public_key() != *sender)
+            && session
+                .find_own_bank_id()
+                .is_some_and(|own_id| find_sender_id().is_some_and(|id| id != own_id))
+    }
+
+    /// Returns this chain's stored transactions of `kind` in `round`, except those of other banks. A
+    /// damaged file is left out, so that it cannot keep a bank from proving again.
     pub fn list_transactions(
         &self,
         kind: TransactionKind,
@@ -252,6 +266,7 @@ impl<'a> SendLog<'a> {
             .filter(|path| path.extension().is_some_and(|name| name == TRANSACTION_EXTENSION))
             .filter_map(|path| Transaction::read_file(path).ok())
             .filter(|transaction| transaction.get_header().chain_id == chain_id)
+            .filter(|transaction| !self.is_from_other_bank(transaction.get_header()))
             .collect())
     }
 
@@ -269,6 +284,7 @@ impl<'a> SendLog<'a> {
                 && headers.iter().all(|header| self.get_receipt_path(header) != path)
                 && let Ok(StoredReceipt(proof)) = StoredReceipt::read_file(&path)
                 && let Ok(header) = verify_admission(&self.session.get_client().get_chain(), &proof)
+                && !self.is_from_other_bank(header)
             {
                 headers.push(header.clone());
             }

@@ -16,8 +16,8 @@ use std::sync::{Arc, Mutex, MutexGuard};
 
 use zkpot_files::{Access, FileError, FileFormat, IfExists, select_owned_path};
 use zkpot_ledger::{
-    BenchmarkDigest, ChainError, Configuration, ConfigurationChain, ConfigurationHistory, Ed25519,
-    PublicKey, Round, Signer,
+    BankId, BenchmarkDigest, ChainError, Configuration, ConfigurationChain, ConfigurationHistory,
+    Ed25519, PublicKey, Round, Signer,
 };
 use zkpot_model::Benchmark;
 use zkpot_secrets::{KeyError, KeyLocation, Keyring, MemberKey, TokenError};
@@ -162,6 +162,19 @@ impl Session {
     /// Returns the participant's key.
     pub fn get_key(&self) -> Result<&MemberKey, SessionError> {
         self.key.as_ref().ok_or(SessionError::NoKey)
+    }
+
+    /// Returns the id of the bank that has, or has had, `key` in a known configuration.
+    pub fn find_bank_id(&self, key: &PublicKey) -> Option<BankId> {
+        let chain = self.client.get_chain();
+        let find_earlier =
+            || chain.iterate_configurations().find_map(|known| known.find_bank_id(key));
+        chain.get_newest().find_bank_id(key).or_else(find_earlier)
+    }
+
+    /// Returns the id of the bank that has, or has had, the participant's key.
+    pub fn find_own_bank_id(&self) -> Option<BankId> {
+        self.find_bank_id(&self.key.as_ref()?.get_public_key())
     }
 
     /// Returns the keyring, which decrypts the participant's files.

@@ -43,6 +43,7 @@ impl SecretDirectory {
     /// Runs any key derivation that later calls need. Once the keyring has a passphrase, it
     /// creates the identity and encrypts the existing files of type `T`.
     pub fn unlock<T: FileFormat>(&self) -> Result<(), FileError> {
+        self.protect_identity()?;
         if self.identity.get().is_none()
             && let Some(identity) = self.load_identity()?
         {
@@ -54,6 +55,7 @@ impl SecretDirectory {
 
     /// Like [`Self::unlock`], but only if a passphrase has been needed and a file is still plain.
     pub fn protect_files<T: FileFormat>(&self) -> Result<(), FileError> {
+        self.protect_identity()?;
         if self.keyring.has_passphrase()
             && list_directory(&self.path)?.iter().any(|path| has_magic(path, T::MAGIC))
         {
@@ -92,18 +94,36 @@ impl SecretDirectory {
         }
     }
 
+    /// Returns the passphrase for the identity, if one is in use.
+    fn select_passphrase(&self) -> Result<Option<Passphrase>, FileError> {
+        Ok(match self.owner_passphrase.clone() {
+            // A passphrase file that nothing has needed may be another key's, which other
+            // processes that share this directory lack.
+            None if self.keyring.has_passphrase() => {
+                self.keyring.read_passphrase_file()?.or(self.keyring.get_last_passphrase())
+            }
+            passphrase => passphrase,
+        })
+    }
+
+    /// Encrypts the identity again, if `zkpot decrypt` has left it plain and a passphrase is in use.
+    fn protect_identity(&self) -> Result<(), FileError> {
+        let path = self.path.join(Self::IDENTITY_FILE);
+        let magic = *Self::IDENTITY_PREFIX.first_chunk().expect("the prefix has 16 bytes");
+        if self.keyring.has_passphrase()
+            && has_magic(&path, magic)
+            && let Some(passphrase) = self.select_passphrase()?
+        {
+            let text = read_identity(&self.keyring, path.clone())?.to_string();
+            passphrase.write_bytes(text.expose_secret().as_bytes(), &path, IfExists::Replace)?;
+        }
+        Ok(())
+    }
+
     fn load_identity(&self) -> Result<Option<Identity>, FileError> {
         let path = self.path.join(Self::IDENTITY_FILE);
         if !attach_path(&path, || Ok(fs::exists(&path)?))? {
-            let passphrase = match self.owner_passphrase.clone() {
-                // A passphrase file that nothing has needed may be another key's, which other
-                // processes that share this directory lack.
-                None if self.keyring.has_passphrase() => {
-                    self.keyring.read_passphrase_file()?.or(self.keyring.get_last_passphrase())
-                }
-                passphrase => passphrase,
-            };
-            let Some(passphrase) = passphrase else { return Ok(None) };
+            let Some(passphrase) = self.select_passphrase()? else { return Ok(None) };
             self.create_directory()?;
             #[allow(
                 deprecated,

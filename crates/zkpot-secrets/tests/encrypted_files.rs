@@ -84,3 +84,17 @@ fn a_directory_encrypts_its_plain_files_once_there_is_a_passphrase() {
     assert!(locked.write_file("third", &key).unwrap_err().to_string().contains("identity.age"));
     assert!(!path.join("third").exists());
 }
+
+#[test]
+fn a_directory_encrypts_a_decrypted_identity_once_there_is_a_passphrase_again() {
+    let (root, keyring) = (tempfile::tempdir().unwrap(), create_keyring("correct"));
+    let open_directory = |keyring| SecretDirectory::new(root.path().to_owned(), keyring);
+    open_directory(keyring.clone()).write_file("first", &SecretKey::generate()).unwrap();
+    let identity_path = root.path().join(SecretDirectory::IDENTITY_FILE);
+    fs::write(&identity_path, &*keyring.read_bytes(&identity_path, 1024).unwrap()).unwrap();
+    open_directory(Keyring::default()).read_file::<SecretKey>("first").unwrap();
+
+    open_directory(keyring.clone()).protect_files::<SecretKey>().unwrap();
+    assert!(open_directory(Keyring::default()).read_file::<SecretKey>("first").is_err());
+    open_directory(keyring).read_file::<SecretKey>("first").unwrap();
+}

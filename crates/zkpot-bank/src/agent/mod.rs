@@ -18,7 +18,7 @@ use std::time::Duration;
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, sleep_until};
 use zkpot_client::{ReadError, SessionError, TransactionKind, get_time_ms};
-use zkpot_ledger::{BankId, ConfigurationHash, Round, ScheduledBenchmark, Signer, TransactionId};
+use zkpot_ledger::{BankId, ConfigurationHash, Round, ScheduledBenchmark, TransactionId};
 
 pub use self::event::{Event, Step};
 use self::missed_rounds::{BenchmarkLookup, MissedRounds, fetch_benchmarks};
@@ -96,7 +96,7 @@ impl Agent {
         let (model_file, session) = (Arc::new(read_model(&bank, model_path)?), &bank.session);
         session.get_keyring().disable_prompt();
         let unchecked_rounds = load_unchecked_rounds(session)?;
-        let (chain, bank_id) = (session.get_client().get_chain(), find_bank_id(&bank));
+        let (chain, bank_id) = (session.get_client().get_chain(), session.find_own_bank_id());
         Ok(Self {
             context: StepContext {
                 start_round: session.get_client().get_open_round(),
@@ -105,6 +105,8 @@ impl Agent {
                 schema_models: Arc::default(),
                 preparation_lock: Arc::default(),
                 refused_cutoff_round: None,
+                checked_registration_round: Arc::default(),
+                lost_registration_round: Arc::default(),
             },
             reloader: Reloader::new(model_path),
             configuration_hash: chain.get_newest().get_hash(),
@@ -374,7 +376,7 @@ impl Agent {
         let hash = self.context.bank.get_client().get_chain().get_newest().get_hash();
         if std::mem::replace(&mut self.configuration_hash, hash) != hash {
             self.input_version += 1;
-            self.bank_id = self.bank_id.or_else(|| find_bank_id(&self.context.bank));
+            self.bank_id = self.bank_id.or_else(|| self.context.bank.session.find_own_bank_id());
         }
 
         if is_complete && step == Step::Synchronize {
@@ -433,7 +435,7 @@ impl Agent {
             Ok(None) => {}
             Ok(Some(session)) => {
                 self.context.bank.session = Arc::new(session);
-                self.bank_id = find_bank_id(&self.context.bank).or(self.bank_id);
+                self.bank_id = self.context.bank.session.find_own_bank_id().or(self.bank_id);
                 self.open_round.completed_steps.remove(&Step::Synchronize);
                 self.input_version += 1;
             }
@@ -456,12 +458,4 @@ impl Agent {
 /// Returns whether more than f validators refuse the key. Fewer may be faulty or outdated.
 fn is_denial(error: &BankError) -> bool {
     matches!(error, BankError::Session(SessionError::Read(ReadError::Denied(_))))
-}
-
-/// Returns the id of the bank that has, or has had, the configured key.
-fn find_bank_id(bank: &Bank) -> Option<BankId> {
-    let (chain, key) =
-        (bank.get_client().get_chain(), bank.session.get_key().ok()?.get_public_key());
-    let newest = std::iter::once(Arc::clone(chain.get_newest()));
-    newest.chain(chain.iterate_configurations()).find_map(|known| known.find_bank_id(&key))
 }

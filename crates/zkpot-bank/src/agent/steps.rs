@@ -3,6 +3,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use tokio::sync::Mutex;
@@ -11,7 +12,7 @@ use zkpot_api::ErrorCode;
 use zkpot_client::{ReadError, SessionError, TransactionKind};
 use zkpot_files::list_directory;
 use zkpot_ledger::{
-    ACTIVATION_DELAY, BankId, Digest, Round, RoundBenchmark, Signer, TransactionId,
+    ACTIVATION_DELAY, BankId, Commitment, Digest, Round, RoundBenchmark, Signer, TransactionId,
 };
 use zkpot_model::{ModelShape, PrivateModel};
 use zkpot_train::ModelFile;
@@ -21,7 +22,7 @@ use crate::bank::MODEL_DIRECTORY;
 use crate::explanation::explain_result;
 use crate::next_step::{AdmittedModel, Goal, NextStep};
 use crate::participation::Plan;
-use crate::registration::{format_model_name, format_schema_model_name};
+use crate::registration::format_model_name;
 use crate::{Bank, BankError, SendOptions, SendReport, Status};
 
 /// While the ledger is stalled, the agent synchronizes at this interval.
@@ -63,6 +64,10 @@ pub(super) struct StepContext {
     pub start_round: Round,
     /// The greatest [`StepReport::refused_cutoff_round`] so far.
     pub refused_cutoff_round: Option<Round>,
+    /// The last round whose saved registrations this process has looked up in its record.
+    pub checked_registration_round: Arc<AtomicU64>,
+    /// The last such round whose record lacked one.
+    pub lost_registration_round: Arc<AtomicU64>,
 }
 
 impl StepContext {
@@ -137,7 +142,11 @@ impl StepContext {
         let saved = situation.registration.and_then(|registration| registration.saved);
         let is_replaced = saved.is_some_and(|(_, commitment)| commitment == situation.commitment);
         let cause = self.refused_cutoff_round.filter(|_| is_replaced).map(|cutoff_round| {
-            Event::from_error(round, Step::Register, &BankError::ReplacedRegistration(cutoff_round))
+            let error = match self.lost_registration_round.load(Ordering::Relaxed) == cutoff_round {
+                true => BankError::LostRegistration(cutoff_round),
+                false => BankError::ReplacedRegistration(cutoff_round),
+            };
+            Event::from_error(round, Step::Register, &error)
         });
         let report =
             self.bank.resend_or_register(&self.model_file, &SendOptions::default()).await?;
@@ -239,13 +248,41 @@ impl StepContext {
                 events.push(Event::from_error(round, Step::CheckInclusion, &error.into()));
             }
         }
+        // After a failure, the check of the next round tries again.
+        let refused_cutoff_round = self.find_lost_registration(round).await.ok().flatten();
         client.close_idle_connections();
         if !headers.is_empty()
             && let Err(error) = self.bank.prune_state(round).await
         {
             events.push(Event::from_error(round, Step::Prune, &error));
         }
-        Ok(StepReport::complete(events))
+        Ok(StepReport { refused_cutoff_round, ..StepReport::complete(events) })
+    }
+
+    /// Returns the last round up to `final_round` with a saved registration, if its record lacks that.
+    /// A restore of the validators can lose a receipt's transaction. Each round is looked up once.
+    async fn find_lost_registration(&self, final_round: Round) -> Result<Option<Round>, BankError> {
+        let (client, send_log) = (self.bank.get_client(), self.bank.session.get_send_log());
+        let first_round = (self.checked_registration_round.load(Ordering::Relaxed) + 1)
+            .max(client.get_chain().get_trusted().activation_round);
+        let rounds = send_log.list_rounds(TransactionKind::Registration)?.into_iter().rev();
+        for round in rounds.filter(|round| (first_round..=final_round).contains(round)) {
+            let (mut has_receipt, mut is_lost) = (false, false);
+            for header in send_log.list_headers(TransactionKind::Registration, round)? {
+                if send_log.has_receipt_file(&header)? {
+                    has_receipt = true;
+                    is_lost |= client.fetch_result(&header).await?.is_none();
+                }
+            }
+            if is_lost {
+                self.lost_registration_round.store(round, Ordering::Relaxed);
+            }
+            if has_receipt {
+                self.checked_registration_round.store(round, Ordering::Relaxed);
+                return Ok(is_lost.then_some(round));
+            }
+        }
+        Ok(None)
     }
 
     async fn plan_round(&self, goal: Goal, round: Round) -> Result<Plan, BankError> {
@@ -360,9 +397,22 @@ impl StepContext {
         paths.sort_by_cached_key(|path| path.metadata().and_then(|file| file.modified()).ok());
         let others =
             paths.iter().rev().filter_map(|path| Some(path.file_name()?.to_str()?.to_owned()));
-        ([format_schema_model_name(schema_digest)].into_iter().chain(registered).chain(others))
-            .filter_map(|name| bank.models.read_file::<ModelFile>(&name).ok())
-            .find(|file| file.get_private_model().schema_digest == schema_digest.0)
+        let [own_name, legacy_name] = bank.format_schema_model_names(schema_digest);
+        let is_from_other_bank = |name: &str, model: &PrivateModel| {
+            let round = bank.session.get_next_round();
+            match name.split('.').next().and_then(|stem| stem.parse::<Commitment>().ok()) {
+                Some(named) => bank.compute_commitment(round, model).is_ok_and(|own| own != named),
+                None => name.contains("-bank-") && !name.starts_with(&own_name),
+            }
+        };
+        [own_name.clone(), legacy_name].into_iter().chain(registered).chain(others).find_map(
+            |name| {
+                let file = bank.models.read_file::<ModelFile>(&name).ok()?;
+                let model = file.get_private_model();
+                (model.schema_digest == schema_digest.0 && !is_from_other_bank(&name, model))
+                    .then_some(file)
+            },
+        )
     }
 
     /// Stores the model as the last one for its schema.
@@ -379,9 +429,10 @@ impl StepContext {
         if !models.get(&schema_digest).is_some_and(|stored| Arc::ptr_eq(stored, &self.model_file))
             && is_known_schema
         {
+            let names = self.bank.format_schema_model_names(schema_digest);
             // A holdout may admit the previous model, so only pruning may delete its last copy.
-            if let Ok(previous) =
-                self.bank.models.read_file::<ModelFile>(&format_schema_model_name(schema_digest))
+            if let Some(previous) =
+                names.iter().find_map(|name| self.bank.models.read_file::<ModelFile>(name).ok())
                 && previous.get_private_model() != model
             {
                 let round = self.bank.session.get_next_round();
@@ -389,9 +440,7 @@ impl StepContext {
                     self.bank.compute_commitment(round, previous.get_private_model())?;
                 self.bank.store_model(commitment, &previous)?;
             }
-            self.bank
-                .models
-                .write_file(&format_schema_model_name(schema_digest), &*self.model_file)?;
+            self.bank.models.write_file(&names[0], &*self.model_file)?;
             models.insert(schema_digest, Arc::clone(&self.model_file));
         }
         Ok(())

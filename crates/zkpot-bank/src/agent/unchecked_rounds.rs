@@ -1,13 +1,15 @@
 //! Which rounds' results an earlier run of the agent may not have reported.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use zkpot_client::{Session, TransactionKind};
-use zkpot_files::{FileError, FileFormat};
-use zkpot_ledger::Round;
+use zkpot_client::{Session, SessionError, TransactionKind};
+use zkpot_files::{FileError, FileFormat, lock_path};
+use zkpot_ledger::{ChainId, PublicKey, Round, Signer};
 
-const FILE_NAME: &str = "agent.zkp";
+const FILE_NAME: &str = "agents.zkp";
+/// It holds the [`FirstUncheckedRound`] of an earlier release, for any chain and bank.
+const LEGACY_FILE_NAME: &str = "agent.zkp";
 
 /// The agent has reported its results of all earlier rounds.
 #[derive(BorshSerialize, BorshDeserialize)]
@@ -19,11 +21,40 @@ impl FileFormat for FirstUncheckedRound {
     const MAX_LENGTH: u64 = 64;
 }
 
+/// The first unchecked round of each chain and key that uses the state directory.
+#[derive(Default, BorshSerialize, BorshDeserialize)]
+struct FirstUncheckedRounds(BTreeMap<(ChainId, PublicKey), Round>);
+
+impl FileFormat for FirstUncheckedRounds {
+    const NAME: &'static str = "agents' progress";
+    const MAGIC: [u8; 8] = *b"ZKPOTAGS";
+    const MAX_LENGTH: u64 = 1 << 22;
+}
+
+/// Returns the progress under the configured key, or else under an earlier key of its bank.
+fn load_first_unchecked_round(session: &Session) -> Option<Round> {
+    let path = session.get_chain_path(FILE_NAME);
+    let FirstUncheckedRounds(mut rounds) = FirstUncheckedRounds::read_file(&path).ok()?;
+    let (chain_id, key) =
+        (session.get_genesis().chain_id, session.get_key().ok()?.get_public_key());
+    rounds.retain(|(id, _), _| *id == chain_id);
+    rounds.get(&(chain_id, key)).copied().or_else(|| match session.find_own_bank_id() {
+        // The key may be newer than the known configuration.
+        None => rounds.into_values().min(),
+        own_id => {
+            rounds.retain(|(_, key), _| session.find_bank_id(key) == own_id);
+            rounds.into_values().max()
+        }
+    })
+}
+
 /// Returns the rounds with a stored submission from the first unchecked one on. They include the last
 /// two, which can still be open, also if the file is missing or damaged.
 pub(super) fn load_unchecked_rounds(session: &Session) -> Result<BTreeSet<Round>, FileError> {
-    let first_round = FirstUncheckedRound::read_file(&session.get_chain_path(FILE_NAME))
-        .map_or(Round::MAX, |FirstUncheckedRound(round)| round);
+    let first_round = load_first_unchecked_round(session).unwrap_or_else(|| {
+        FirstUncheckedRound::read_file(&session.get_chain_path(LEGACY_FILE_NAME))
+            .map_or(Round::MAX, |FirstUncheckedRound(round)| round)
+    });
     // The chain may start at a configured checkpoint until the first synchronization.
     let genesis_round = session.get_genesis().activation_round;
     let rounds = session.get_send_log().list_rounds(TransactionKind::Submission)?;
@@ -36,6 +67,10 @@ pub(super) fn load_unchecked_rounds(session: &Session) -> Result<BTreeSet<Round>
 pub(super) fn store_first_unchecked_round(
     session: &Session,
     round: Round,
-) -> Result<(), FileError> {
-    session.store_file(&session.get_chain_path(FILE_NAME), &FirstUncheckedRound(round))
+) -> Result<(), SessionError> {
+    let (path, key) = (session.get_chain_path(FILE_NAME), session.get_key()?.get_public_key());
+    let _lock = lock_path(&path)?;
+    let mut rounds = FirstUncheckedRounds::read_file(&path).unwrap_or_default();
+    rounds.0.insert((session.get_genesis().chain_id, key), round);
+    Ok(session.store_file(&path, &rounds)?)
 }
