@@ -21,6 +21,10 @@ A backup still gave a false success during an outage, and in the release's round
 A test of that wait got "cannot be withdrawn" for a withdrawn holdout, which a later release had removed from the queue. The last record that lists the holdout now decides.
 `a_withdrawal_succeeds_although_a_later_release_removes_the_holdout_from_the_queue` fails without that.
 
+A model-run test of the operator's tools deleted the file from `accepted/`, so `withdrawn/` stayed empty, and a restored backup released the holdout. The command itself now writes a marker to the input directory's
+`.withdrawn/`, whose path the history stores, so no curator need run in between. `a_withdrawal_holds_for_a_backup_although_no_curator_has_completed_it` fails without that. A withdrawal is still lost if both directories are restored.
+The same test could not withdraw an approved file by its original name, because it had two prefixes. `withdraws_an_approved_file_by_the_name_with_which_it_arrived` shows that.
+
 Recognizing a backup by its inodes was rejected. That misses a disk snapshot, and an original directory whose copy has run elsewhere.
 
 **Tests.** The test of a restored curator in `curator::released_rows` has that withdrawal. `a_withdrawal_holds_after_a_kill_before_the_commit`, `a_withdrawal_holds_for_a_state_directory_from_before_it` and

@@ -25,7 +25,7 @@ use zkpot_files::{
     list_directory,
 };
 use zkpot_ledger::{
-    ACTIVATION_DELAY, BenchmarkDigest, Configuration, ConfigurationHash, Evaluation, Round,
+    ACTIVATION_DELAY, BenchmarkDigest, ChainId, Configuration, ConfigurationHash, Evaluation, Round,
 };
 
 use crate::source::RoundData;
@@ -95,6 +95,19 @@ impl Export {
     /// Returns the rounds whose transactions it holds.
     pub fn get_rounds(&self) -> RangeInclusive<Round> {
         self.manifest.first_round..=self.manifest.last_round
+    }
+
+    /// Returns the chain that its last record names, without verifying that record.
+    pub fn read_chain_id(&self) -> Result<ChainId, FileError> {
+        let data = RoundData::read_file(&self.get_round_path(self.manifest.last_round))?;
+        Ok(data.final_record.record.header.chain_id)
+    }
+
+    /// Returns the paths of its benchmarks.
+    pub fn list_benchmark_paths(&self) -> Result<Vec<PathBuf>, FileError> {
+        let mut paths = list_directory(&self.directory)?;
+        paths.retain(|path| has_prefix(path, "benchmark-"));
+        Ok(paths)
     }
 
     pub(crate) fn get_absolute_path(&self) -> PathBuf {

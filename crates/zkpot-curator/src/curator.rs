@@ -6,7 +6,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use zkpot_client::{Session, SessionError, SubmitOptions, SubmitOutcome, get_time_ms};
 use zkpot_ledger::{
@@ -15,13 +15,18 @@ use zkpot_ledger::{
 };
 
 use crate::demand::{Activity, Demand};
+use crate::history::Integrity;
 use crate::ledger_scan::LedgerScan;
+use crate::markers::Marker;
+use crate::previous_chain::{PreviousExport, find_missing_rounds};
 use crate::publication::Publisher;
 use crate::store::{Holdout, Store};
 use crate::{CuratorError, Event, Intake};
 
 /// How often the input directory is read, and failed steps are repeated.
 const STEP_INTERVAL: Duration = Duration::from_millis(250);
+/// A verification reads the whole history, so the next one follows after this multiple of its duration.
+const VERIFICATION_INTERVAL_FACTOR: u32 = 100;
 
 /// Supplies a consortium with rolling holdouts.
 pub struct Curator {
@@ -35,6 +40,10 @@ pub struct Curator {
     final_header: Option<RecordHeader>,
     /// Benchmarks that only earlier rounds name are not downloaded.
     first_compared_round: Round,
+    previous_exports: Vec<PreviousExport>,
+    /// Whether the history has the benchmarks of `previous_exports`.
+    has_read_exports: bool,
+    next_verification_time: Instant,
     /// The value of `final_round` when the history last had all benchmarks of the ledger.
     scanned_round: Option<Round>,
     /// This curator's holdouts in the record of `final_round`.
@@ -65,22 +74,14 @@ impl Curator {
         session: Session,
         intake: Intake,
         first_compared_round: Round,
+        previous_exports: Vec<PreviousExport>,
     ) -> Result<Self, CuratorError> {
         session.get_key()?;
         let store = Store::open(&session.get_state_path(""))?;
-        let trusted = session.get_client().get_chain().get_trusted().clone();
-        if trusted.predecessor.is_some() {
-            store.enter_chain(trusted.chain_id)?;
-        }
-        let history = store.lock_history()?;
-        intake.inspector.prepare_history(&history)?;
-        for holdout in store.list_holdouts()?.iter().filter(|holdout| holdout.is_exposed) {
-            store.expose_holdout(&history, holdout)?;
-        }
-        drop(history);
         intake.create_subdirectories()?;
         intake.archive_accepted_files(&store)?;
-        Ok(Self {
+        store.lock_history()?.write_input_directory(&intake.input_directory)?;
+        let mut curator = Self {
             session,
             publisher: Publisher::new(&intake.inspector.benchmarks),
             intake,
@@ -88,6 +89,9 @@ impl Curator {
             final_round: 0,
             final_header: None,
             first_compared_round,
+            previous_exports,
+            has_read_exports: false,
+            next_verification_time: Instant::now(),
             scanned_round: None,
             queue: HoldoutQueue::default(),
             foreign_queue: HoldoutQueue::default(),
@@ -100,7 +104,57 @@ impl Curator {
             unreported_events: Vec::new(),
             has_failed: false,
             is_failing: Arc::default(),
-        })
+        };
+        let integrity = curator.verify_history()?;
+        let trusted = curator.session.get_client().get_chain().get_trusted().clone();
+        let is_uploaded = |holdout: &Holdout| {
+            Marker::Uploaded.has_file(&curator.intake.input_directory, &holdout.file_name)
+        };
+        let is_resumed = trusted.predecessor.is_some()
+            && !curator.store.enter_chain(trusted.chain_id, is_uploaded)?;
+        if integrity == Integrity::Unknown && is_resumed {
+            // A release without a manifest has run on this chain, so an upgrade needs no export.
+            curator.store.lock_history()?.write_covered_round(trusted.chain_id, 0)?;
+        }
+        Ok(curator)
+    }
+
+    /// Verifies the history, and adds the rows that do not come from the ledger.
+    fn verify_history(&mut self) -> Result<Integrity, CuratorError> {
+        let (history, start_time) = (self.store.lock_history()?, Instant::now());
+        let integrity = history.verify_rows()?;
+        self.has_read_exports &= integrity == Integrity::Intact;
+        if integrity == Integrity::Damaged {
+            self.report_failure(self.session.get_next_round(), Err(CuratorError::DamagedHistory))?;
+        }
+        self.intake.inspector.prepare_history(&history)?;
+        for holdout in self.store.list_holdouts()?.iter().filter(|holdout| holdout.is_exposed) {
+            self.store.expose_holdout(&history, holdout)?;
+        }
+        if integrity == Integrity::Intact {
+            let interval = start_time.elapsed() * VERIFICATION_INTERVAL_FACTOR;
+            self.next_verification_time = start_time + interval;
+        }
+        Ok(integrity)
+    }
+
+    /// Returns whether the history has the previous chain's benchmarks, which only the operator can waive.
+    fn read_previous_exports(&mut self) -> Result<bool, CuratorError> {
+        let history = self.store.lock_history()?;
+        if !self.has_read_exports {
+            self.previous_exports
+                .iter()
+                .try_for_each(|export| export.exclude_benchmarks(&history))?;
+            self.has_read_exports = true;
+        }
+        let trusted = self.session.get_client().get_chain().get_trusted().clone();
+        match find_missing_rounds(&trusted, history.read_covered_round()?, &self.previous_exports) {
+            Some(rounds) if self.first_compared_round == 1 => {
+                let (first_round, last_round) = rounds.into_inner();
+                Err(CuratorError::MissingPreviousRounds { first_round, last_round })
+            }
+            rounds => Ok(rounds.is_none()),
+        }
     }
 
     /// Returns a flag that is set while a step fails, although its event occurs only once per round.
@@ -239,6 +293,10 @@ impl Curator {
         if self.is_history_current() {
             return Ok(());
         }
+        if Instant::now() >= self.next_verification_time {
+            self.verify_history()?;
+        }
+        let has_previous_chain = self.read_previous_exports()?;
         let holdouts = self.store.list_holdouts()?;
         let given = self.intake.inspector.benchmarks.iter().map(|rows| rows.get_digest().into());
         let exposed = holdouts.iter().filter(|holdout| holdout.is_exposed);
@@ -252,6 +310,10 @@ impl Curator {
                 .collect(),
         };
         scan.update_history(self.final_header.as_ref(), round).await?;
+        if has_previous_chain {
+            let chain_id = self.session.get_client().get_configuration(round).chain_id;
+            self.store.lock_history()?.write_covered_round(chain_id, self.final_round)?;
+        }
         self.scanned_round = Some(self.final_round);
         Ok(())
     }
@@ -307,6 +369,7 @@ impl Curator {
                 if history.is_withdrawn(digest) {
                     continue;
                 }
+                Marker::Uploaded.create_file(&self.intake.input_directory, &holdout.file_name)?;
                 let (key, benchmark) =
                     (self.session.get_key()?, self.store.expose_holdout(&history, holdout)?);
                 drop(history);

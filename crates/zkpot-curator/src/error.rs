@@ -2,7 +2,7 @@
 
 use zkpot_client::{ReadError, ReleaseError, SessionError};
 use zkpot_files::FileError;
-use zkpot_ledger::{BenchmarkDigest, Digest, HeaderError, MAX_PENDING_HOLDOUT_COUNT};
+use zkpot_ledger::{BenchmarkDigest, Digest, HeaderError, MAX_PENDING_HOLDOUT_COUNT, Round};
 
 /// Why the curator cannot start, or must repeat a step.
 #[derive(Debug, thiserror::Error)]
@@ -20,6 +20,17 @@ pub enum CuratorError {
     NotSaved { file_name: String, action: &'static str, cause: String },
     #[error("the state directory has curator.redb, but lacks history/; restore it from a backup")]
     MissingHistory,
+    #[error(
+        "history/ is damaged or inconsistent, so the ledger's benchmarks are downloaded again. Add \
+         any former --schema-from benchmark that the ledger lacks"
+    )]
+    DamagedHistory,
+    #[error(
+        "no holdout is announced, because the state directory lacks the benchmarks of the previous \
+         chain from round {first_round} to {last_round}; pass its exports with --previous-export. If \
+         they are lost, --compare-from-round 2 skips them"
+    )]
+    MissingPreviousRounds { first_round: Round, last_round: Round },
     #[error("--drifting-column {0:?} is not a feature of any --schema-from benchmark")]
     UnknownColumn(String),
     #[error("no unreleased holdout has the file name or digest {0:?}")]

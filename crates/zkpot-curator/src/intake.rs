@@ -3,17 +3,15 @@
 //! A file moves to `processing/`, and from there to `accepted/` or `refused/`. After a kill, a file
 //! in `processing/` has been accepted exactly if the database lists it.
 
-use std::fs::{self, File};
-use std::io;
-use std::os::unix::fs::OpenOptionsExt;
 use std::path::{Path, PathBuf};
-use std::time::{Duration, SystemTime};
 
 use zkpot_client::get_time_ms;
-use zkpot_files::{FileError, attach_path};
+use zkpot_files::FileError;
 use zkpot_ledger::Digest;
 
 use crate::history::{create_private_directory, list_names};
+use crate::input_files::{copy_file, find_first_file, move_file, move_new_input, remove_input};
+use crate::markers::Marker;
 use crate::store::{Holdout, Store};
 use crate::{CuratorError, Event, History, Inspector, NewRows};
 
@@ -25,9 +23,15 @@ const WITHDRAWN_DIRECTORY: &str = "withdrawn";
 const PROCESSING_DIRECTORY: &str = "processing";
 const ACCEPTED_DIRECTORY: &str = "accepted";
 const REFUSED_DIRECTORY: &str = "refused";
-/// A file that was modified more recently may still be being written.
-const MIN_FILE_AGE: Duration = Duration::from_secs(2);
-const TEMPORARY_SUFFIXES: [&str; 4] = [".tmp", ".part", ".partial", ".filepart"];
+const SUBDIRECTORIES: [&str; 5] = [
+    APPROVED_DIRECTORY,
+    PROCESSING_DIRECTORY,
+    ACCEPTED_DIRECTORY,
+    REFUSED_DIRECTORY,
+    WITHDRAWN_DIRECTORY,
+];
+/// The length of the Unix time in milliseconds that begins a prefix.
+const TIME_DIGIT_COUNT: usize = 13;
 /// Leaves room for the prefix within the 255 bytes of a file name.
 const MAX_NAME_LENGTH: usize = 200;
 
@@ -47,15 +51,9 @@ pub fn count_refused_files(input_directory: &Path) -> usize {
 impl Intake {
     pub(crate) fn create_subdirectories(&self) -> Result<(), FileError> {
         list_names(&self.input_directory)?;
-        [
-            APPROVED_DIRECTORY,
-            PROCESSING_DIRECTORY,
-            ACCEPTED_DIRECTORY,
-            REFUSED_DIRECTORY,
-            WITHDRAWN_DIRECTORY,
-        ]
-        .iter()
-        .try_for_each(|name| create_private_directory(&self.input_directory.join(name)))
+        SUBDIRECTORIES
+            .iter()
+            .try_for_each(|name| create_private_directory(&self.input_directory.join(name)))
     }
 
     /// Accepts or refuses the file with the first name, and returns `None` if there is none.
@@ -73,6 +71,10 @@ impl Intake {
             file_name.split_once('-').is_some_and(|(prefix, _)| prefix.ends_with(APPROVED_MARK));
         let history = store.lock_history()?;
         if history.list_withdrawn()?.values().any(|name| *name == file_name) {
+            return Ok(None);
+        }
+        if Marker::Withdrawn.has_file(&self.input_directory, &file_name) {
+            move_file(&path, &self.get_path(WITHDRAWN_DIRECTORY, &file_name))?;
             return Ok(None);
         }
         let result = self.inspector.inspect_file(&history, &path, schema_digest, is_approved)?;
@@ -94,7 +96,9 @@ impl Intake {
             announcement_round: 0,
             is_exposed: false,
         };
-        copy_file(&path, &store.get_source_path(&holdout.file_name))?;
+        let source_path = store.get_source_path(&holdout.file_name);
+        remove_input(&source_path)?;
+        copy_file(&path, &source_path)?;
         store.insert_holdout(&history, &holdout, &benchmark)?;
         self.archive_accepted_files(store)?;
         Ok(Some(Event::Accepted {
@@ -129,6 +133,10 @@ impl Intake {
         self.create_subdirectories()?;
         self.move_if_present(file_name, ACCEPTED_DIRECTORY, PROCESSING_DIRECTORY)?;
         let path = self.get_path(PROCESSING_DIRECTORY, file_name);
+        // The target of a link may have changed since the intake.
+        if path.is_symlink() && source_path.exists() {
+            remove_input(&path)?;
+        }
         if !path.exists() {
             if !source_path.exists() {
                 return Err(CuratorError::MissingSource(file_name.clone()));
@@ -147,7 +155,9 @@ impl Intake {
         let (history, holdouts) = (store.lock_history()?, store.list_holdouts()?);
         // A backup of the state directory lacks the later withdrawals.
         for holdout in &holdouts {
-            if self.get_path(WITHDRAWN_DIRECTORY, &holdout.file_name).exists() {
+            if Marker::Withdrawn.has_file(&self.input_directory, &holdout.file_name)
+                || self.get_path(WITHDRAWN_DIRECTORY, &holdout.file_name).exists()
+            {
                 history.mark_withdrawn(holdout.digest)?;
             }
         }
@@ -155,6 +165,7 @@ impl Intake {
             return Ok(None);
         };
         self.create_subdirectories()?;
+        Marker::Withdrawn.create_file(&self.input_directory, &file_name)?;
         for source in [ACCEPTED_DIRECTORY, PROCESSING_DIRECTORY] {
             self.move_if_present(&file_name, source, WITHDRAWN_DIRECTORY)?;
         }
@@ -169,18 +180,20 @@ impl Intake {
     pub(crate) fn claim_next_file(&self) -> Result<Option<String>, FileError> {
         let get_name =
             |path: &Path| path.file_name().unwrap_or_default().to_string_lossy().into_owned();
-        if let Some(path) = find_first_file(&self.input_directory.join(PROCESSING_DIRECTORY))? {
+        if let Some(path) = find_first_file(&self.input_directory.join(PROCESSING_DIRECTORY), &[])?
+        {
             return Ok(Some(get_name(&path)));
         }
-        let approved_path = find_first_file(&self.input_directory.join(APPROVED_DIRECTORY))?;
+        let approved_path = find_first_file(&self.input_directory.join(APPROVED_DIRECTORY), &[])?;
         let mark = if approved_path.is_some() { APPROVED_MARK } else { "" };
-        let Some(path) = approved_path.or(find_first_file(&self.input_directory)?) else {
+        let Some(path) = approved_path.or(find_first_file(&self.input_directory, &SUBDIRECTORIES)?)
+        else {
             return Ok(None);
         };
         let name = get_name(&path);
         let suffix = &name[name.ceil_char_boundary(name.len().saturating_sub(MAX_NAME_LENGTH))..];
         let file_name = format!("{}{mark}-{suffix}", get_time_ms());
-        move_file(&path, &self.get_path(PROCESSING_DIRECTORY, &file_name))?;
+        move_new_input(&path, &self.get_path(PROCESSING_DIRECTORY, &file_name))?;
         Ok(Some(file_name))
     }
 
@@ -191,7 +204,7 @@ impl Intake {
         destination: &str,
     ) -> Result<(), FileError> {
         let path = self.get_path(source, file_name);
-        if path.exists() {
+        if path.exists() || path.is_symlink() {
             move_file(&path, &self.get_path(destination, file_name))
         } else {
             Ok(())
@@ -203,42 +216,11 @@ impl Intake {
     }
 }
 
-/// Returns the complete regular file with the first name.
-fn find_first_file(directory: &Path) -> Result<Option<PathBuf>, FileError> {
-    let is_complete = |entry: &fs::DirEntry| {
-        let name = entry.file_name().to_string_lossy().into_owned();
-        let is_temporary =
-            name.starts_with('.') || TEMPORARY_SUFFIXES.iter().any(|suffix| name.ends_with(suffix));
-        !is_temporary
-            && entry.metadata().is_ok_and(|metadata| {
-                let age = metadata.modified().ok().and_then(|time| time.elapsed().ok());
-                metadata.is_file() && age.is_none_or(|age| age >= MIN_FILE_AGE)
-            })
-    };
-    let entries = attach_path(directory, || Ok(fs::read_dir(directory)?))?;
-    Ok(entries.flatten().filter(is_complete).map(|entry| entry.path()).min())
-}
-
-/// The move is durable, so a power loss cannot return a withdrawn or refused file to the intake.
-fn move_file(source: &Path, destination: &Path) -> Result<(), FileError> {
-    attach_path(source, || Ok(fs::rename(source, destination)?))?;
-    [destination, source]
-        .into_iter()
-        .filter_map(Path::parent)
-        .try_for_each(|directory| attach_path(directory, || Ok(File::open(directory)?.sync_all()?)))
-}
-
-/// Replaces `destination` durably. The copy has an old modification time, because it is complete.
-fn copy_file(source: &Path, destination: &Path) -> Result<(), FileError> {
-    let mut original = attach_path(source, || Ok(File::open(source)?))?;
-    let temporary_path = destination.with_file_name(".copy");
-    attach_path(&temporary_path, || {
-        let mut options = File::options();
-        let mut copy =
-            options.write(true).create(true).truncate(true).mode(0o600).open(&temporary_path)?;
-        io::copy(&mut original, &mut copy)?;
-        copy.set_modified(SystemTime::now() - MIN_FILE_AGE)?;
-        Ok(copy.sync_all()?)
-    })?;
-    move_file(&temporary_path, destination)
+/// Returns `file_name`, and the name that the file had before each of its intakes.
+pub(crate) fn iterate_earlier_names(file_name: &str) -> impl Iterator<Item = &str> {
+    std::iter::successors(Some(file_name), |name| {
+        let (prefix, suffix) = name.split_once('-')?;
+        let time_ms = prefix.strip_suffix(APPROVED_MARK).unwrap_or(prefix);
+        (time_ms.len() == TIME_DIGIT_COUNT && time_ms.parse::<u64>().is_ok()).then_some(suffix)
+    })
 }

@@ -121,6 +121,10 @@ impl LedgerScan<'_> {
 }
 
 impl ScanProgress {
+    pub fn get_last_round(&self) -> Option<(ChainId, Round)> {
+        self.last_record.map(|(chain_id, round, _)| (chain_id, round))
+    }
+
     /// Returns whether one of the newer `schemas` lacks a column of rows that were read before it.
     fn lacks_projection(&self, schemas: &[FeatureSchema]) -> bool {
         (self.schema_count as usize..schemas.len()).any(|index| {

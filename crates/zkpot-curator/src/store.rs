@@ -16,7 +16,8 @@ use zkpot_files::list_directory;
 use zkpot_ledger::{BenchmarkDigest, ChainId, Digest, Round};
 use zkpot_model::Benchmark;
 
-use crate::history::{create_private_directory, remove_file};
+use crate::history::create_private_directory;
+use crate::input_files::remove_input;
 use crate::{CuratorError, History};
 
 /// Each [`Holdout`] by file name.
@@ -78,6 +79,12 @@ impl Store {
             return Err(CuratorError::MissingHistory);
         }
         create_private_directory(&state_directory.join(SOURCES_DIRECTORY))?;
+        // A backup of a running curator can have a database that is older than its history.
+        for holdout in store.list_holdouts()? {
+            if !history.is_pending(holdout.digest) {
+                history.insert_pending(&holdout.file_name, &store.load_benchmark(&holdout)?)?;
+            }
+        }
         store.remove_obsolete_pending(&history)?;
         Ok(store)
     }
@@ -132,17 +139,28 @@ impl Store {
         Ok(())
     }
 
-    /// Forgets the rounds of all announcements, the first time that a restored chain is used.
-    pub fn enter_chain(&self, chain_id: ChainId) -> Result<(), Error> {
-        let holdouts = self.list_holdouts()?;
+    /// Forgets the rounds of all announcements, the first time that a restored chain is used, and
+    /// returns whether it is. `is_uploaded` tells which holdouts were exposed after a backup.
+    pub fn enter_chain(
+        &self,
+        chain_id: ChainId,
+        is_uploaded: impl Fn(&Holdout) -> bool,
+    ) -> Result<bool, Error> {
+        let (holdouts, mut is_new) = (self.list_holdouts()?, false);
         self.commit_update(|transaction| {
             if transaction.open_table(CHAIN_IDS)?.insert(chain_id.0, ())?.is_some() {
                 return Ok(());
             }
+            is_new = true;
             holdouts.into_iter().try_for_each(|holdout| {
-                write_holdout(transaction, &Holdout { announcement_round: 0, ..holdout })
+                let is_exposed = holdout.is_exposed || is_uploaded(&holdout);
+                write_holdout(
+                    transaction,
+                    &Holdout { announcement_round: 0, is_exposed, ..holdout },
+                )
             })
-        })
+        })?;
+        Ok(is_new)
     }
 
     /// Returns the holdouts in order of file name.
@@ -209,7 +227,7 @@ impl Store {
         let holdouts = self.list_holdouts()?;
         for path in list_directory(&self.state_directory.join(SOURCES_DIRECTORY))? {
             if holdouts.iter().all(|holdout| self.get_source_path(&holdout.file_name) != path) {
-                remove_file(&path)?;
+                remove_input(&path)?;
             }
         }
         Ok(history.retain_pending(holdouts.iter().map(|holdout| holdout.digest).collect())?)

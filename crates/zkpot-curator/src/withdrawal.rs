@@ -6,6 +6,7 @@ use tokio::time::timeout;
 use zkpot_client::{Client, ReadError, Session, get_time_ms};
 use zkpot_ledger::{ACTIVATION_DELAY, AnnouncedHoldout, BenchmarkDigest, Round};
 
+use crate::markers::Marker;
 use crate::{CuratorError, Event, open_history};
 
 /// A running curator may release the holdout while the ledger is asked.
@@ -33,8 +34,9 @@ pub async fn withdraw_holdout(
 ) -> Result<Event, CuratorError> {
     let (client, state_directory) = (session.get_client(), session.get_state_path(""));
     let history = open_history(&state_directory)?;
-    let (digest, _) = history.find_pending(name)?;
+    let (digest, file_name) = history.find_pending(name)?;
     let is_exposed = history.is_exposed(digest)?;
+    let input_directory = history.read_input_directory()?.filter(|path| path.exists());
     drop(history);
     let mut state =
         run_with_timeout(LEDGER_TIMEOUT, fetch_release_state(client, digest, is_exposed)).await;
@@ -42,6 +44,10 @@ pub async fn withdraw_holdout(
         return Err(CuratorError::AlreadyReleased(name.to_owned()));
     }
     let event = open_history(&state_directory)?.withdraw_holdout(name)?;
+    // The state directory may be replaced by a backup before a curator runs on it.
+    if let Some(directory) = input_directory {
+        Marker::Withdrawn.create_file(&directory, &file_name)?;
+    }
     if let Ok(ReleaseState::Undecided(round)) = state {
         report_wait(round);
         let configuration = client.get_configuration(round);

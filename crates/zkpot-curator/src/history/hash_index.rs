@@ -6,7 +6,7 @@
 //! insertion, and is deleted one cycle later. Each write is atomic, and adds hashes before another
 //! removes them, so a kill loses none.
 
-use std::fs::File;
+use std::fs::{self, File};
 use std::io;
 use std::ops::Range;
 use std::os::unix::fs::FileExt;
@@ -26,6 +26,24 @@ const MAX_SHARD_HASH_COUNT: usize = 1 << 18;
 const WRITE_AMPLIFICATION: usize = 32;
 /// A search first reads this many hashes on each side of the interpolated index.
 const SEARCH_MARGIN: usize = 512;
+/// A pass over the whole set opens each run once for this many shards.
+const SHARD_BATCH_SIZE: usize = 256;
+
+/// A checksum of a set of hashes, which does not depend on their order or their files.
+#[derive(Clone, Copy, Debug, Default, PartialEq, BorshSerialize, BorshDeserialize)]
+pub(crate) struct SetChecksum {
+    hash_count: u64,
+    square_sum: u128,
+}
+
+impl SetChecksum {
+    /// The set must have none of `hashes` yet.
+    pub fn add_hashes(&mut self, hashes: &[u64]) {
+        self.hash_count += hashes.len() as u64;
+        let squares = hashes.iter().map(|hash| u128::from(*hash).pow(2));
+        self.square_sum = squares.fold(self.square_sum, u128::wrapping_add);
+    }
+}
 
 /// The start of the next shard to merge, plus [`SPACE_SIZE`] for each completed cycle.
 #[derive(BorshSerialize, BorshDeserialize)]
@@ -52,9 +70,7 @@ impl HashIndex {
         &self,
         mut sorted_hashes: impl Iterator<Item = Result<u64, E>>,
     ) -> Result<(), E> {
-        create_private_directory(&self.directory.join("shards"))?;
-        create_private_directory(&self.directory.join("runs"))?;
-        write_hashes(&self.get_path("shards", 0), &[])?;
+        self.create_missing_files()?;
         loop {
             let hashes = sorted_hashes.by_ref().take(self.max_shard_hash_count / 2);
             let hashes = hashes.collect::<Result<Vec<_>, _>>()?;
@@ -62,6 +78,59 @@ impl HashIndex {
             write_hashes(&self.get_path("shards", first.into()), &hashes)?;
         }
         Ok(Cursor(0).write_file(&self.directory.join("cursor"), IfExists::Replace)?)
+    }
+
+    /// Creates the directories and the first shard, unless they exist.
+    pub fn create_missing_files(&self) -> Result<(), FileError> {
+        create_private_directory(&self.directory.join("shards"))?;
+        create_private_directory(&self.directory.join("runs"))?;
+        let path = self.get_path("shards", 0);
+        if path.exists() { Ok(()) } else { write_hashes(&path, &[]) }
+    }
+
+    pub fn read_cursor(&self) -> Result<u128, FileError> {
+        Ok(Cursor::read_file(&self.directory.join("cursor"))?.0)
+    }
+
+    pub fn compute_checksum(&self) -> Result<SetChecksum, FileError> {
+        self.visit_shards(|_, _| Ok(()))
+    }
+
+    /// Merges all runs into the shards and resets the cursor, which may not belong to those files.
+    pub fn rewrite_shards(&self) -> Result<SetChecksum, FileError> {
+        let checksum = self.visit_shards(write_hashes)?;
+        for position in self.list_positions("runs")? {
+            remove_file(&self.get_path("runs", position))?;
+        }
+        Cursor(0).write_file(&self.directory.join("cursor"), IfExists::Replace)?;
+        Ok(checksum)
+    }
+
+    /// Calls `visit_shard` with each shard's path and all hashes of its range, and returns their checksum.
+    fn visit_shards(
+        &self,
+        visit_shard: impl Fn(&Path, &[u64]) -> Result<(), FileError>,
+    ) -> Result<SetChecksum, FileError> {
+        let runs = self.list_positions("runs")?.into_iter();
+        let run_paths = Vec::from_iter(runs.map(|position| self.get_path("runs", position)));
+        run_paths.iter().try_for_each(|path| read_and_sort_file(path).map(drop))?;
+        let mut checksum = SetChecksum::default();
+        for batch in self.list_shards()?.chunks(SHARD_BATCH_SIZE) {
+            let mut run_hashes = Vec::new();
+            for path in &run_paths {
+                let range = batch[0].start..batch[batch.len() - 1].end;
+                run_hashes.extend(read_range(path, 0..SPACE_SIZE, range)?);
+            }
+            run_hashes.sort_unstable();
+            for range in batch {
+                let path = self.get_path("shards", range.start);
+                let parts = [&read_and_sort_file(&path)?, &run_hashes];
+                let hashes = sort_hashes(parts.map(|part| select_range(part, range)).concat());
+                checksum.add_hashes(&hashes);
+                visit_shard(&path, &hashes)?;
+            }
+        }
+        Ok(checksum)
     }
 
     /// Returns those of `sorted_hashes` that the set contains, sorted.
@@ -82,8 +151,7 @@ impl HashIndex {
     }
 
     pub fn insert_hashes(&self, hashes: &[u64]) -> Result<(), FileError> {
-        let cursor_path = self.directory.join("cursor");
-        let Cursor(start) = Cursor::read_file(&cursor_path)?;
+        let (cursor_path, start) = (self.directory.join("cursor"), self.read_cursor()?);
         let (run_path, mut run) = (self.get_path("runs", start), hashes.to_vec());
         // A killed insertion leaves its run under the same name.
         if run_path.exists() {
@@ -199,6 +267,17 @@ fn read_range(
     attach_path(path, || Ok(SortedFile::open(path, expected_range)?.read_range(&range)?))
 }
 
+/// Returns the hashes at `path`. A damaged file is rewritten in order, because a search relies on that.
+fn read_and_sort_file(path: &Path) -> Result<Vec<u64>, FileError> {
+    let bytes = attach_path(path, || Ok(fs::read(path)?))?;
+    let mut hashes = Vec::from_iter(bytes.as_chunks().0.iter().copied().map(u64::from_le_bytes));
+    if !hashes.is_sorted_by(|first, second| first < second) {
+        hashes = sort_hashes(hashes);
+        write_hashes(path, &hashes)?;
+    }
+    Ok(hashes)
+}
+
 fn write_hashes(path: &Path, hashes: &[u64]) -> Result<(), FileError> {
     let bytes = Vec::from_iter(hashes.iter().map(|hash| hash.to_le_bytes()));
     write_atomically(path, bytes.as_flattened(), Access::OwnerOnly, IfExists::Replace)
@@ -219,7 +298,6 @@ pub(crate) fn sort_hashes(mut hashes: Vec<u64>) -> Vec<u64> {
 
 #[cfg(test)]
 mod tests {
-    use std::fs;
     use std::time::Instant;
 
     use rand::rngs::StdRng;
@@ -283,12 +361,17 @@ mod tests {
             }
             expected = sort_hashes([expected, hashes].concat());
             assert!(index.find_hashes(&expected).unwrap() == expected, "step {step}");
+            let mut checksum = SetChecksum::default();
+            checksum.add_hashes(&expected);
+            assert_eq!(index.compute_checksum().unwrap(), checksum, "step {step}");
         }
         for hash in expected.iter().step_by(7) {
             assert_eq!(index.find_hashes(&[*hash]).unwrap(), [*hash]);
         }
         let counts = ["shards", "runs"].map(|name| index.list_positions(name).unwrap().len());
         assert!(counts[0] > 3 && counts[1] < 5, "{counts:?}");
+        assert_eq!(index.compute_checksum().unwrap(), index.rewrite_shards().unwrap());
+        assert!(index.find_hashes(&expected).unwrap() == expected);
     }
 
     #[test]
@@ -321,6 +404,9 @@ mod tests {
             println!(
                 "{hash_count} hashes: {max_lengths:?} bytes read and written, {max_seconds:.2} s"
             );
+            let start_time = Instant::now();
+            index.compute_checksum().unwrap();
+            println!("the checksum takes {:.2?}", start_time.elapsed());
         }
     }
 }

@@ -4,12 +4,15 @@
 //! so that other commands can check a file or withdraw a holdout meanwhile.
 
 mod hash_index;
+mod manifest;
 mod projection;
 mod samples;
 
 use std::collections::BTreeMap;
+use std::ffi::OsString;
 use std::fs::{self, File};
 use std::io;
+use std::os::unix::ffi::OsStringExt;
 use std::path::{Path, PathBuf};
 
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -21,11 +24,12 @@ use zkpot_ledger::BenchmarkDigest;
 use zkpot_model::{Benchmark, FeatureSchema};
 
 use self::hash_index::{HashIndex, sort_hashes};
+pub(crate) use self::manifest::Integrity;
 pub(crate) use self::projection::project_schema;
 use self::projection::{get_hash_prefix, hash_projected_rows, hash_recombined_rows};
 pub use self::samples::describe_copied_rows;
 use self::samples::{Sample, SampleMatcher};
-use crate::ledger_scan::ScanProgress;
+use crate::intake::iterate_earlier_names;
 use crate::{CuratorError, Event};
 
 /// The holdouts of the database, by digest. Their rows are forgotten unless they get exposed.
@@ -34,7 +38,8 @@ const PENDING_DIRECTORY: &str = "pending";
 const WITHDRAWN_DIRECTORY: &str = "withdrawn";
 /// Likewise those whose release may have been signed.
 const RELEASING_DIRECTORY: &str = "releasing";
-const SCAN_PROGRESS_FILE: &str = "scan-progress";
+/// The absolute path of the input directory at the last start.
+const INPUT_DIRECTORY_FILE: &str = "input-directory";
 const SAMPLES_DIRECTORY: &str = "samples";
 /// It is written last, so a history that has it is complete.
 const SCHEMAS_FILE: &str = "schemas";
@@ -143,13 +148,15 @@ impl History {
         })
     }
 
-    pub(crate) fn read_scan_progress(&self) -> Result<ScanProgress, FileError> {
-        let path = self.directory.join(SCAN_PROGRESS_FILE);
-        if path.exists() { read_value(&path) } else { Ok(ScanProgress::default()) }
+    pub(crate) fn read_input_directory(&self) -> Result<Option<PathBuf>, FileError> {
+        let path = self.directory.join(INPUT_DIRECTORY_FILE);
+        let bytes = path.exists().then(|| read_value(&path)).transpose()?;
+        Ok(bytes.map(|bytes| OsString::from_vec(bytes).into()))
     }
 
-    pub(crate) fn write_scan_progress(&self, progress: &ScanProgress) -> Result<(), FileError> {
-        write_value(&self.directory.join(SCAN_PROGRESS_FILE), progress.clone())
+    pub(crate) fn write_input_directory(&self, directory: &Path) -> Result<(), FileError> {
+        let path = attach_path(directory, || Ok(std::path::absolute(directory)?))?;
+        write_value(&self.directory.join(INPUT_DIRECTORY_FILE), path.into_os_string().into_vec())
     }
 
     /// Returns for each row of `benchmark` whether banks may know a row with the same features.
@@ -214,6 +221,10 @@ impl History {
         write_value(&path, Fingerprint::new(name.to_owned(), benchmark))
     }
 
+    pub(crate) fn is_pending(&self, digest: BenchmarkDigest) -> bool {
+        self.get_path(PENDING_DIRECTORY, digest).exists()
+    }
+
     /// Returns the file name of each withdrawn holdout whose withdrawal is not completed.
     pub(crate) fn list_withdrawn(&self) -> Result<BTreeMap<BenchmarkDigest, String>, FileError> {
         let pending = self.read_pending_if(|digest| self.is_withdrawn(digest))?;
@@ -251,8 +262,7 @@ impl History {
     ) -> Result<(BenchmarkDigest, String), CuratorError> {
         let mut matches = self.read_pending()?;
         matches.retain(|digest, Fingerprint { sample, .. }| {
-            let original_name = sample.name.split_once('-').unwrap_or_default().1;
-            [&digest.to_string(), &sample.name, original_name].contains(&name)
+            digest.to_string() == name || iterate_earlier_names(&sample.name).any(|n| n == name)
         });
         let (match_count, name) = (matches.len(), name.to_owned());
         let Some((digest, entry)) = matches.pop_first() else {
@@ -315,10 +325,7 @@ impl History {
                 hashes.extend(hash_projected_rows(benchmark, &projection));
             }
         }
-        if self.find_hashes(&hashes, Vec::new())?.contains(&false) {
-            self.row_hashes.insert_hashes(&sort_hashes(hashes))?;
-        }
-        Ok(())
+        self.insert_hashes(hashes)
     }
 
     fn insert_sample(&self, sample: Sample) -> Result<(), FileError> {

@@ -262,3 +262,56 @@ fn a_holdout_without_a_copy_of_its_file_is_compared_under_its_own_schema() {
     history.insert_benchmark("known".into(), &rows).unwrap();
     assert!(fixture.intake.inspector.has_known_rows(&history, &path, &rows).unwrap());
 }
+
+#[test]
+fn withdraws_an_approved_file_by_the_name_with_which_it_arrived() {
+    let fixture = Fixture::new();
+    fixture.write_rows("approved/1800000000000-a-1.csv", 0..100);
+    fixture.process_file(0).unwrap();
+    assert!(fixture.lock_history().withdraw_holdout("1.csv").is_err());
+    fixture.lock_history().withdraw_holdout("a-1.csv").unwrap();
+}
+
+#[test]
+fn withdraws_a_holdout_whose_fingerprint_a_backup_lacks() {
+    let mut fixture = Fixture::new();
+    fixture.write_rows("a", 0..100);
+    fixture.process_file(0).unwrap();
+    let (path, holdouts) = (fixture.directory.path().join("state"), fixture.store.list_holdouts());
+    fs::remove_file(path.join(format!("history/pending/{}", holdouts.unwrap()[0].digest))).unwrap();
+    drop(fixture.store);
+    fixture.store = Store::open(&path).unwrap();
+    fixture.lock_history().withdraw_holdout("a").unwrap();
+}
+
+#[test]
+fn keeps_the_rows_that_a_relative_symbolic_link_had_at_its_intake() {
+    let fixture = Fixture::new();
+    fixture.write_rows(".target", 0..100);
+    std::os::unix::fs::symlink(".target", fixture.directory.path().join("a")).unwrap();
+    assert!(matches!(fixture.process_file(0), Some(Event::Accepted { row_count: 100, .. })));
+    fixture.write_rows(".target", 0..200);
+    let holdout = &fixture.store.list_holdouts().unwrap()[0];
+    fixture.intake.remove_holdout(&fixture.store, &fixture.lock_history(), holdout).unwrap();
+    assert!(matches!(fixture.process_file(1), Some(Event::Accepted { row_count: 100, .. })));
+}
+
+#[test]
+fn takes_a_complete_parquet_directory_and_no_other_directory() {
+    let fixture = Fixture::new();
+    for (directory, name) in
+        [("a", "rows.parquet"), ("b.parquet", "_temporary"), ("c.parquet", "0"), ("d", "_SUCCESS")]
+    {
+        let path = fixture.directory.path().join(directory);
+        fs::create_dir(&path).unwrap();
+        fixture.write_file(&format!("{directory}/{name}"), String::new());
+        fs::File::open(path).unwrap().set_modified(SystemTime::UNIX_EPOCH).unwrap();
+    }
+    for name in ["-c.parquet", "-d"] {
+        let event = fixture.process_file(0);
+        assert!(
+            matches!(event, Some(Event::Refused { file_name, .. }) if file_name.ends_with(name))
+        );
+    }
+    assert!(fixture.process_file(0).is_none());
+}

@@ -2,7 +2,7 @@
 
 use std::fmt;
 use std::net::SocketAddr;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 use std::sync::atomic::Ordering;
 
@@ -12,8 +12,10 @@ use prometheus_client::metrics::counter::Counter;
 use prometheus_client::metrics::gauge::Gauge;
 use prometheus_client::registry::Registry;
 use serde::Serialize;
+use zkpot_audit::Export;
 use zkpot_curator::{
-    Curator, Event, Inspector, Intake, count_refused_files, open_history, withdraw_holdout,
+    Curator, Event, Inspector, Intake, PreviousExport, count_refused_files, open_history,
+    withdraw_holdout,
 };
 use zkpot_files::FileFormat;
 use zkpot_ledger::Round;
@@ -43,6 +45,10 @@ pub struct Arguments {
     /// Serve Prometheus metrics over HTTP at this IP address and port, such as 127.0.0.1:7003.
     #[arg(long, value_name = "ADDRESS")]
     metrics_address: Option<SocketAddr>,
+    /// An export of the chain before `genesis restore`, whose benchmarks banks know. A state directory
+    /// that lacks rounds of that chain needs it once. Repeat it for several exports.
+    #[arg(long, value_name = "DIR")]
+    previous_export: Vec<PathBuf>,
     #[command(flatten)]
     comparison: ComparisonArgument,
     #[command(flatten)]
@@ -112,8 +118,10 @@ impl Arguments {
             self.config.zip(self.directory).context("--config and --directory are required")?;
         let inspector = self.inspection.read_inspector()?;
         let intake = Intake { input_directory: directory.clone(), inspector };
-        let curator =
-            Curator::open(config.open_session()?, intake, self.comparison.compare_from_round)?;
+        let exports = self.previous_export.iter().map(|path| open_previous_export(path));
+        let exports = exports.collect::<Result<_, _>>()?;
+        let first_round = self.comparison.compare_from_round;
+        let curator = Curator::open(config.open_session()?, intake, first_round, exports)?;
         let (errors, refused_files, failing): (Counter, Gauge, Gauge) = Default::default();
         if let Some(address) = self.metrics_address {
             let mut registry = Registry::with_prefix("zkpot_curator");
@@ -136,6 +144,15 @@ impl Arguments {
         let service = curator.run_rounds(self.last_round.unwrap_or(Round::MAX), report_event);
         events.run_service(service, &*log_queue).await
     }
+}
+
+fn open_previous_export(directory: &Path) -> anyhow::Result<PreviousExport> {
+    let export = Export::open(directory)?;
+    Ok(PreviousExport {
+        chain_id: export.read_chain_id()?,
+        rounds: export.get_rounds(),
+        benchmark_paths: export.list_benchmark_paths()?,
+    })
 }
 
 impl Command {

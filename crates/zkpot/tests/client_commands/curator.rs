@@ -1,5 +1,6 @@
 //! What keeps a curator's files from scoring the wrong rounds.
 
+mod backups;
 mod publication;
 mod released_rows;
 

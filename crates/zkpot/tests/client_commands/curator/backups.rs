@@ -1,0 +1,91 @@
+//! State directories that are inconsistent, damaged or older than a restored chain.
+
+use std::fs;
+use std::process::Command;
+
+use zkpot_client::{format_time, get_time_ms};
+
+use super::{spawn_agent, wait_for_event};
+use crate::cluster::{AUDITOR, Cluster};
+use crate::holdout::CURATOR;
+use crate::rolling::{spawn_curator, start_cluster, write_files};
+
+fn replace_with_copy(cluster: &Cluster, source: &str, destination: &str) {
+    let _ = fs::remove_dir_all(cluster.get_path(destination));
+    let mut copy = Command::new("cp");
+    copy.args(["--archive", source, destination]).current_dir(cluster.get_path(""));
+    assert!(copy.status().unwrap().success());
+}
+
+#[test]
+fn a_history_with_outdated_or_damaged_row_hashes_is_downloaded_again() {
+    const ROW_HASHES: &str = "curator/state/history/row-hashes";
+    let cluster = start_cluster(1, 2000, 1);
+    wait_for_event(&spawn_curator(&cluster, ""), "accepted", "");
+    replace_with_copy(&cluster, ROW_HASHES, "old-hashes");
+    let (_agent, curator) = (spawn_agent(&cluster), spawn_curator(&cluster, ""));
+    cluster.read_record(&wait_for_event(&curator, "released", "")["first_round"]);
+    drop(curator);
+    let assert_refusal = |prefix: &str| {
+        write_files(&cluster, prefix, 0..1);
+        let curator = spawn_curator(&cluster, "");
+        wait_for_event(&curator, "error", "history/ is damaged or inconsistent");
+        let event = wait_for_event(&curator, "refused", prefix).to_string();
+        assert!(event.contains("1000 of its 1000 rows were in earlier"), "{event}");
+    };
+    replace_with_copy(&cluster, "old-hashes", ROW_HASHES);
+    assert_refusal("outdated");
+    let path = cluster.get_path(ROW_HASHES).join(format!("shards/{:032x}", 0));
+    let mut bytes = fs::read(&path).unwrap();
+    bytes[4096..8192].fill(0);
+    fs::write(&path, bytes).unwrap();
+    assert_refusal("damaged");
+}
+
+#[test]
+fn a_withdrawal_holds_for_a_backup_although_no_curator_has_completed_it() {
+    let cluster = start_cluster(1, 2000, 1);
+    wait_for_event(&spawn_curator(&cluster, ""), "accepted", "");
+    replace_with_copy(&cluster, "curator/state", "backup");
+    fs::remove_dir_all(cluster.get_path("incoming/accepted")).unwrap();
+    cluster.run_command(format!("curator withdraw rows-0000.csv {CURATOR}")).unwrap();
+    replace_with_copy(&cluster, "backup", "curator/state");
+    wait_for_event(&spawn_curator(&cluster, ""), "withdrawn", "rows-0000.csv");
+}
+
+#[test]
+fn a_backup_releases_no_holdout_of_the_previous_chain_on_a_restored_one() {
+    let mut cluster = start_cluster(1, 2000, 1);
+    wait_for_event(&spawn_curator(&cluster, ""), "accepted", "");
+    replace_with_copy(&cluster, "curator/state", "backup");
+    replace_with_copy(&cluster, "incoming", "old-incoming");
+    let (agent, curator) = (spawn_agent(&cluster), spawn_curator(&cluster, ""));
+    let first_round = wait_for_event(&curator, "released", "")["first_round"].as_u64().unwrap();
+    let is_scored = |round: &u64| crate::rolling::is_ranked(&cluster.read_record(round), 0);
+    (first_round..first_round + 20).find(is_scored).unwrap();
+    cluster.run_command(format!("ledger export {AUDITOR} --output export")).unwrap();
+    cluster.run_command(format!("ledger export {AUDITOR} --last-round 1 --output short")).unwrap();
+    drop((agent, curator));
+    cluster.devnet.supervisor.kill_validators(&[0]).unwrap();
+    let start_time = format_time(get_time_ms() + 1000);
+    let restore = format!("genesis restore {AUDITOR} --export export --start-time {start_time}");
+    cluster.run_command(format!("{restore} --output new.zkc")).unwrap();
+    let layout = cluster.devnet.get_layout();
+    fs::remove_dir_all(layout.get_data_directory(0)).unwrap();
+    fs::remove_file(layout.get_log_path(0)).unwrap();
+    fs::copy(cluster.get_path("new.zkc"), layout.get_genesis_path()).unwrap();
+    cluster.start_validators();
+    let _agent = spawn_agent(&cluster);
+
+    // The input directory shows the upload, as it would one in a round that no export has.
+    replace_with_copy(&cluster, "backup", "curator/state");
+    wait_for_event(&spawn_curator(&cluster, "--compare-from-round 2"), "retired", "rows-0000.csv");
+
+    replace_with_copy(&cluster, "backup", "curator/state");
+    replace_with_copy(&cluster, "old-incoming", "incoming");
+    wait_for_event(&spawn_curator(&cluster, "--previous-export short"), "error", "its exports");
+    let event = wait_for_event(&spawn_curator(&cluster, "--previous-export export"), "refused", "");
+    assert!(event.to_string().contains("1000 of its 1000 rows were in earlier"), "{event}");
+    write_files(&cluster, "rows", 1..2);
+    wait_for_event(&spawn_curator(&cluster, ""), "announced", "rows-0001.csv");
+}

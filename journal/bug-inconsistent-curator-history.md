@@ -1,0 +1,22 @@
+# An inconsistent history let released rows score again
+
+**Found by** an independent, model-run test of the operator's tools.
+
+**How it showed.** A slow backup of a running curator had old row hashes and a newer `scan-progress`. After its restore, a released holdout was announced again and paid rewards.
+One zeroed block of a shard had a like effect: rows of a released holdout entered the next one.
+
+**Cause.** `scan-progress` claimed that the hashes covered the ledger, and nothing checked that claim.
+
+**Fix.** `history/manifest` has the scan progress together with a checksum of the whole set of hashes, the index's cursor and the number of schemas. An insertion first adds its hashes to the manifest, so a kill
+is no mismatch. The curator verifies the set at each start, and then at intervals of 100 times the duration of a verification, at most once in a round. After a mismatch it keeps the readable hashes, reports an error and downloads the ledger's benchmarks again.
+A start also recreates the fingerprint of a holdout that only the database has, because `curator withdraw` could not find it.
+
+A checksum in each file was rejected, because every file of such a backup is intact.
+
+**Tests.** `a_history_with_outdated_or_damaged_row_hashes_is_downloaded_again` and `withdraws_a_holdout_whose_fingerprint_a_backup_lacks` fail without the fix.
+`detects_damage_to_any_file_and_completes_an_interrupted_insertion` covers the other files.
+
+**Cost.** Each start reads all hashes, which grow by 21 GB a year at 50,000 rows in each ten-minute round, and holds the history's lock meanwhile. An upgraded state directory rewrites its shards and downloads the ledger's benchmarks once,
+because its progress cannot be verified.
+
+**What remains.** Damage while the curator runs is unnoticed until the next verification. `curator check` does not verify. The sampled rows have no such binding, so a backup can lack a file's sample, and then misses an edited copy of it.

@@ -1,0 +1,19 @@
+# A restored chain used the holdouts of the previous one
+
+**Found by** an independent, model-run test of the operator's tools.
+
+**How it showed.** A disaster took the validators' data and the curator's state directory. After `genesis restore`, a curator on a backup released a holdout of the export again, and it paid rewards.
+
+**Cause.** The curator read only the current chain, and assumed that its state directory knew the previous one.
+
+**Fix.** The history records up to which round of which chain it has the benchmarks. On a restored chain, the curator announces nothing until that round and the exports of `--previous-export` reach the
+predecessor's last round. Rounds after the export are in no file of the ledger, so the curator also writes a marker to the input directory's `.uploaded/` before each upload. When it enters a restored chain, it retires each holdout that has one.
+
+A list of digests in the genesis was rejected. It changes the rules, and misses the same rows under a new salt.
+
+**Test.** `a_backup_releases_no_holdout_of_the_previous_chain_on_a_restored_one` fails without the fix.
+
+**Cost.** On a restored chain, a new curator needs the option once. So does one that had stopped over two rounds before the export's end, or that release 0.3 last ran. Each upload adds an empty file.
+
+**What remains.** If the input directory is from a backup too, nothing shows which files were released after the last export. The same holds for rows of those rounds that arrive in a new file.
+`benchmark release` does not read exports, so it knows the previous chain only from its own `released/`.
