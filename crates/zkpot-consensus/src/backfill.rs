@@ -7,11 +7,14 @@
 //! Memory holds the missing ids of at most four rounds: the two open ones, the last final one,
 //! and the oldest one that is incomplete. The disk is scanned for those in between, one at a time.
 
+mod denials;
+
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use zkpot_ledger::{BankId, PublicKey, Round, Transaction, TransactionId};
 
+use self::denials::Denials;
 use crate::context::Context;
 use crate::event::{Effect, Priority};
 use crate::message::{MAX_TRANSACTIONS_PER_REQUEST, Message};
@@ -36,6 +39,8 @@ struct MissingTransactions {
     ids: MissingIds,
     /// For each [`Source`], the ids that are in no request, with the time from which to request them.
     queues: [VecDeque<(Duration, TransactionId)>; 2],
+    /// It is empty once the round is final.
+    denials: Denials,
 }
 
 impl MissingTransactions {
@@ -43,6 +48,7 @@ impl MissingTransactions {
         Self {
             queues: [ids.keys().map(|id| (Duration::ZERO, *id)).collect(), VecDeque::new()],
             ids,
+            denials: Denials::default(),
         }
     }
 
@@ -98,6 +104,11 @@ impl Backfill {
         self.rounds.get(&round).is_some_and(|missing| missing.ids.contains_key(id))
     }
 
+    /// Returns whether `peer` has answered that it lacks the transaction `id` of the open `round`.
+    pub fn has_denied(&self, peer: &PublicKey, round: Round, id: &TransactionId) -> bool {
+        self.rounds.get(&round).is_some_and(|missing| missing.denials.has_denied(peer, id))
+    }
+
     /// Returns whether this validator has itself verified every transaction of the final `round`.
     pub fn is_verified(&self, round: Round) -> bool {
         round <= self.backfilled_round
@@ -115,6 +126,12 @@ impl Backfill {
         let missing = self.rounds.entry(round).or_default();
         missing.ids.insert(id, bank_id);
         missing.queues[Source::OwnDisk as usize].push_back((due_at, id));
+    }
+
+    /// Fetches the missing transactions of `round` at once, because its manifest waits for them.
+    pub fn expedite_round(&mut self, round: Round) {
+        let queues = self.rounds.get_mut(&round).into_iter().flat_map(|entry| &mut entry.queues);
+        queues.flatten().for_each(|(due_at, _)| *due_at = Duration::ZERO);
     }
 
     /// Fetches the transaction `id` again after `request_timeout`, if it is missing.
@@ -172,6 +189,11 @@ impl Backfill {
         authentic_transactions: Vec<(TransactionId, Transaction)>,
         context: &mut Context,
     ) {
+        if authentic_transactions.is_empty()
+            && let Some(missing) = self.rounds.get_mut(&round)
+        {
+            missing.denials.record_empty_reply(peer);
+        }
         self.start_jobs(round, authentic_transactions, Source::Peers, context);
         self.end_request(peer, context);
     }
@@ -286,14 +308,31 @@ impl Backfill {
     fn start_request(&mut self, context: &mut Context) -> Option<()> {
         // Selecting a peer takes time in proportion to their number, and this runs after every input.
         self.rounds.values().find(|missing| !missing.queues[Source::Peers as usize].is_empty())?;
-        let peer = context.peers.select_next(self.last_peer, |k| !self.requests.contains_key(k))?;
+        let mut peer =
+            context.peers.select_next(self.last_peer, |k| !self.requests.contains_key(k))?;
         let request = self.take_due_request(Source::Peers, context)?;
+        if request.round > self.final_round {
+            peer = self.select_least_asked_peer(&request, context).unwrap_or(peer);
+            let missing = self.rounds.entry(request.round).or_default();
+            missing.denials.record_request(peer, &request.ids);
+        }
         context
             .effects
             .send_message([peer], Message::TransactionRequest(request.round, request.ids.clone()));
         self.requests.insert(peer, request);
         self.last_peer = Some(peer);
         Some(())
+    }
+
+    /// Rule S6 needs the answers of a quorum, and interleaved requests can make a rotation skip peers.
+    fn select_least_asked_peer(&self, request: &Request, context: &Context) -> Option<PublicKey> {
+        let (denials, id) = (&self.rounds.get(&request.round)?.denials, request.ids.first()?);
+        let is_idle = |key: &PublicKey| !self.requests.contains_key(key);
+        let peers = context.peers.iter().filter(|(key, peer)| peer.is_reachable() && is_idle(key));
+        let min_count = peers.map(|(key, _)| denials.count_requests(&key, id)).min()?;
+        let is_eligible =
+            |key: &PublicKey| is_idle(key) && denials.count_requests(key, id) == min_count;
+        context.peers.select_next(self.last_peer, is_eligible)
     }
 
     fn end_request(&mut self, peer: PublicKey, context: &Context) {

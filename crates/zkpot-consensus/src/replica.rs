@@ -68,6 +68,7 @@ impl Replica {
         now: Timestamp,
     ) -> Self {
         let rollback_guard = RollbackGuard::new(&state, now);
+        let requests = RequestRouter::new(state.origin, now);
         let DurableState {
             ledger, coverage, reporting_state, journal, stored_transactions, ..
         } = state;
@@ -83,7 +84,7 @@ impl Replica {
             history_fetcher: HistoryFetcher::new(coverage),
             backfill: Backfill::new(reporting_state.backfilled_round, final_round),
             reporter: Reporter::new(reporting_state, final_round, &journal),
-            requests: RequestRouter::default(),
+            requests,
             deferred_requests: Vec::new(),
             host_backlog: None,
             conflicting_header: None,

@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use zkpot_ledger::{Progress, Round, TransactionId};
 
+use crate::DataOrigin;
 use crate::checker::Request;
 use crate::context::Context;
 use crate::event::{Effect, Requester, Response};
@@ -26,9 +27,16 @@ pub(crate) struct RequestRouter {
     /// The transactions of the last final round, if it became final since the start.
     last_recorded_ids: Option<IdSet>,
     last_recorded_at: Duration,
+    /// The wall time of the start, if the validator may have lost data before it.
+    restored_at_ms: Option<u64>,
 }
 
 impl RequestRouter {
+    pub fn new(origin: DataOrigin, now: Timestamp) -> Self {
+        let is_restored = !matches!(origin, DataOrigin::Original | DataOrigin::Legacy);
+        Self { restored_at_ms: is_restored.then_some(now.wall_ms), ..Self::default() }
+    }
+
     pub fn handle_record(&mut self, recorded_ids: IdSet, now: Duration) {
         (self.last_recorded_ids, self.last_recorded_at) = (Some(recorded_ids), now);
     }
@@ -66,6 +74,16 @@ impl RequestRouter {
                 }
                 None => self.answer_other_round(header, true, rounds, context),
             },
+            // Rule S6: the voters may all have lost the transaction, so an ack could be void.
+            (Request::Admission(admission), Some(rounds))
+                if self.restored_at_ms.is_some_and(|time| {
+                    rounds.may_have_lost(round, &header.transaction_id, time, context)
+                }) =>
+            {
+                let round = rounds.get_mut(round).expect("the guard has found the round");
+                let result = round.ack_admission(requester, admission, context);
+                result.map_or_else(Response::Refused, |_| Response::Unknown)
+            }
             (Request::Admission(admission), Some(rounds)) => match rounds.get_mut(round) {
                 Some(round) => match round.ack_admission(requester, admission, context) {
                     Ok(response) => {

@@ -55,6 +55,13 @@ impl RoundScope {
         context.clock.remove_jump(arrival).wall_ms < self.get_deadline_ms().saturating_add(skew_ms)
     }
 
+    /// Returns whether a correct validator may have voted in this round by the wall time `wall_ms`.
+    pub fn has_opened_by(&self, wall_ms: u64, context: &Context) -> bool {
+        let opening_ms =
+            self.rules.get_configuration().timing.get_deadline_ms(self.get_round() - 1);
+        wall_ms.saturating_add(convert_to_ms(context.parameters.max_clock_skew)) >= opening_ms
+    }
+
     /// Returns whether the deadline is ahead by at most `max_clock_skew`, and then sets its timer. The
     /// own clock may be the right one, so the round must not become final here yet (rule S1).
     pub fn wait_for_own_deadline(&self, context: &mut Context) -> bool {

@@ -1,4 +1,5 @@
-//! Closing a round once its on-time attempts have ended, and fixing the manifest (rules S1 to S4).
+//! Closing a round once its on-time attempts have ended, and fixing the manifest (rules S1 to S4
+//! and S6).
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -12,6 +13,7 @@ use zkpot_ledger::{
 use super::id_sets::Purpose;
 use super::scope::RoundScope;
 use super::store::RoundStore;
+use crate::backfill::Backfill;
 use crate::checker::SealingInput;
 use crate::context::Context;
 use crate::id_set::IdSet;
@@ -59,9 +61,21 @@ enum State {
     },
 }
 
+/// The ids of a manifest that waits for transactions (rule S6).
+#[derive(Debug)]
+struct ManifestDraft {
+    ids: BTreeSet<TransactionId>,
+    /// Those whose transactions may be lost.
+    awaited_ids: Vec<TransactionId>,
+    is_fetching: bool,
+}
+
 #[derive(Debug, Default)]
 pub(super) struct Sealer {
     state: State,
+    /// Whether a quorum may have lost its disks since the round opened (rule S6).
+    pub is_interrupted: bool,
+    draft: Option<ManifestDraft>,
     /// The validators whose `Closed` came over their own link, and so after their announcement.
     closed_validators: BTreeSet<PublicKey>,
     /// The validators whose last announcement was exhaustive.
@@ -97,6 +111,9 @@ impl Sealer {
 
     /// Returns whether the own manifest lists the admitted transaction `id`, or will (rule A7).
     pub fn may_ack(&self, id: &TransactionId) -> bool {
+        if self.draft.as_ref().is_some_and(|draft| !draft.ids.contains(id)) {
+            return false;
+        }
         match &self.state {
             State::Sealed { ids, .. } => ids.contains(id),
             _ => true,
@@ -232,6 +249,7 @@ impl Sealer {
         let deadline =
             self.closed_by_peers_at.unwrap_or_else(|| find_deadline(limit, scope, context));
         let is_past_deadline = context.clock.is_past(deadline);
+        self.draft.take_if(|_| !is_past_deadline);
         loop {
             match self.state {
                 State::Admitting if is_past_deadline => self.state = State::Draining { since: now },
@@ -276,6 +294,42 @@ impl Sealer {
                 State::Sealed { .. } => return,
             }
         }
+    }
+
+    /// Signs the draft once each of its transactions is held, listed by a peer, or lost. Returns whether
+    /// it has. A certificate's voters and a quorum that lacks its transaction share a validator that
+    /// lies or has lost its disk, so within the fault model none is lost (rule S6).
+    pub fn advance_draft(
+        &mut self,
+        backfill: &mut Backfill,
+        store: &mut RoundStore,
+        scope: &RoundScope,
+        context: &mut Context,
+    ) -> bool {
+        let Some(mut draft) = self.draft.take().filter(|_| !self.is_sealed()) else { return false };
+        let round = scope.get_round();
+        while let Some(id) = draft.awaited_ids.last() {
+            let is_available = store.has_transaction(id, context)
+                || self.list_complete_manifests(store).any(|(_, ids)| ids.contains(id));
+            if !is_available {
+                let is_lacking = |key: &PublicKey| {
+                    *key == context.own_key || backfill.has_denied(key, round, id)
+                };
+                if !scope.is_quorum(is_lacking) {
+                    if !std::mem::replace(&mut draft.is_fetching, true) {
+                        store.request_missing_data(backfill, scope, context);
+                        backfill.expedite_round(round);
+                    }
+                    self.draft = Some(draft);
+                    return false;
+                }
+                tracing::warn!(round, %id, "a quorum lacks an admitted transaction; omitting it");
+                draft.ids.remove(id);
+            }
+            draft.awaited_ids.pop();
+        }
+        self.sign_manifest(draft.ids.into_iter().collect(), store, scope, context);
+        true
     }
 
     pub fn store_manifest(
@@ -360,7 +414,27 @@ impl Sealer {
     }
 
     fn seal_round(&mut self, store: &mut RoundStore, scope: &RoundScope, context: &mut Context) {
-        let ids = store.list_admitted_ids();
+        if self.is_interrupted {
+            self.draft.get_or_insert_with(|| {
+                let ids = store.get_admissions().keys().copied();
+                ManifestDraft {
+                    ids: ids.clone().collect(),
+                    awaited_ids: ids.collect(),
+                    is_fetching: false,
+                }
+            });
+        } else {
+            self.sign_manifest(store.list_admitted_ids(), store, scope, context);
+        }
+    }
+
+    fn sign_manifest(
+        &mut self,
+        ids: IdSet,
+        store: &mut RoundStore,
+        scope: &RoundScope,
+        context: &mut Context,
+    ) {
         let claim = Manifest { content_hash: ids.compute_hash() };
         if let Some(manifest) = context.sign_claim(scope.get_committee(), claim) {
             self.store_manifest(manifest, ids, store, scope, context);

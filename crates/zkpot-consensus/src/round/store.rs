@@ -54,6 +54,11 @@ impl RoundStore {
         self.admissions.contains_key(id)
     }
 
+    /// Returns whether the transaction `id` is stored or awaits its verdict.
+    pub fn has_transaction(&self, id: &TransactionId, context: &Context) -> bool {
+        self.stored_ids.contains(id) || context.verifications.is_pending(id)
+    }
+
     pub fn list_admitted_ids(&self) -> IdSet {
         self.admissions.keys().copied().collect()
     }

@@ -18,6 +18,8 @@ pub(crate) struct OpenRounds {
     rounds: [OpenRound; 2],
     /// The first open round when recovery ended, and the time of that.
     recovery_end: Option<(Round, Duration)>,
+    /// The last wall time at which this validator was recovering or had no quorum (rule S6).
+    interrupted_at_ms: Option<u64>,
     /// The journal of rounds that are not open yet, because damage has removed earlier records.
     later_journal: Vec<(Round, JournalEntry)>,
 }
@@ -25,7 +27,7 @@ pub(crate) struct OpenRounds {
 impl OpenRounds {
     pub fn new(ledger: &LedgerState, context: &Context) -> Self {
         let rounds = [1, 2].map(|offset| open_round(ledger, offset, context));
-        Self { rounds, recovery_end: None, later_journal: Vec::new() }
+        Self { rounds, recovery_end: None, interrupted_at_ms: None, later_journal: Vec::new() }
     }
 
     /// Returns the round that becomes final next.
@@ -47,6 +49,21 @@ impl OpenRounds {
 
     pub fn iter_mut(&mut self) -> impl Iterator<Item = &mut OpenRound> {
         self.rounds.iter_mut()
+    }
+
+    /// Returns whether the transaction `id` of `round` may have been on a disk that was replaced at the
+    /// wall time `restored_at_ms`, and this validator lacks it (rule S6).
+    pub fn may_have_lost(
+        &self,
+        round: Round,
+        id: &TransactionId,
+        restored_at_ms: u64,
+        context: &Context,
+    ) -> bool {
+        self.get(round).is_some_and(|round| {
+            round.scope.has_opened_by(restored_at_ms, context)
+                && !round.store.has_transaction(id, context)
+        })
     }
 
     pub fn get_chain_id(&self) -> ChainId {
@@ -94,7 +111,19 @@ impl OpenRounds {
         context: &mut Context,
     ) {
         let limit = self.compute_closing_limit(ledger, context);
-        self.iter_mut().for_each(|round| round.advance_to_manifest(limit, context));
+        let has_quorum = self.get_next().scope.is_quorum(|key| !context.peers.is_suspected(key));
+        if context.is_recovering || !has_quorum {
+            self.interrupted_at_ms = self.interrupted_at_ms.max(Some(context.clock.get_wall_ms()));
+        }
+        for round in &mut self.rounds {
+            round.sealer.is_interrupted =
+                self.interrupted_at_ms.is_some_and(|time| round.scope.has_opened_by(time, context));
+            round.advance_to_manifest(limit, context);
+            let OpenRound { scope, store, sealer, .. } = &mut *round;
+            if scope.can_sign(context) && sealer.advance_draft(backfill, store, scope, context) {
+                round.advance_to_manifest(limit, context);
+            }
+        }
         let OpenRound { scope, store, sealer, decider, .. } = &mut self.rounds[0];
         decider.advance_agreement(ledger, sealer, store, scope, context);
         for round in self.iter_mut() {

@@ -1,0 +1,97 @@
+//! Admissions whose voters have lost their disks, or cannot be reached (rule S6).
+
+use zkpot_consensus::DataOrigin::{Confirmed, Original};
+use zkpot_consensus::{MemoryStorage, Message};
+use zkpot_ledger::Admission;
+
+use crate::bank::{Bank, count_acks};
+use crate::cluster::{Cluster, ROUND_DURATION, seconds};
+use crate::rollback::start_validators;
+
+/// Returns 4 validators, and an admission for which all but validator 0 have voted.
+fn start_with_admission() -> (Cluster, Bank, Admission) {
+    let mut cluster = Cluster::start(4);
+    let bank = Bank::new(cluster.sign_submission(0, 1));
+    let admission = bank.collect_votes(&mut cluster, 1..4);
+    (cluster, bank, admission)
+}
+
+fn replace_voters_disks(cluster: &mut Cluster) {
+    for index in 1..4 {
+        cluster.stop(index);
+        cluster.nodes[index].disk = MemoryStorage::new(cluster.genesis.clone());
+    }
+    start_validators(cluster, 1..4, Confirmed);
+}
+
+#[test]
+fn a_certificate_whose_voters_lost_their_disks_gets_no_receipt_and_is_not_recorded() {
+    let (mut cluster, _, admission) = start_with_admission();
+    replace_voters_disks(&mut cluster);
+    start_validators(&mut cluster, 0..1, Confirmed);
+    cluster.run_for(seconds(2));
+    assert_eq!(count_acks(&mut cluster, &admission, 0..4), 0);
+    let id = cluster.save(&cluster.sign_submission(1, 1));
+    assert_eq!(cluster.wait_for_report(1, ROUND_DURATION), [id]);
+    cluster.run_until(seconds(5), |cluster| cluster.get_status(0).backfilled_round == 1);
+}
+
+#[test]
+fn a_survivor_omits_an_admission_that_it_stored_without_the_transaction() {
+    let (mut cluster, _, admission) = start_with_admission();
+    cluster.drop_messages(|_, _, message| matches!(message, Message::Transactions(..)));
+    assert_eq!(count_acks(&mut cluster, &admission, [0]), 1);
+    replace_voters_disks(&mut cluster);
+    start_validators(&mut cluster, 0..1, Original);
+    cluster.heal();
+    assert_eq!(cluster.wait_for_report(1, ROUND_DURATION + seconds(5)), []);
+}
+
+#[test]
+fn a_bank_that_sends_a_lost_transaction_again_is_recorded() {
+    let (mut cluster, bank, admission) = start_with_admission();
+    replace_voters_disks(&mut cluster);
+    cluster.run_for(seconds(2));
+    count_acks(&mut cluster, &admission, 0..4);
+    cluster.run_for(seconds(10));
+    bank.send_requests(&mut cluster, [1]);
+    cluster.run_for(seconds(5));
+    assert_eq!(count_acks(&mut cluster, &admission, 0..4), 4);
+    assert_eq!(cluster.wait_for_report(1, ROUND_DURATION), [bank.id]);
+}
+
+/// One voter loses its disk and one is silent, so only f + 1 validators deny the transaction.
+#[test]
+fn an_admission_is_not_omitted_while_a_voter_may_hold_the_transaction() {
+    let (mut cluster, bank, admission) = start_with_admission();
+    cluster.drop_messages(|from, _, message| {
+        from >= 2 && matches!(message, Message::Transactions(..) | Message::Round(..))
+    });
+    assert_eq!(count_acks(&mut cluster, &admission, 0..2), 2);
+    cluster.wipe(1);
+    cluster.restart(0);
+    cluster.run_to(2 * ROUND_DURATION);
+    cluster.stop(3);
+    cluster.heal();
+    assert_eq!(cluster.wait_for_report(1, seconds(30)), [bank.id]);
+}
+
+/// A known issue: a signed manifest cannot be taken back.
+#[test]
+#[should_panic(expected = "a lost transaction is recorded")]
+fn a_manifest_that_precedes_the_loss_lists_no_lost_transaction() {
+    use zkpot_consensus::RoundMessage::{Manifest, Proposal};
+    let (mut cluster, _, admission) = start_with_admission();
+    cluster.run_for(seconds(10));
+    cluster.drop_messages(|_, to, message| {
+        matches!(message, Message::Transactions(..) | Message::Round(_, Proposal(..)))
+            || to != 0 && matches!(message, Message::Round(_, Manifest(_)))
+    });
+    count_acks(&mut cluster, &admission, 0..4);
+    cluster.run_to(ROUND_DURATION + seconds(1));
+    replace_voters_disks(&mut cluster);
+    cluster.heal();
+    cluster.run_until(2 * ROUND_DURATION, |cluster| cluster.get_status(0).final_round >= 1);
+    let record = zkpot_consensus::History::read_record(&cluster.nodes[0].disk, 1).unwrap();
+    assert!(record.record.entries.is_empty(), "a lost transaction is recorded");
+}

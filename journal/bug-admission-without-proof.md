@@ -1,0 +1,24 @@
+# A record listed a proof that no validator held
+
+**Found by** an independent, model-run test of the operator's tools.
+
+**Symptom.** Three of four validators lost their disks while banks submitted, and the operators recovered from the fourth. The open round then recorded, and once rewarded, a submission whose proof
+nobody had. Every backfill stopped at that round, so nothing later was packed or pruned, and each audit was incomplete.
+
+**Cause.** An admission certificate stands for q stored copies of the transaction, so a validator stored and acked it without the transaction. After the loss of the voters' disks the certificate
+was still valid. The bank sent it again, and not the proof, which it had sent once. A survivor could also have the admission in its journal and the proof only in memory.
+
+**Fix.** Rule S6. If a validator has recovered or lacked a quorum since a round opened, its manifest waits until each listed transaction is held, is in a peer's manifest, or is denied by a quorum.
+It omits the denied ones. A certificate's voters and a quorum of deniers share f + 1 validators, so within the fault model nothing is omitted. The ids are fixed when sealing is due, so a bank cannot prolong the wait.
+A restored or confirmed validator also acks no such transaction before it holds it, so the bank gets no receipt after the loss.
+
+A denial is an empty reply to the backfill's request, so no message is new. A reply does not name its request. A peer has therefore denied an id only once its empty replies outnumber its requests without that id.
+
+**Rejected.** An ack only with the transaction, in every round: a validator that was late would delay receipts without any fault. Omitting an id after a timeout: a slow network would lose receipts.
+
+**Tests.** `scenarios/lost_proofs.rs`, and `a_late_reply_to_another_request_denies_nothing`.
+
+**Cost.** After a restart of all validators, a manifest waits for the proofs that its validator lacks, which it then requests at once. A lost proof delays the record by one `retry_interval` for each peer, or a few times that.
+
+**What remains.** A survivor that had sealed the round before the loss, or a validator of an earlier release, still lists the id. No rule can take back a signed manifest, and the proof may be gone with a final record too.
+`a_manifest_that_precedes_the_loss_lists_no_lost_transaction` is the expected failure.
