@@ -179,13 +179,13 @@ impl Acceptor {
             RESERVED_OPEN_FILE_COUNT.saturating_add(self.descriptor_count - open_count - capacity);
         let file_count = MIN_OPEN_FILE_LIMIT + self.api.view.count_banks() / 2;
         self.api.open_files.set_capacity(file_count.min(max_file_count));
-        let placement = match self.get_tls_configs() {
-            Some(_) => {
-                let mut queue = self.queue.lock();
-                queue.set_capacity(capacity);
-                queue.push_connection(incoming.1, incoming)
-            }
-            None => Placement::Foreground(incoming),
+        if self.get_tls_configs().is_none() {
+            return self.serve_plaintext(incoming);
+        }
+        let placement = {
+            let mut queue = self.queue.lock();
+            queue.set_capacity(capacity);
+            queue.push_connection(incoming.1, incoming)
         };
         match placement {
             Placement::Foreground(incoming) => self.start_task(incoming),
@@ -193,6 +193,22 @@ impl Acceptor {
                 self.api.metrics.refused_connections.inc_by(evicted.is_some().into());
                 self.wake_queue_task();
             }
+        }
+    }
+
+    /// The connection takes its slot here, in the order of arrival. While it awaited a busy runtime in a
+    /// handshake's slot, a burst would evict it instead of an idle connection.
+    fn serve_plaintext(&self, (socket, source): Incoming) {
+        self.socket_table.start_sampling(&socket);
+        let _guard = self.foreground_runtime.enter();
+        match ClientStream::new(Arc::clone(&socket)) {
+            Ok(stream) => {
+                let holder = Holder::new(source);
+                let client = Client { public_key: None, holder, quota: Arc::default(), socket };
+                let stream = (Box::new(stream) as _, ClientProtocol::Http);
+                self.start_serving(stream, client, Priority::Foreground);
+            }
+            Err(error) => tracing::debug!(%source, %error, "a client's connection failed"),
         }
     }
 

@@ -117,6 +117,24 @@ fn serves_a_bank_while_stalled_connections_exceed_the_limit() {
 }
 
 #[test]
+fn a_burst_at_busy_api_threads_evicts_the_idle_connection() {
+    let mut cluster = TestCluster::new(1, ApiAccess::Plaintext);
+    cluster.configs[0].api_threads = Some(std::num::NonZeroUsize::MIN);
+    cluster.start_nodes([0]);
+    let mut idle_stream = cluster.send_raw(b"GET /health HTTP/1.1\r\n\r\nGET /hea");
+    assert!(idle_stream.read(&mut [0; 1_024]).unwrap() > 0);
+    wait_until(|| is_open(&idle_stream));
+    let (sender, receiver) = std::sync::mpsc::sync_channel(0);
+    cluster.nodes[0].as_ref().unwrap().runtimes[1]
+        .spawn(async move { [sender.send(()), sender.send(())] });
+    receiver.recv().unwrap();
+    let streams: Vec<_> = (0..1_100).map(|_| cluster.send_raw(b"GET /hea")).collect();
+    receiver.recv().unwrap();
+    wait_until(|| !is_open(&idle_stream));
+    assert!(is_open(&streams[1_099]));
+}
+
+#[test]
 fn refuses_one_banks_vote_requests_past_its_rate_and_still_serves_its_reads_and_other_banks() {
     let mut cluster = TestCluster::new(1, ApiAccess::Members);
     cluster.start_nodes([0]);
