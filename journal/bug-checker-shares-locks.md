@@ -10,6 +10,6 @@
 
 **Cost.** A second cache of up to 24,000 signatures. A background client's admission is verified even if the transaction is already admitted.
 
-**What remains.** The background API thread still takes the mutex of the request backlog, for one insertion into a map.
+**The request backlog.** Background threads also took its mutex. Their arrivals now have a map of their own, which the consensus thread only tries to lock; otherwise it keeps its last bound. Ending an entry takes no lock.
 
-**Test.** `the_background_checker_takes_no_lock_of_the_replica`.
+**Tests.** `the_background_checker_takes_no_lock_of_the_replica` and `a_preempted_background_thread_blocks_neither_the_replica_nor_the_foreground`.

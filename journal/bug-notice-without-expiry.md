@@ -24,3 +24,5 @@ and a notice that is read after a stall counts from its end. So a notice that is
 
 **Not changed.** A stranger's queued handshakes can still delay a record by up to the settlement interval, which the protocol allows. Until a handshake ends, a stranger's ClientHello with a notice cannot be told from
 that of an on-time member behind the same address, so any shorter wait would make that member late.
+Skipping the connections that have no notice would not help, because a stranger can send any notice. Signing it would put a signature check of the same cost as the handshake in its place.
+`a_round_does_not_wait_for_the_handshakes_of_strangers` is the expected failure.

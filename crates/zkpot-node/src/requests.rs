@@ -1,7 +1,8 @@
 //! Clients' requests between their arrival and the replica.
 
 use std::collections::BTreeMap;
-use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use parking_lot::Mutex;
@@ -14,20 +15,41 @@ use crate::api::Quota;
 /// The requests that have arrived but have not reached the replica. The replica does not close a
 /// round while one of them precedes its deadline.
 #[derive(Clone, Default)]
-pub(crate) struct RequestBacklog(Arc<Mutex<BacklogState>>);
+pub(crate) struct RequestBacklog(Arc<BacklogState>);
 
 #[derive(Default)]
 struct BacklogState {
-    /// By monotonic time of arrival.
-    wall_times_ms: BTreeMap<(Duration, RequestId), u64>,
-    last_request_id: RequestId,
+    last_request_id: AtomicU64,
+    foreground: Mutex<Arrivals>,
+    /// A thread of low priority can be preempted while it holds this lock, so no other waits for it.
+    background: Mutex<Arrivals>,
+    /// The earliest of those and the watermark, when the consensus thread last got their lock.
+    background_bound: Mutex<Option<Timestamp>>,
 }
 
-/// An entry of the [`RequestBacklog`], removed on drop.
+/// By monotonic time of arrival. An entry whose [`Arrival`] was dropped stays until it is the first.
+#[derive(Default)]
+struct Arrivals(BTreeMap<(Duration, RequestId), Weak<Timestamp>>);
+
+impl Arrivals {
+    /// Returns the earliest of the arrivals and `bound`.
+    fn find_oldest(&mut self, bound: Timestamp) -> Timestamp {
+        while let Some(entry) = self.0.first_entry() {
+            match entry.get().upgrade() {
+                Some(time) if time.monotonic < bound.monotonic => return *time,
+                Some(_) => break,
+                None => drop(entry.remove()),
+            }
+        }
+        bound
+    }
+}
+
+/// An entry of the [`RequestBacklog`]. Its drop ends that, and takes no lock.
 pub(crate) struct Arrival {
     pub request_id: RequestId,
     pub time: Timestamp,
-    backlog: RequestBacklog,
+    _entry: Arc<Timestamp>,
 }
 
 /// What the API needs to know about a request when a response arrives.
@@ -57,26 +79,51 @@ pub(crate) struct ClientRequest {
 
 impl RequestBacklog {
     pub fn insert_arrival(&self, time: Timestamp) -> Arrival {
-        let mut state = self.0.lock();
-        state.last_request_id += 1;
-        let request_id = state.last_request_id;
-        state.wall_times_ms.insert((time.monotonic, request_id), time.wall_ms);
-        Arrival { request_id, time, backlog: self.clone() }
+        self.insert_into(&self.0.foreground, time)
     }
 
-    /// Returns the earliest of the arrivals and `watermark`.
+    /// Like [`Self::insert_arrival`], for a thread of low priority.
+    pub fn insert_background_arrival(&self, time: Timestamp) -> Arrival {
+        self.insert_into(&self.0.background, time)
+    }
+
+    /// Returns a lower bound on the arrivals and `watermark`. Only the consensus thread calls it.
     pub fn get_oldest_arrival(&self, watermark: Timestamp) -> Timestamp {
-        match self.0.lock().wall_times_ms.first_key_value() {
-            Some((&(monotonic, _), &wall_ms)) if monotonic < watermark.monotonic => {
-                Timestamp { monotonic, wall_ms }
-            }
-            _ => watermark,
+        let mut background_bound = self.0.background_bound.lock();
+        if let Some(mut arrivals) = self.0.background.try_lock() {
+            *background_bound = Some(arrivals.find_oldest(watermark));
         }
+        let bound = background_bound.filter(|bound| bound.monotonic < watermark.monotonic);
+        self.0.foreground.lock().find_oldest(bound.unwrap_or(watermark))
+    }
+
+    fn insert_into(&self, arrivals: &Mutex<Arrivals>, time: Timestamp) -> Arrival {
+        let request_id = self.0.last_request_id.fetch_add(1, Ordering::Relaxed) + 1;
+        let entry = Arc::new(time);
+        arrivals.lock().0.insert((time.monotonic, request_id), Arc::downgrade(&entry));
+        Arrival { request_id, time, _entry: entry }
     }
 }
 
-impl Drop for Arrival {
-    fn drop(&mut self) {
-        self.backlog.0.lock().wall_times_ms.remove(&(self.time.monotonic, self.request_id));
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn create_time(seconds: u64) -> Timestamp {
+        Timestamp { monotonic: Duration::from_secs(seconds), wall_ms: 1_000 * seconds }
+    }
+
+    #[test]
+    fn a_preempted_background_thread_blocks_neither_the_replica_nor_the_foreground() {
+        let (backlog, watermark) = (RequestBacklog::default(), create_time(9));
+        let arrival = backlog.insert_background_arrival(create_time(2));
+        assert_eq!(backlog.get_oldest_arrival(watermark), create_time(2));
+        let guard = backlog.0.background.lock();
+        let earlier = backlog.insert_arrival(create_time(1));
+        assert_eq!(backlog.get_oldest_arrival(watermark), create_time(1));
+        drop(earlier);
+        assert_eq!(backlog.get_oldest_arrival(watermark), create_time(2));
+        drop((arrival, guard));
+        assert_eq!(backlog.get_oldest_arrival(watermark), watermark);
     }
 }

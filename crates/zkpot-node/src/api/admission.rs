@@ -87,7 +87,11 @@ impl Api {
         };
         let is_named =
             |notice| attempt.is_some_and(|a| a.compute_notice(self.public_key) == notice);
-        let arrival = self.requests.insert_arrival(client.socket.get_arrival_time(is_named));
+        let arrival_time = client.socket.get_arrival_time(is_named);
+        let arrival = match client.socket.moved_to_background.is_cancelled() {
+            true => self.requests.insert_background_arrival(arrival_time),
+            false => self.requests.insert_arrival(arrival_time),
+        };
         // The notice has kept the round open until the backlog does.
         client.socket.set_notice(None);
         if let Some(attempt) = attempt {
