@@ -48,6 +48,7 @@ impl Rate {
 #[derive(Debug)]
 pub(crate) struct Quota {
     origin: Instant,
+    pub is_member: bool,
     vote_requests: Mutex<TokenBucket>,
     connections: Mutex<TokenBucket>,
     requests: Mutex<TokenBucket>,
@@ -66,6 +67,7 @@ impl Default for Quota {
     fn default() -> Self {
         Self {
             origin: Instant::now(),
+            is_member: false,
             vote_requests: Mutex::default(),
             connections: Mutex::default(),
             requests: Mutex::default(),
@@ -145,7 +147,8 @@ pub(super) struct MemberQuotas(Mutex<HashMap<PublicKey, Arc<Quota>>>);
 
 impl MemberQuotas {
     pub fn get_quota(&self, key: PublicKey) -> Arc<Quota> {
-        Arc::clone(self.0.lock().entry(key).or_default())
+        let create_quota = || Arc::new(Quota { is_member: true, ..Quota::default() });
+        Arc::clone(self.0.lock().entry(key).or_insert_with(create_quota))
     }
 }
 

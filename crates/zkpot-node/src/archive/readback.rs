@@ -30,11 +30,15 @@ impl Job {
     }
 
     /// Like [`Self::confirm_deletion`], but it reads no shard if pruning deletes no proof or holdout,
-    /// as after a backfill that has skipped `period`.
+    /// as after a backfill that has skipped `period`. Such a period need not be secured either, because
+    /// a lost one never is, and would block the pruning of all later ones.
     pub(super) fn confirm_pruning(&self, census: &Census, period: Period) -> bool {
-        census.permits_deletion(period, self.keeps_everything)
-            && (!self.periods.get_rounds(period).any(|round| self.may_hold_blobs(round))
-                || self.verify_assigned_shards(census, period).is_some())
+        let is_permitted = census.permits_deletion(period, self.keeps_everything);
+        let mut rounds = self.periods.get_rounds(period);
+        let is_skipped = *rounds.end() <= self.store.get_skipped_round();
+        (is_permitted || is_skipped)
+            && (!rounds.any(|round| self.may_hold_blobs(round))
+                || is_permitted && self.verify_assigned_shards(census, period).is_some())
     }
 
     fn may_hold_blobs(&self, round: Round) -> bool {

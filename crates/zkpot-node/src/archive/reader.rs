@@ -11,7 +11,7 @@ use futures::channel::oneshot;
 use futures::future::Shared;
 use parking_lot::Mutex;
 use tempfile::{NamedTempFile, TempPath};
-use tokio::sync::OwnedSemaphorePermit;
+use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use zkpot_api::{ApiError, ErrorCode, HistoryStatus};
 use zkpot_archive::{Blob, BlobId};
 use zkpot_ledger::{BenchmarkDigest, Round, Transaction, TransactionId};
@@ -24,6 +24,7 @@ use crate::threads::{BACKGROUND_NICENESS, lower_thread_priority};
 
 /// They wait for peers most of the time.
 const THREAD_COUNT: usize = 4;
+/// The limit for members, and that for other clients, each of whose connections has a quota.
 const MAX_PENDING_COUNT: usize = 32;
 const MAX_CACHED_COUNT: usize = 32;
 /// The bytes of the cached values, apart from the two that were used last.
@@ -49,6 +50,7 @@ struct Task {
     sender: oneshot::Sender<(Value, usize)>,
     /// Counts against the client that has caused the task, even after it has disconnected.
     _slot: OwnedSemaphorePermit,
+    _pending_slot: OwnedSemaphorePermit,
 }
 
 /// The API's and the repairer's handle of the archive. Its threads end when it is dropped.
@@ -57,6 +59,23 @@ pub(crate) struct ArchiveReader {
     tasks: mpsc::Sender<Task>,
     /// The most recently used entry is last.
     cache: Mutex<Vec<(BlobId, SharedValue)>>,
+    pending_slots: PendingSlots,
+}
+
+/// Indexed by whether the client is a member, so that other clients cannot have a member refused.
+struct PendingSlots([Arc<Semaphore>; 2]);
+
+impl PendingSlots {
+    fn new() -> Self {
+        Self([(); 2].map(|()| Arc::new(Semaphore::new(MAX_PENDING_COUNT))))
+    }
+
+    fn try_acquire_slot(&self, is_member: bool) -> Result<OwnedSemaphorePermit, ApiError> {
+        Arc::clone(&self.0[usize::from(is_member)]).try_acquire_owned().map_err(|_| {
+            let message = format!("{MAX_PENDING_COUNT} reads of pruned rounds are already waiting");
+            ApiError::new(ErrorCode::Overloaded, message)
+        })
+    }
 }
 
 impl ArchiveReader {
@@ -75,7 +94,7 @@ impl ArchiveReader {
                 };
                 let _ = value.map(|value| task.sender.send(value));
             })?;
-        Ok(Self { archive, tasks, cache: Mutex::default() })
+        Ok(Self { archive, tasks, cache: Mutex::default(), pending_slots: PendingSlots::new() })
     }
 
     /// Returns what this validator knows about the completeness of the history.
@@ -143,7 +162,10 @@ impl ArchiveReader {
         let cached = use_entry(&mut self.cache.lock(), blob_id);
         let shared = match cached {
             Some(shared) => shared,
-            None => self.start_task(round, blob_id, quota.acquire_restore_slot().await)?,
+            None => {
+                let slot = quota.acquire_restore_slot().await;
+                self.start_task(round, blob_id, slot, quota.is_member)?
+            }
         };
         shared.await.map(|(value, _)| value).map_err(|_| {
             let message = format!(
@@ -159,20 +181,16 @@ impl ArchiveReader {
         round: Round,
         blob_id: BlobId,
         slot: OwnedSemaphorePermit,
+        is_member: bool,
     ) -> Result<SharedValue, ApiError> {
         let mut cache = self.cache.lock();
         if let Some(shared) = use_entry(&mut cache, blob_id) {
             return Ok(shared);
         }
-        if cache.iter().filter(|(_, shared)| poll_value(shared).is_none()).count()
-            >= MAX_PENDING_COUNT
-        {
-            let message = format!("{MAX_PENDING_COUNT} reads of pruned rounds are already waiting");
-            return Err(ApiError::new(ErrorCode::Overloaded, message));
-        }
+        let _pending_slot = self.pending_slots.try_acquire_slot(is_member)?;
         let (sender, receiver) = oneshot::channel();
         // After a failure of the threads, the dropped task cancels the value.
-        let _ = self.tasks.send(Task { round, blob_id, sender, _slot: slot });
+        let _ = self.tasks.send(Task { round, blob_id, sender, _slot: slot, _pending_slot });
         let shared = receiver.shared();
         cache.push((blob_id, shared.clone()));
         Ok(shared)
@@ -238,5 +256,19 @@ impl Archive {
             .and_then(|mut file| file.write_all(&bytes).map(|()| file.into_temp_path()))
             .inspect_err(|error| tracing::error!(%error, "cannot write a restored holdout"));
         Some((Value::Holdout(Arc::new(path.ok()?)), bytes.len()))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn other_clients_cannot_take_the_pending_slots_of_members() {
+        let slots = PendingSlots::new();
+        let acquire_all = |is_member| {
+            Vec::from_iter(std::iter::from_fn(|| slots.try_acquire_slot(is_member).ok()))
+        };
+        assert_eq!([false, true].map(acquire_all).map(|all| all.len()), [MAX_PENDING_COUNT; 2]);
     }
 }

@@ -10,7 +10,7 @@ use zkpot_archive::Census;
 use zkpot_ledger::{Configuration, Digest, Ed25519, PublicKey};
 
 use super::mailbox::ReplySender;
-use super::{Archive, ArchiveMessage, ArchiveRequest};
+use super::{Archive, ArchiveMessage, ArchiveRequest, Pacer};
 use crate::transport::PeerMessage;
 
 /// A request without a reply is also sent to another peer after this time.
@@ -154,8 +154,12 @@ impl Archive {
             let hedge_time = timely.iter().map(|sent| sent.sent_at + HEDGE_DELAY).min();
             let now = Instant::now();
             let get_timeout_time = |sent: &&SentRequest| {
+                let queue_time =
+                    estimate_queue_time(sent.request, connected_peers.len(), &self.download_pacer);
                 let is_arriving = self.transport.is_receiving_catch_up(&sent.peer);
-                sent.sent_at + if is_arriving { TRANSFER_TIMEOUT } else { REPLY_TIMEOUT }
+                sent.sent_at
+                    + queue_time
+                    + if is_arriving { TRANSFER_TIMEOUT } else { REPLY_TIMEOUT }
             };
             let timeout_time = late.iter().map(get_timeout_time).max();
             let deadline = hedge_time.or(timeout_time)?;
@@ -178,5 +182,28 @@ impl Archive {
             response_times.record_time(sent.peer, response_time);
         }
         Some(values.into_values().collect())
+    }
+}
+
+/// Returns how long a peer with the rate of `pacer` takes to serve `request` to `peer_count` validators
+/// in turn. They all read a period back at once.
+fn estimate_queue_time(request: ArchiveRequest, peer_count: usize, pacer: &Pacer) -> Duration {
+    let ArchiveRequest::Piece(_, _, length) = request else { return Duration::ZERO };
+    Duration::from_secs_f64(f64::from(length) * peer_count as f64 / pacer.bytes_per_second)
+}
+
+#[cfg(test)]
+mod tests {
+    use zkpot_archive::{Code, ShardId};
+
+    use super::*;
+
+    #[test]
+    fn the_timeout_covers_the_readbacks_of_all_peers_on_a_slow_uplink() {
+        let (pacer, length) = (Pacer::for_link(10.try_into().unwrap()), 256 << 10);
+        let id = ShardId { period: 0, code: Code::new(31).unwrap(), index: 0 };
+        let queue_time = estimate_queue_time(ArchiveRequest::Piece(id, 0, length), 30, &pacer);
+        let last_delay = (0..30).map(|_| pacer.reserve_bytes(length.into())).max().unwrap();
+        assert!(last_delay <= queue_time, "{last_delay:?} exceeds {queue_time:?}");
     }
 }

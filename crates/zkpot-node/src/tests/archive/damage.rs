@@ -184,3 +184,18 @@ fn the_repair_of_all_packs_fetches_each_round_a_constant_number_of_times() {
     let request_count = counter.0.load(Ordering::SeqCst);
     assert!(request_count <= 5 * ROUND_COUNT, "{request_count}");
 }
+
+#[test]
+fn a_rebuilt_validator_prunes_the_periods_after_one_that_is_lost() {
+    let mut fixture = ArchiveCluster::start_pruned(4);
+    (1..4).for_each(|index| fixture.stop_node(index));
+    fixture.wipe_node(0);
+    for index in 1..4 {
+        let path = fixture.get_path(&format!("data-{index}/packs/000000.shard-{index}-of-4"));
+        std::fs::remove_file(path).unwrap();
+    }
+    (0..4).for_each(|index| fixture.start_node(index));
+    fixture.start_nodes(0..4);
+    fixture.finalize_round(super::EXPIRY_ROUND + 2);
+    fixture.wait_for_history(0, |history| history.pruned_round > super::LAST_OLD_ROUND);
+}
