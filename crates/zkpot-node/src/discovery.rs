@@ -5,7 +5,7 @@ use std::sync::Arc;
 use parking_lot::Mutex;
 use zkpot_consensus::{History, find_committee_change};
 use zkpot_ledger::{
-    CommitteeChange, Configuration, ConfigurationHash, Round, SnapshotError, Validator,
+    CommitteeChange, Configuration, ConfigurationHash, PublicKey, Round, SnapshotError, Validator,
 };
 
 use crate::PeerAddress;
@@ -30,6 +30,11 @@ impl CommitteeChanges {
     /// Returns whether the ledger has a configuration other than the genesis.
     pub fn has_changes(&self) -> bool {
         self.get_ledger_configuration().parent_hash.is_some()
+    }
+
+    /// Returns whether `key` is a validator of one of the ledger's open rounds.
+    pub fn is_ledger_validator(&self, key: &PublicKey) -> bool {
+        self.view.get_ledger_view().find_validator(key).is_some()
     }
 
     /// Returns the change that follows the configuration of `known_round`. It blocks.

@@ -115,3 +115,18 @@ fn a_restart_before_a_change_takes_effect_needs_only_the_quorum_of_each_round() 
     cluster.run_for(seconds(5));
     cluster.save(&transaction);
 }
+
+#[test]
+fn a_rebuilding_validator_drops_a_retired_one_before_its_own_backfill_ends() {
+    let mut cluster = Cluster::start(4);
+    cluster.save(&cluster.sign_submission(0, 1));
+    replace_validators(&mut cluster, 1);
+    cluster.wait_for_report(2, 3 * ROUND_DURATION);
+    cluster.stop(0);
+    cluster.wait_for_report(5, 4 * ROUND_DURATION);
+    cluster.drop_messages(|_, _, message| matches!(message, Message::Transactions(..)));
+    cluster.wipe(1);
+    cluster.wait_for_report(6, 2 * ROUND_DURATION);
+    assert_eq!(cluster.get_status(1).backfilled_round, 0);
+    assert!(!cluster.nodes[1].peer_keys.contains(&cluster.get_key(0)));
+}

@@ -15,9 +15,8 @@ impl Archive {
             replica.reported_round.saturating_sub(replica.backfilled_round + ACTIVATION_DELAY);
         let missing_round_count = lag + self.metrics.damaged_rounds.get().unsigned_abs();
         // A former validator stays a peer exactly while rule V3 or H9 needs it.
-        let (mut names, peers) =
-            (self.transport.get_peer_names(), self.transport.list_connected_peers());
-        names.retain(|key, _| peers.contains(key) && newest.find_validator_index(key).is_none());
+        let mut names = self.transport.get_peer_names();
+        names.retain(|key, _| newest.find_validator_index(key).is_none());
         if last_census.is_none() && missing_round_count == 0 && names.is_empty() {
             return None;
         }

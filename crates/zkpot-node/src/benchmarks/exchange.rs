@@ -161,6 +161,10 @@ impl Exchange {
     }
 
     async fn handle_message(&mut self, peer: PublicKey, message: BenchmarkMessage) {
+        // By rule V3, a validator that has long been removed can still be a peer.
+        if message.is_request() && !self.transport.is_current_validator(&peer) {
+            return;
+        }
         match message {
             BenchmarkMessage::Query(digest) => {
                 if self.store.run_blocking(move |store| store.contains_benchmark(digest)).await {

@@ -41,6 +41,12 @@ impl super::Transport {
         (self.context.committee_changes.iter())
             .any(|changes| changes.get_known_configuration().find_validator_index(key).is_some())
     }
+
+    /// Like [`Self::is_known_member`], but it also accepts a validator that has yet to leave.
+    pub fn is_current_validator(&self, key: &zkpot_ledger::PublicKey) -> bool {
+        self.is_known_member(key)
+            || self.context.committee_changes.iter().any(|changes| changes.is_ledger_validator(key))
+    }
 }
 
 /// Accepts introductions, which anyone can send.

@@ -214,3 +214,53 @@ fn the_status_names_the_retired_validators_until_their_successor_has_the_unprune
     wait_until(|| fetch_status().history.is_none());
     assert!(fixture.fetch_body(1, "/v1/records/1/transactions").is_some());
 }
+
+#[test]
+fn the_status_names_a_needed_retired_validator_that_is_stopped() {
+    let mut fixture = start_with_needed_retired_validator();
+    (0..2).for_each(|index| fixture.stop_node(index));
+    fixture.start_nodes([1]);
+    fixture.wait_for_history(1, |history| history.needed_retired_validators == ["validator-0"]);
+}
+
+#[test]
+fn a_retired_validator_that_is_still_a_peer_gets_no_benchmark() {
+    let mut fixture = start_with_needed_retired_validator();
+    let digest = zkpot_ledger::BenchmarkDigest(fixture.benchmark.get_digest());
+    let path = fixture.get_path(&format!("data-0/benchmarks/{digest}"));
+    std::fs::remove_file(&path).unwrap();
+    fixture.configs[0].benchmarks.clear();
+    fixture.restart_with(0, |environment| {
+        environment.message_decorator = Some(Arc::new(BackfillFilter(true.into())));
+    });
+    let endpoint = fixture.connect_to(0);
+    let fetch_peers = || fixture.runtime.block_on(endpoint.fetch_status()).unwrap().peers;
+    wait_until(|| fetch_peers().iter().any(|peer| peer.is_reachable));
+    // A download takes a few round trips. A slow machine cannot make this fail.
+    std::thread::sleep(std::time::Duration::from_secs(3));
+    assert!(!path.exists());
+}
+
+/// Returns a cluster in which validator 1 has replaced validator 0, and lacks a proof of round 1.
+fn start_with_needed_retired_validator() -> ArchiveCluster {
+    let mut fixture = ArchiveCluster::new(1);
+    fixture.consortium.settings.period_round_count = Some(100);
+    let filter = Arc::new(BackfillFilter(true.into()));
+    fixture.start_nodes([0]);
+    fixture.submit_to(0, &fixture.prove_score(0, 1)).unwrap();
+    fixture.finalize_round(EXPIRY_ROUND);
+    fixture.restart_with(0, |environment| environment.message_decorator = Some(filter));
+    fixture.start_nodes([0]);
+    fixture.start_node(1);
+    let edits = vec![
+        Edit::AddValidator(fixture.validators[1].clone()),
+        Edit::RemoveValidator { name: "validator-0".into() },
+    ];
+    fixture.submit_to(0, &fixture.sign_change(EXPIRY_ROUND + 1, edits)).unwrap();
+    (1..=2).for_each(|count| drop(fixture.finalize_round(EXPIRY_ROUND + count)));
+    fixture.pass_deadline(EXPIRY_ROUND + 6);
+    let endpoint = fixture.connect_to(1);
+    let fetch_status = || fixture.runtime.block_on(endpoint.fetch_status()).unwrap();
+    wait_until(|| fetch_status().gateway.reported_round == EXPIRY_ROUND + 6);
+    fixture
+}

@@ -1,0 +1,13 @@
+# A rebuilding validator served holdouts to removed validators
+
+**Found by** an independent, model-run reading of the code.
+
+**Symptom.** While a validator on an empty disk fetched the history, every validator that had ever been removed was its peer again, and could download current holdouts from it.
+
+**Cause.** Rule V3 keeps a retired validator until a quorum holds its rounds, but the code also waited for the own backfill. Any peer of the replica got benchmarks.
+
+**Fix.** A quorum suffices without the validator itself. Only the validators of the open rounds and of the newest proven configuration get benchmarks, because V3 can last while validators are down.
+
+**Tests.** `a_rebuilding_validator_drops_a_retired_one_before_its_own_backfill_ends` and `a_retired_validator_that_is_still_a_peer_gets_no_benchmark`.
+
+**Cost.** A retired validator that lacks the benchmark of its last round can no longer fetch it from the members.
