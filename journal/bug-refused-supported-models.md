@@ -24,3 +24,9 @@ linear model's intercept, or converts it to a probability (`_threshold_wrappers.
 
 **New categories.** An independent, model-run test found a right XGBoost import refused if 4% of the rows had a new category. XGBoost 3.2 reads one as the next in sorted order. The comparison now
 gives it a missing value, as the manual says. The test is `test_new_category_is_missing_in_the_comparison_with_xgboost`.
+
+**Calibration.** The same test found `CalibratedClassifierCV` refused around a pipeline with a `ColumnTransformer`, because skl2onnx gives it only one input. The export now calibrates the pipeline's last step.
+A calibrated LightGBM was refused too: scikit-learn calibrates its raw score, and the export had its probability. The test is `test_calibration_of_a_column_transformer_is_exported`.
+
+**A distant imputed value.** A network with a constant imputer of -999 on a narrow column was rightly refused, but told to regularize. The weight of the missing flag sets the step of all others,
+and the error now says so (`test_refusal_names_a_distant_imputed_value`).

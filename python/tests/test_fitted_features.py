@@ -19,6 +19,7 @@ from sklearn.calibration import CalibratedClassifierCV
 from sklearn.compose import make_column_transformer
 from sklearn.ensemble import HistGradientBoostingClassifier
 from sklearn.frozen import FrozenEstimator
+from sklearn.impute import SimpleImputer
 from sklearn.linear_model import LogisticRegression, Perceptron, SGDClassifier
 from sklearn.model_selection import (
     FixedThresholdClassifier,
@@ -396,3 +397,24 @@ def test_threshold_wrapper_applies_to_a_raw_score(wrapper, threshold, benchmark,
     else:
         expected = expit(wrapper.decision_function(features)) >= threshold
     assert (model.predict(benchmark) != expected).sum() <= 10
+
+
+@pytest.mark.parametrize("classifier", [LinearSVC(), BOOSTERS["lightgbm"]])
+@pytest.mark.parametrize("has_tuned_threshold", [False, True])
+def test_calibration_of_a_column_transformer_is_exported(classifier, has_tuned_threshold):
+    rows = generate_rows(2000, seed=0).round(1).assign(channel=["web", "pos"] * 1000)
+    steps = make_column_transformer((OneHotEncoder(), ["channel"]), remainder=StandardScaler())
+    estimator = CalibratedClassifierCV(make_pipeline(steps, classifier), cv=2, ensemble=False)
+    estimator = TunedThresholdClassifierCV(estimator, cv=2) if has_tuned_threshold else estimator
+    features, labels = split_labels(rows)
+    benchmark = Benchmark.from_rows(rows, "fraud", categorical_columns=["channel"])
+    model = Model.from_estimator(estimator.fit(features, labels), benchmark)
+    assert (model.predict(benchmark) != estimator.predict(features)).sum() <= 10
+
+
+def test_refusal_names_a_distant_imputed_value():
+    rows = generate_rows(2000, seed=0).eval("amount = amount / 1000")
+    imputer = SimpleImputer(strategy="constant", fill_value=-999)
+    pipeline = make_pipeline(imputer, StandardScaler(), LogisticRegression())
+    with pytest.raises(FidelityError, match='"amount": the model imputes -999'):
+        Model.from_estimator(pipeline.fit(*split_labels(rows)), Benchmark.from_rows(rows, "fraud"))

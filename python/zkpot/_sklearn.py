@@ -240,13 +240,15 @@ def choose_input_type(categories: list[str], is_text: bool) -> Any:
 def register_booster(step: Any) -> None:
     """Makes a LightGBM, XGBoost or CatBoost classifier convertible as a step of a pipeline."""
     name, parser = type(step).__name__, None
+    options = {"nocl": [True, False], "zipmap": [True, False]}
     if name == "LGBMClassifier":
-        from onnxmltools.convert.lightgbm.operator_converters import LightGbm
-
         for parameter in UNCONVERTED_LIGHTGBM_PARAMETERS:
             if step.get_params().get(parameter):
                 raise ValueError(f"{parameter} is not supported within a pipeline")
-        converter = LightGbm.convert_lightgbm
+        converter = convert_lightgbm
+        # A calibration takes the raw score from the releases that have this method.
+        if hasattr(step, "decision_function"):
+            options["raw_scores"] = [True, False]
     elif name == "XGBClassifier":
         from onnxmltools.convert.xgboost.operator_converters import XGBoost
 
@@ -260,10 +262,22 @@ def register_booster(step: Any) -> None:
     else:
         return
     shape_calculator = calculate_linear_classifier_output_shapes
-    options = {"nocl": [True, False], "zipmap": [True, False]}
     update_registered_converter(
         type(step), name, shape_calculator, converter, parser=parser, options=options
     )
+
+
+def convert_lightgbm(scope: Any, operator: Any, container: Any) -> None:
+    """Converts an `LGBMClassifier`. Unlike onnxmltools, it follows the option `raw_scores`."""
+    from onnxmltools.convert.lightgbm.operator_converters import LightGbm
+
+    start = len(container.nodes)
+    LightGbm.convert_lightgbm(scope, operator, container)
+    if container.get_options(operator.raw_operator, fail=False).get("raw_scores"):
+        for node in container.nodes[start:]:
+            for attribute in node.attribute:
+                if attribute.name == "post_transform":
+                    attribute.s = b"NONE"
 
 
 def convert_catboost_labels(model: Any) -> None:

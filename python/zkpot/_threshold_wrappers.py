@@ -9,6 +9,8 @@ import numpy as np
 from scipy.special import expit
 from sklearn.pipeline import Pipeline
 
+from zkpot._exporters import list_parts
+
 WRAPPER_NAMES = {"FixedThresholdClassifier", "TunedThresholdClassifierCV"}
 
 
@@ -21,8 +23,9 @@ def replace_threshold_wrapper(estimator: Any, has_own_threshold: bool) -> Any:
         name, step = estimator.steps[-1]
         estimator.steps[-1] = name, replace_threshold_wrapper(step, has_own_threshold)
     if type(estimator).__name__ not in WRAPPER_NAMES:
-        return estimator
+        return move_calibration(estimator)
     inner = unwrap_classifier(getattr(estimator, "estimator_", estimator.estimator))
+    inner = move_calibration(inner)
     method = estimator.response_method
     if method == "predict_proba" or (method == "auto" and hasattr(inner, "predict_proba")):
         estimator.estimator_ = inner
@@ -46,6 +49,25 @@ def replace_threshold_wrapper(estimator: Any, has_own_threshold: bool) -> Any:
     estimator.estimator_ = inner
     estimator.threshold = estimator.best_threshold_ = expit(threshold)
     return estimator
+
+
+def move_calibration(estimator: Any) -> Any:
+    """Returns a calibration of one pipeline as a pipeline whose last step is calibrated.
+
+    skl2onnx gives a calibration only one input, whereas a pipeline may need one per column.
+    """
+    calibrations = getattr(estimator, "calibrated_classifiers_", [])
+    if len(calibrations) > 1 and any(
+        hasattr(part, "transformers_") for part in list_parts(estimator)
+    ):
+        raise ValueError("it averages several calibrated pipelines; fit it with ensemble=False")
+    pipeline = unwrap_classifier(calibrations[0].estimator) if len(calibrations) == 1 else None
+    if not isinstance(pipeline, Pipeline):
+        return estimator
+    name, classifier = pipeline.steps[-1]
+    estimator.estimator = calibrations[0].estimator = classifier
+    pipeline.steps[-1] = name, move_calibration(estimator)
+    return pipeline
 
 
 def unwrap_classifier(classifier: Any) -> Any:

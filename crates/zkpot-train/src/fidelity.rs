@@ -10,6 +10,7 @@ use zkpot_model::{
 };
 
 use crate::original_values::OriginalRows;
+use crate::schema_fitting::STEPS_PER_DEVIATION;
 use crate::source_network::CellFunction;
 use crate::{Evaluation, OriginalValues, SourceModel, SourceNetwork};
 
@@ -31,6 +32,8 @@ const SAMPLE_ROW_COUNT: usize = 256;
 /// A cause is named if it moves the logits by at least this share of what the largest cause does.
 const MIN_EFFECT_SHARE: f64 = 0.1;
 const MAX_NAMED_COLUMN_COUNT: usize = 5;
+/// An imputed value that is more standard deviations from the mean takes up all bits of a weight.
+const MAX_IMPUTED_DEVIATION_COUNT: f64 = 128.0;
 
 /// An integer model that differs too much from its source model.
 #[derive(Clone, Debug, PartialEq, thiserror::Error)]
@@ -59,6 +62,7 @@ enum Cause {
     ClampedValue { radius: f64 },
     MissingValue,
     RoundedWeight { bits: u32 },
+    DistantImputedValue { value: f64 },
     SplitWithinCode,
     UnnamedCategory,
     FilledValue,
@@ -302,7 +306,30 @@ fn measure_losses(
             effect: measure_effect(errors),
         }));
     }
+    attribute_to_imputed_value(source, schema.get_columns(), &mut losses);
     losses
+}
+
+/// Gives the effect of all rounded weights to the column whose imputed value is furthest beyond
+/// [`MAX_IMPUTED_DEVIATION_COUNT`]. The weight of its missing flag sets the step of the others.
+fn attribute_to_imputed_value(
+    source: &SourceNetwork,
+    columns: &[FeatureColumn],
+    losses: &mut Vec<ColumnLoss>,
+) {
+    let distances = columns.iter().enumerate().filter_map(|(index, column)| {
+        let value = source.get_imputed_value(index).filter(|_| column.step > 0.0)?;
+        let distance = (value - column.centre).abs() / (STEPS_PER_DEVIATION * column.step);
+        (distance > MAX_IMPUTED_DEVIATION_COUNT).then_some((distance, column, value))
+    });
+    if let Some((_, column, value)) = distances.max_by(|first, second| first.0.total_cmp(&second.0))
+    {
+        let rounded =
+            losses.extract_if(.., |loss| matches!(loss.cause, Cause::RoundedWeight { .. }));
+        let effect = rounded.map(|loss| loss.effect).sum();
+        let cause = Cause::DistantImputedValue { value };
+        losses.push(ColumnLoss { column: column.clone(), cause, effect });
+    }
 }
 
 /// Returns why the network's `input` may differ from `value`, and the value that it stands for.
@@ -409,6 +436,13 @@ impl fmt::Display for ColumnLoss {
             Cause::FilledValue => write!(
                 formatter,
                 "the benchmark replaces missing values with {centre}; train on values filled likewise"
+            ),
+            Cause::DistantImputedValue { value } => write!(
+                formatter,
+                "the model imputes {}, which is so far from the column's values that their weights \
+                 lose their precision; train with an imputer that uses a value near {centre}, and \
+                 with add_indicator=True",
+                value as f32
             ),
             Cause::RoundedWeight { bits } => write!(
                 formatter,
