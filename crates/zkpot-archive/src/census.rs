@@ -232,6 +232,18 @@ impl Census {
         counts[self.get_fault_limit()].max(own_count).max(highest_count.min(expired_count))
     }
 
+    /// Returns the number of periods that more of the `former_keys` have pruned than their committee's
+    /// fault limit. A committee that has grown may lack f + 1 members that ever had its rounds.
+    /// Only those that are still members count.
+    pub fn count_formerly_pruned_periods(&self, former_keys: &[PublicKey]) -> u64 {
+        let members =
+            former_keys.iter().filter(|key| self.configuration.find_validator_index(key).is_some());
+        let inventories = members.filter_map(|key| self.inventories.get(key));
+        let mut counts = Vec::from_iter(inventories.map(|each| each.pruned_period_count));
+        counts.sort_by_key(|count| Reverse(*count));
+        counts.get(get_fault_limit(former_keys.len())).copied().unwrap_or(0)
+    }
+
     /// Returns the margin of the first `period_count` periods together, or `None` if there are none.
     pub fn compute_margin(&self, period_count: u64) -> Option<Margin> {
         (0..period_count).map(|period| self.compute_period_margin(period)).reduce(|all, next| {

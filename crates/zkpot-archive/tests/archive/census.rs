@@ -135,6 +135,18 @@ fn f_liars_cannot_make_an_unexpired_period_count_as_pruned() {
 }
 
 #[test]
+fn a_former_committee_has_pruned_what_more_remaining_members_claim_than_its_fault_limit() {
+    let committee = build_committee(1..14);
+    let former_keys = Vec::from_iter((0..4).map(|i| derive_validator_key(i).get_public_key()));
+    // Validator 0 has left, and 4 to 6 have joined.
+    for (claimants, expected) in [(&[0, 1][..], 0), (&[1, 4, 5, 6], 0), (&[1, 2], 9)] {
+        let claims = claimants.iter().map(|i| (*i, Inventory::new(committee.get_hash(), 9, [])));
+        let census = take_census(&committee, 13, claims);
+        assert_eq!(census.count_formerly_pruned_periods(&former_keys), expected);
+    }
+}
+
+#[test]
 fn liars_can_neither_hide_the_last_holder_nor_cause_many_attempts() {
     let committee = build_committee(0..7);
     let invent_encodings = |liar: usize| {

@@ -177,8 +177,7 @@ impl Job {
         self.remove_abandoned_files(progress)?;
         *self.configuration_hash.lock() = progress.configuration.get_hash();
         let census = self.take_census(Arc::clone(&progress.configuration));
-        let pruned_count =
-            census.count_pruned_periods(progress.expired_count).min(progress.complete_count);
+        let pruned_count = self.count_pruned_periods(&census, progress);
         // After the loss of its log, the replica is behind the rounds that the store has pruned.
         if self.get_last_round(pruned_count) > self.view.get_status().backfilled_round {
             self.inbox.send_event(Event::HistoryPruned(self.get_last_round(pruned_count)));
@@ -194,6 +193,17 @@ impl Job {
         Ok(self.write_missing_files(&census, progress, pruned_count, &packs)?
             || has_removed
             || has_pruned)
+    }
+
+    /// Rule H8. The members of a former committee speak only for the periods that ended within it.
+    fn count_pruned_periods(&mut self, census: &Census, progress: &Progress) -> u64 {
+        let (periods, store) = (self.periods, &self.archive.settings.store);
+        let committees = self.validator_history.list_former_committees(store).iter();
+        let former_counts = committees.map(|(last_round, keys)| {
+            census.count_formerly_pruned_periods(keys).min(periods.count_complete(*last_round))
+        });
+        let count = census.count_pruned_periods(progress.expired_count);
+        former_counts.fold(count, u64::max).min(progress.complete_count)
     }
 
     /// Removes the files of another history, which would count as written and so permit a deletion.

@@ -15,6 +15,8 @@ pub(super) struct ValidatorHistory {
     newest_hash: ConfigurationHash,
     /// The validators of that configuration.
     members: Vec<Validator>,
+    /// The keys of each committee that a change has replaced, with its last round.
+    former_committees: Vec<(Round, Vec<PublicKey>)>,
     /// Each validator that a later configuration lacks, with that configuration's activation round.
     retired: BTreeMap<PublicKey, (Round, Validator)>,
 }
@@ -25,8 +27,15 @@ impl ValidatorHistory {
             newest_round: 1,
             newest_hash: genesis.get_hash(),
             members: genesis.validators.clone(),
+            former_committees: Vec::new(),
             retired: BTreeMap::new(),
         }
+    }
+
+    /// Returns the last round and the keys of each committee that a change has replaced.
+    pub fn list_former_committees(&mut self, store: &Store) -> &[(Round, Vec<PublicKey>)] {
+        self.read_new_configurations(store);
+        &self.former_committees
     }
 
     /// Returns the validators that were members after `round`, and are not in `current`.
@@ -57,6 +66,11 @@ impl ValidatorHistory {
                 return;
             }
             let Some(hash) = final_header.header.scheduled_configuration_hash else { return };
+            let list_keys =
+                |validators: &[Validator]| Vec::from_iter(validators.iter().map(|v| v.public_key));
+            if list_keys(&self.members) != list_keys(&settings.validators) {
+                self.former_committees.push((activation_round - 1, list_keys(&self.members)));
+            }
             (self.newest_round, self.newest_hash) = (activation_round, hash);
             for validator in std::mem::replace(&mut self.members, settings.validators) {
                 if self.members.iter().all(|other| other.public_key != validator.public_key) {

@@ -76,7 +76,12 @@ struct ArchiveCluster {
 
 impl ArchiveCluster {
     fn new(validator_count: usize) -> Self {
-        let mut cluster = TestCluster::new(validator_count, ApiAccess::Plaintext);
+        Self::with_spare_validators(validator_count, 1)
+    }
+
+    fn with_spare_validators(validator_count: usize, spare_count: usize) -> Self {
+        let mut cluster =
+            TestCluster::with_spare_validators(validator_count, spare_count, ApiAccess::Plaintext);
         // The file has several stripes.
         let rows = generate_benchmark(100_000, 4, ValueDistribution::Uniform, 2);
         let (features, labels) = (rows.get_features().to_vec(), rows.get_labels().to_vec());

@@ -2,9 +2,9 @@
 
 use std::fs;
 
-use zkpot_ledger::Transaction;
+use zkpot_ledger::{Edit, Transaction};
 
-use super::{ArchiveCluster, LAST_OLD_ROUND};
+use super::{ArchiveCluster, EXPIRY_ROUND, LAST_OLD_ROUND};
 use crate::tests::repair::{flip_bit_in, wait_for_scrub};
 use crate::tests::wait_until;
 
@@ -39,7 +39,7 @@ fn the_public_benchmark_of_a_round_whose_backfill_was_skipped_is_repaired() {
     fixture.consortium.settings.schedule.pop();
     fixture.start_nodes(0..4);
     fixture.create_history();
-    fixture.finalize_round(super::EXPIRY_ROUND);
+    fixture.finalize_round(EXPIRY_ROUND);
     (0..4).for_each(|index| fixture.wait_until_pruned(index));
     fixture.wipe_node(0);
     fixture.configs[0].log_retention_seconds = Some(u32::MAX);
@@ -50,4 +50,21 @@ fn the_public_benchmark_of_a_round_whose_backfill_was_skipped_is_repaired() {
     fs::remove_file(&path).unwrap();
     wait_until(|| path.exists());
     fixture.wait_for_history(0, |history| history.pruned_round < LAST_OLD_ROUND);
+}
+
+#[test]
+fn new_validators_skip_the_rounds_that_a_former_committee_of_at_most_f_members_has_pruned() {
+    let mut fixture = ArchiveCluster::with_spare_validators(1, 3);
+    fixture.start_nodes([0]);
+    fixture.create_history();
+    fixture.expire_history([0]);
+    let edits = fixture.validators[1..].iter().cloned().map(Edit::AddValidator).collect();
+    fixture.submit_to(0, &fixture.sign_change(EXPIRY_ROUND + 1, edits)).unwrap();
+    fixture.finalize_round(EXPIRY_ROUND + 2);
+    (1..4).for_each(|index| fixture.configs[index].log_retention_seconds = Some(u32::MAX));
+    fixture.start_nodes(1..4);
+    for index in 1..4 {
+        wait_until(|| fixture.list_shards(index) == [format!("{index}-of-4")].into());
+        fixture.assert_reads_unchanged(index);
+    }
 }
