@@ -78,6 +78,14 @@ impl Intake {
             return Ok(None);
         }
         let result = self.inspector.inspect_file(&history, &path, schema_digest, is_approved)?;
+        // After a restored genesis, the history can lack the rows of an uploaded file.
+        let result = result.and_then(|rows| {
+            let mut names = iterate_earlier_names(&file_name);
+            match names.find(|name| Marker::Uploaded.has_file(&self.input_directory, name)) {
+                Some(name) => Err(format!("its rows were uploaded as {name:?}")),
+                None => Ok(rows),
+            }
+        });
         let NewRows { benchmark, repeated_row_count } = match result {
             Ok(rows) => rows,
             Err(message) => {
@@ -221,6 +229,7 @@ pub(crate) fn iterate_earlier_names(file_name: &str) -> impl Iterator<Item = &st
     std::iter::successors(Some(file_name), |name| {
         let (prefix, suffix) = name.split_once('-')?;
         let time_ms = prefix.strip_suffix(APPROVED_MARK).unwrap_or(prefix);
-        (time_ms.len() == TIME_DIGIT_COUNT && time_ms.parse::<u64>().is_ok()).then_some(suffix)
+        let is_time = time_ms.len() == TIME_DIGIT_COUNT && time_ms.parse::<u64>().is_ok();
+        (is_time && !suffix.is_empty()).then_some(suffix)
     })
 }

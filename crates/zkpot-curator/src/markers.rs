@@ -22,7 +22,7 @@ impl Marker {
     }
 
     pub fn has_file(self, input_directory: &Path, file_name: &str) -> bool {
-        self.get_directory(input_directory).join(file_name).exists()
+        self.get_directory(input_directory).join(file_name).is_file()
     }
 
     fn get_directory(self, input_directory: &Path) -> PathBuf {

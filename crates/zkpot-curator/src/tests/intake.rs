@@ -315,3 +315,14 @@ fn takes_a_complete_parquet_directory_and_no_other_directory() {
     }
     assert!(fixture.process_file(0).is_none());
 }
+
+#[test]
+fn refuses_an_uploaded_file_that_returns_from_accepted_although_the_history_lacks_its_rows() {
+    let fixture = Fixture::new();
+    let file_name = "1800000000000-a";
+    crate::markers::Marker::Uploaded.create_file(fixture.directory.path(), file_name).unwrap();
+    fixture.write_rows(file_name, 0..100);
+    assert!(matches!(fixture.process_file(0), Some(Event::Refused { .. })));
+    fixture.write_rows("a", 0..100);
+    assert!(matches!(fixture.process_file(0), Some(Event::Accepted { .. })));
+}
