@@ -9,3 +9,5 @@
 **Fix.** The response to an upload waits until the consensus thread has handled that event, which is its only cost.
 
 **Test.** `votes_for_the_release_of_a_rolling_holdout_only_once_it_holds_the_rows`, without its retry. The race is rare, so that test seldom fails without the fix.
+
+Later, 60 runs passed with twelve at a time on three loaded cores. So did 48 without the fix, so stress neither shows another cause nor confirms this one.

@@ -10,5 +10,10 @@
 
 **Test.** `a_slow_validator_does_not_supply_every_later_benchmark` fails without the fix.
 
-**Not fixed.** Ten validators that stall their uploads still delay a release, because each timeout doubles the next. Doubling only after f + 1 timeouts was rejected on paper: on a slow uplink,
+A slow validator still supplies its share of an export, a quarter on average among four, because the order of responsive validators is random.
+
+**Stalled uploads.** Ten validators that answered a release's first question at once took all three upload slots, and stalled them at doubling timeouts. Doubling only after f + 1 timeouts was rejected on paper: on a slow uplink,
 every step would then take four times as long, and a holdout could miss its round.
+
+The client now waits up to 2 s for a quorum's answers, and those validators queue in random order. With 10 faulty ones among 21, the first three all stall with a probability of 9%, and the first six with 0.4%.
+The script's release took 3.2 s. `a_stalling_validator_gets_no_slot_for_answering_first` fails without the fix. It costs the round trip of the slowest validator of a quorum, and up to 50 ms.

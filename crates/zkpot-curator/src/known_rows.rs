@@ -137,7 +137,8 @@ impl<'a> KnownRows<'a> {
                 let chance = rows[own].estimate_chance(&rows[other], &ranges, is_known);
                 combine_chances(chance, recurrence_chance)
             };
-            distinct_sample.add_matches(index, estimate_chance, row_count, origin)?;
+            let sample_size = if rows.is_some() { row_count } else { sample_size };
+            distinct_sample.add_matches(index, estimate_chance, sample_size, origin)?;
         }
         Ok(())
     }

@@ -298,3 +298,13 @@ fn accepts_a_month_with_recurring_legitimate_payments() {
         assert_eq!(find_refusal(&holdout, &[benchmark]), None, "{recurring_count} payments");
     }
 }
+
+#[test]
+fn a_few_hundred_frauds_give_only_a_rough_share_of_duplicates() {
+    let [mut frauds, mut new_frauds] = [0, 1].map(|seed| generate_rows(seed, 240, 8000));
+    let [negatives, new_negatives] = [2, 3].map(|seed| generate_rows(seed, 8000, 8000));
+    frauds[239] = frauds[238];
+    new_frauds[..19].copy_from_slice(&frauds[..19]);
+    let holdout = build_labelled_benchmark(&new_frauds, &new_negatives);
+    assert_eq!(find_refusal(&holdout, &[build_labelled_benchmark(&frauds, &negatives)]), None);
+}
