@@ -65,7 +65,5 @@ every benchmark, and keeps a copy in `released/` of a writable state directory. 
 **Recurring payments.** A model-run test of the neighbour rule found that it refused a new month in which 15% of the legitimate rows were monthly payments. A fifth of the majority label's duplicates now counts as chance
 without neighbours, so up to 41% of that label's rows can be known if the benchmark has that many duplicates. The limit of the minority label is unchanged. `accepts_a_month_with_recurring_legitimate_payments` fails without that.
 
-**What remains.** Rows that were edited are recognized only statistically. A scheduled holdout can have as many known rows as chance could explain, which is 11% of the distinct frauds of an unevenly oversampled benchmark, and more if its columns have few values.
-In a model-run test on six card columns, rounded to integers and oversampled before the split, a holdout was released with 363 of its 364 frauds public.
-New rows are refused if many distinct ones recur exactly and resemble no other row, because copies look the same.
+**What remains.** Rows that were edited are recognized only statistically. [A later fix](bug-oversampled-rows-score-again.md) replaced the rule for scheduled holdouts, and lists its limits.
 After `genesis restore`, only the state directory knows the old chain's rows.

@@ -19,7 +19,7 @@ A backup still gave a false success during an outage, and in the release's round
 - If the rows are uploaded and a release could be in a round that is not final, the withdrawal is stored, and the command waits for that round's record.
 
 A test of that wait got "cannot be withdrawn" for a withdrawn holdout, which a later release had removed from the queue. The last record that lists the holdout now decides.
-`a_withdrawal_succeeds_although_a_later_release_removes_the_holdout_from_the_queue` fails without that.
+`a_withdrawal_succeeds_although_a_later_release_removes_the_holdout_from_the_queue` fails without that. It repeats its scenario until that release is in the round for which the command waits.
 
 A model-run test of the operator's tools deleted the file from `accepted/`, so `withdrawn/` stayed empty, and a restored backup released the holdout. The command itself now writes a marker to the input directory's
 `.withdrawn/`, whose path the history stores, so no curator need run in between. `a_withdrawal_holds_for_a_backup_although_no_curator_has_completed_it` fails without that. A withdrawal is still lost if both directories are restored.
