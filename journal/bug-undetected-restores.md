@@ -41,18 +41,16 @@ Asking 2f + 1 validators would outvote the Byzantine ones of the last case. But 
 For the other cases, a longer wait only moves the limit of 10 minutes. An unlimited one makes every such reboot or pause need operators. What could tell the runs apart is a counter that no snapshot includes, such as a TPM's,
 which not every machine has. `a_quorum_on_undetected_snapshots_does_not_decide_a_round_again` is expected to fail.
 
-## Two empty directories blocked an upgrade from release 0.2
+## Open: two empty directories block an upgrade from release 0.2
 
-**Found by** a model-run test that upgraded seven validators at once, two of them on empty directories. All waited for confirmations, where release 0.3 continued.
+**Found by** a model-run test that upgraded seven validators at once, two of them on empty directories. All wait for confirmations, where release 0.3 continued.
 
-**Cause.** A marked answer counts only once all validators have answered, and an empty validator answered nobody. So two of them waited for each other.
+**Cause.** A marked answer counts only once all validators have answered, and an empty validator answers nobody. So two of them wait for each other.
 
-**Fix.** That rule exists so that no validator which holds a later round goes unheard. A restored validator that has a quorum's answers, a record and every round that it has reported now gives a provisional answer.
-A requester that holds all that it lists counts the responder as present, and for nothing else. The marked answers count once they are a quorum and all other validators are present.
-There is no new message: earlier builds discard a provisional answer after round 1, and release 0.3 never receives one.
+**Tried and undone.** A restored validator gave a provisional answer that showed only its presence, and the marked answers counted once they were a quorum and all others were present. The upgrade continued.
+An independent, model-run test then lost all seven disks, restored five backups of release 0.2 and started two validators empty. They decided reported rounds again, silently, where they had waited before.
 
-**Cost.** A quorum on backups of release 0.2 continues beside up to f empty directories, instead of beside one. No validator then holds a later round, so it is the first case of the table above,
-and any fix of this bug has it. A validator that is absent, that holds a later round or that knows of one still stops all others.
+**No fix is safe.** Release 0.2 wrote nothing that tells a directory from its backup. So five directories that are upgraded after an outage, and five backups from the start of that outage, have the same bytes.
+The empty directories, the clocks and the messages are the same too, and any rule that continues in the first run replaces reported rounds in the second. Only an operator can tell them apart, with `validator confirm`.
 
-**Tests.** `a_quorum_of_release_0_2_continues_beside_f_empty_validators`, `copies_of_release_0_2_release_no_empty_validator_without_a_quorum_and_all_others` and
-`copies_of_release_0_2_release_no_empty_validator_while_another_lacks_a_reported_record`.
+**Tests.** `a_quorum_on_copies_of_release_0_2_beside_f_empty_validators_decides_no_round_again` is the second run. `a_quorum_of_release_0_2_continues_beside_f_empty_validators` is the first, and is expected to fail.

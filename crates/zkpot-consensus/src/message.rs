@@ -294,8 +294,7 @@ pub struct RecoveryRequest {
 pub struct AnswerContext {
     /// Its wall clock, in Unix milliseconds (rule R9).
     pub wall_ms: u64,
-    /// Whether its disk was empty, and only that clock says that round 1 has yet to open (rule R8). After
-    /// round 1, it marks an answer that shows only the presence of a restored validator.
+    /// Whether its disk was empty, and only that clock says that round 1 has yet to open (rule R8).
     pub is_provisional: bool,
     /// Whether it is in its first recovery on a directory of release 0.1 or 0.2, which may be a copy.
     pub is_legacy: bool,

@@ -1,8 +1,8 @@
 //! Recovery at every start, because a validator cannot always tell an old disk from a current one
 //! (rules R3 to R5, R8 and R9).
 
+use std::collections::BTreeMap;
 use std::collections::btree_map::Entry;
-use std::collections::{BTreeMap, BTreeSet};
 
 use zkpot_ledger::{
     CertificateError, ChainId, Digest, Domain, PublicKey, Round, Signature, TransactionId,
@@ -94,8 +94,6 @@ impl ReceivedAnswer {
 #[derive(Debug, Default)]
 pub(crate) struct Recovery {
     answers: BTreeMap<PublicKey, ReceivedAnswer>,
-    /// The responders whose provisional answers were complete, but do not count (rule R8).
-    present_keys: BTreeSet<PublicKey>,
     /// The context of each peer's next answer.
     answer_contexts: BTreeMap<PublicKey, AnswerContext>,
     /// The last round whose recovery has ended, or 0.
@@ -190,10 +188,6 @@ impl Recovery {
         context: &mut Context,
     ) -> bool {
         let scope = &rounds.get_next().scope;
-        let present = (self.answers.iter()).filter(|(_, each)| {
-            each.is_provisional && each.time.is_some() && each.is_complete(rounds)
-        });
-        self.present_keys.extend(present.map(|(key, _)| *key));
         // Rule R8 [M]: a provisional answer counts only while the own clock agrees with it.
         let is_before_first_round = scope.get_round() == 1
             && context.clock.get_wall_ms() < scope.rules.get_configuration().timing.start_time_ms
@@ -204,7 +198,7 @@ impl Recovery {
         if context.is_recovering {
             let is_legacy =
                 |key: &PublicKey| self.answers.get(key).is_some_and(|each| each.is_legacy);
-            guard.update_suspicion(&times, is_legacy, &self.present_keys, scope, context);
+            guard.update_suspicion(&times, is_legacy, scope, context);
         }
         if !context.is_recovering || may_finish && guard.get_suspicion().is_none() {
             let is_finished =
@@ -284,11 +278,10 @@ pub(crate) fn serve_request(
     rounds: &OpenRounds,
     context: &mut Context,
 ) {
-    let (is_direct, is_legacy) = (request.requester == peer, guard.is_legacy());
-    let is_provisional = guard.is_provisional() || guard.may_show_presence();
+    let (is_direct, is_provisional) = (request.requester == peer, guard.is_provisional());
+    let is_legacy = guard.is_legacy();
     // A relayed answer has no context, which would mark it.
-    let may_answer = (guard.may_answer() || guard.may_show_presence())
-        && (is_direct || !(is_provisional || is_legacy));
+    let may_answer = guard.may_answer() && (is_direct || !(is_provisional || is_legacy));
     if request.responder == context.own_key && may_answer && context.charge_request(peer) {
         let answer = RecoveryAnswer {
             request,

@@ -6,7 +6,7 @@
 //! The start is kept as a monotonic time, so a correction of the wall clock also corrects every
 //! conclusion about that start.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use zkpot_ledger::{PublicKey, Round, get_quorum_size};
@@ -35,9 +35,6 @@ pub(crate) struct RollbackGuard {
     is_confirmed: bool,
     /// Whether the current recovery is that of a [`DataOrigin::Legacy`], and so has no timeout.
     is_legacy: bool,
-    /// Whether a quorum has answered, and it holds a record and all that it has reported. If it is
-    /// still restored, that quorum may run on copies of release 0.2.
-    is_awaiting_others: bool,
     /// Recovery does not end before this round is final.
     max_reported_round: Round,
     started_at: Duration,
@@ -70,7 +67,6 @@ impl RollbackGuard {
                 && now.wall_ms < state.ledger.get_configuration().timing.start_time_ms,
             is_confirmed: state.origin == DataOrigin::Confirmed,
             is_legacy: state.origin == DataOrigin::Legacy,
-            is_awaiting_others: false,
             max_reported_round: state.max_reported_round,
             started_at: now.monotonic,
             directory_age,
@@ -101,11 +97,6 @@ impl RollbackGuard {
     /// Returns false while there is evidence that an answer could omit a reported round.
     pub fn may_answer(&self) -> bool {
         matches!(self.suspicion, None | Some(RollbackSuspicion::MissedDeadline))
-    }
-
-    /// Returns whether it gives an answer that counts only as its presence (rule R8).
-    pub fn may_show_presence(&self) -> bool {
-        self.is_awaiting_others && self.suspicion == Some(RollbackSuspicion::Restored)
     }
 
     /// Returns whether a later answer of the responder could count where that of `time` does not.
@@ -178,13 +169,11 @@ impl RollbackGuard {
         must_recover
     }
 
-    /// `is_legacy` tells the responders that may run on a copy of release 0.2. `present_keys` are those
-    /// that have nothing which this validator lacks, but whose answers do not count. `scope` is the next round's.
+    /// `is_legacy` tells the responders that may run on a copy of release 0.2. `scope` is the next round's.
     pub fn update_suspicion(
         &mut self,
         answers: &AnswerTimes,
         is_legacy: impl Fn(&PublicKey) -> bool,
-        present_keys: &BTreeSet<PublicKey>,
         scope: &RoundScope,
         context: &mut Context,
     ) {
@@ -197,23 +186,14 @@ impl RollbackGuard {
         let is_counted = |key: &PublicKey| key == own_key || has_answered(key);
 
         let have_all_answered = scope.validators.iter().all(is_counted);
-        // No validator can then hold a later round, and at most f are known to have forgotten any.
-        let has_quorum_answered = scope.is_quorum(has_answered);
-        let are_all_present = have_all_answered
-            || has_quorum_answered
-                && scope.validators.iter().all(|key| is_counted(key) || present_keys.contains(key));
         let is_trusted =
-            |key: &PublicKey| has_answered(key) && (are_all_present || !is_legacy(key));
+            |key: &PublicKey| has_answered(key) && (have_all_answered || !is_legacy(key));
 
         // Rule R8 [M]: any f validators may all have missed a reported round.
         if self.is_restored && !self.is_provisional {
             self.is_restored = scope.count_validators(is_trusted) <= fault_limit
                 && !self.is_older_than_deadline(answers, scope, context);
         }
-
-        // With a record, the answer is never complete for a requester that counts provisional ones.
-        self.is_awaiting_others =
-            has_quorum_answered && scope.get_round() > self.max_reported_round.max(1);
 
         // Rule R9 [M]: a snapshot of a whole disk looks like an outage that began when it was taken.
         // A peer whose clock has not reached this validator's start may have the same lag unknowingly.

@@ -113,13 +113,25 @@ fn start_empty_validators(cluster: &mut Cluster, indexes: Range<usize>) {
     start_validators(cluster, indexes, Restored);
 }
 
+/// Expected to fail: the validators cannot tell this from the next test. See `journal/bug-undetected-restores.md`.
 #[test]
+#[should_panic(expected = "the upgrade waits for confirmations")]
 fn a_quorum_of_release_0_2_continues_beside_f_empty_validators() {
     let mut cluster = roll_back_disks(0, Duration::ZERO);
     start_validators(&mut cluster, 0..5, DataOrigin::Legacy);
     start_empty_validators(&mut cluster, 5..7);
-    cluster.run_until(seconds(20), |cluster| (0..7).all(|i| cluster.get_status(i).has_quorum));
-    cluster.wait_for_report(LAST_ROUND + 1, 2 * ROUND_DURATION);
+    cluster.run_for(seconds(20));
+    let has_continued = (0..7).all(|index| cluster.get_status(index).has_quorum);
+    assert!(has_continued, "the upgrade waits for confirmations");
+}
+
+#[test]
+fn a_quorum_on_copies_of_release_0_2_beside_f_empty_validators_decides_no_round_again() {
+    let mut cluster = roll_back_disks(5, Duration::ZERO);
+    start_validators(&mut cluster, 0..5, DataOrigin::Legacy);
+    start_empty_validators(&mut cluster, 5..7);
+    assert_blocked(&mut cluster, 5..7, LONG_OUTAGE, RollbackSuspicion::Restored);
+    assert!((0..7).all(|index| cluster.get_status(index).final_round == 1));
 }
 
 #[test]
