@@ -12,8 +12,10 @@ Keeping the last working address only in memory would hide the mistake until eno
 **Fix.** A member's last three former ports on its current host stay among the stored former addresses. TLS proves the key there as anywhere.
 R11 is unchanged: while it fetches a state, a validator still dials only the newest address. Former hosts expire as before, because the commands check new ones.
 
+An independent, model-run test of that fix found that a validator which skipped the change by adopting a state knew no former port. The changes that prove a state now supply them.
+
 **Cost.** Each new link to such a validator races up to three more connections. The format is unchanged.
-A validator that adopted a later state knows no former port, and needs `bootstrap_peers` to reach those validators.
+Once such a validator is removed, only its recorded port is dialed, also for its shards.
 Clients use only the recorded `api_url`. If over f of those are mistyped, rounds continue, and submissions get `no_quorum` until the validators listen on them.
 
-**Test.** `validators_that_never_listen_on_their_recorded_ports_stay_linked_across_restarts` stopped at round 5 without the fix. The finder's script passes.
+**Test.** `validators_that_never_listen_on_their_recorded_ports_stay_linked_across_restarts` stopped at round 5 without the fix. `a_validator_that_skips_a_change_of_ports_by_a_state_also_dials_the_former_ones` fails without the second part. The finders' scripts pass.

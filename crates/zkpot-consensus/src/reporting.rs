@@ -12,7 +12,8 @@ use crate::effects::{EffectQueue, LocalEvent};
 use crate::peers::Peer;
 use crate::{Effect, JournalEntry, ReportingState, Write};
 
-/// The most former ports of one validator that stay among its addresses (rule V4).
+/// The most former ports of one validator that stay among its addresses (rule V4). It may still
+/// listen on one, because nobody can check a new port before it is used.
 const MAX_FORMER_PORT_COUNT: usize = 3;
 
 #[derive(Debug)]
@@ -222,7 +223,8 @@ impl Reporter {
                 held_round < last_round + 2 || {
                     let count = port_counts.entry(entry.public_key).or_insert(0);
                     *count += 1;
-                    *count <= MAX_FORMER_PORT_COUNT && is_former_port(entry, next)
+                    *count <= MAX_FORMER_PORT_COUNT
+                        && next.get_configuration().is_former_port(entry)
                 }
             });
             retired.reverse();
@@ -279,17 +281,4 @@ fn find_quorum_round(
         committee.get_configuration().validators.iter().map(get_round).collect();
     rounds.sort_unstable();
     rounds[committee.get_fault_limit()].min(own_round)
-}
-
-/// Returns whether the validator of `entry` is in `committee` with another port of the same host.
-/// It may still listen on the former one, because nobody can check a port before it is used (rule V4).
-fn is_former_port(entry: &Validator, committee: &Committee) -> bool {
-    let configuration = committee.get_configuration();
-    configuration.find_validator_index(&entry.public_key).is_some_and(|index| {
-        let current = &configuration.validators[usize::from(index)];
-        let [former, current] = [entry, current].map(|each| each.peer_address.rsplit_once(':'));
-        former
-            .zip(current)
-            .is_some_and(|(former, current)| former.0 == current.0 && former != current)
-    })
 }

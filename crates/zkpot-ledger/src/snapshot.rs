@@ -107,10 +107,23 @@ impl StateSnapshot {
 }
 
 impl Configuration {
-    /// Returns the validators that `successor` lacks, each with its last round as a member.
+    /// Returns whether the key of `entry` is a validator with another peer port on the same host.
+    pub fn is_former_port(&self, entry: &Validator) -> bool {
+        self.find_validator_index(&entry.public_key).is_some_and(|index| {
+            let [former, current] = [entry, &self.validators[usize::from(index)]]
+                .map(|each| each.peer_address.rsplit_once(':'));
+            former
+                .zip(current)
+                .is_some_and(|(former, current)| former.0 == current.0 && former != current)
+        })
+    }
+
+    /// Returns the validators that `successor` lacks or gives another port, each with its last round.
     pub fn list_retired_validators(&self, successor: &Self) -> Vec<(Round, Validator)> {
-        let is_retired =
-            |entry: &&Validator| successor.find_validator_index(&entry.public_key).is_none();
+        let is_retired = |entry: &&Validator| {
+            successor.find_validator_index(&entry.public_key).is_none()
+                || successor.is_former_port(entry)
+        };
         let retired = self.validators.iter().filter(is_retired);
         retired.map(|entry| (successor.activation_round - 1, entry.clone())).collect()
     }

@@ -92,3 +92,18 @@ fn validators_that_never_listen_on_their_recorded_ports_stay_linked_across_resta
     cluster.start_nodes(0..4);
     cluster.finalize_round(6);
 }
+
+#[test]
+fn a_validator_that_skips_a_change_of_ports_by_a_state_also_dials_the_former_ones() {
+    let mut cluster = TestCluster::start(4);
+    cluster.stop_node(3);
+    cluster.configs[3].parameters.max_replay_round_count = 2;
+    let configs = cluster.configs.clone();
+    let _ports = change_addresses(&mut cluster, 0..1);
+    cluster.configs = configs;
+    (1..=5).for_each(|round| drop(cluster.finalize_round(round)));
+    cluster.start_nodes([3]);
+    cluster.finalize_round(6);
+    cluster.stop_node(2);
+    cluster.finalize_round(7);
+}
