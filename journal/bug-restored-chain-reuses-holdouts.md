@@ -9,12 +9,13 @@
 **Fix.** The history records up to which round of which chain it has the benchmarks. On a restored chain, the curator announces nothing until that round and the exports of `--previous-export` reach the
 predecessor's last round. Rounds after the export are in no file of the ledger, so the curator also writes a marker to the input directory's `.uploaded/` before each upload. When it enters a restored chain, it retires each holdout that has one. It also refuses a file that returns from `accepted/` under a name that has one.
 
+`benchmark release` had the same gap: with a new state directory it released the rows of the previous chain under a new salt. It keeps no record of covered rounds, so it needs the exports for each holdout.
+
 A list of digests in the genesis was rejected. It changes the rules, and misses the same rows under a new salt.
 
-**Tests.** `a_backup_releases_no_holdout_of_the_previous_chain_on_a_restored_one` and `refuses_an_uploaded_file_that_returns_from_accepted_although_the_history_lacks_its_rows` fail without the fix.
+**Tests.** `a_release_on_a_restored_chain_is_compared_with_the_exports_of_the_previous_one`, `a_backup_releases_no_holdout_of_the_previous_chain_on_a_restored_one` and `refuses_an_uploaded_file_that_returns_from_accepted_although_the_history_lacks_its_rows` fail without the fix.
 
-**Cost.** On a restored chain, a new curator needs the option once. So does one that had stopped over two rounds before the export's end, or that release 0.3 last ran. Each upload adds an empty file.
+**Cost.** On a restored chain, a new curator needs the option once. So does one that had stopped over two rounds before the export's end, or that release 0.3 last ran. Each `benchmark release` of a holdout on a restored chain needs it. Each upload adds an empty file.
 
-**What remains.** If the input directory is from a backup too, nothing shows which files were released after the last export. The same holds for rows of those rounds that arrive in a new file.
-`benchmark release` does not read exports, so it knows the previous chain only from its own `released/`. The curator's check does not carry over: that command keeps no record of covered rounds,
-so every release on a restored chain would need all exports. `tests/known_bugs/operator/release_ignores_previous_chain.py` shows it.
+**What remains.** If the input directory is from a backup too, nothing shows which files were released after the last export. The same holds for rows of those rounds that arrive in a new file, or in a scheduled holdout that `released/` lacks.
+Only the direct predecessor's exports are required, and a file that was deleted from an export is not missed.

@@ -18,7 +18,7 @@ use crate::demand::{Activity, Demand};
 use crate::history::Integrity;
 use crate::ledger_scan::LedgerScan;
 use crate::markers::Marker;
-use crate::previous_chain::{PreviousExport, find_missing_rounds};
+use crate::previous_chain::{PreviousExport, check_previous_chain};
 use crate::publication::Publisher;
 use crate::store::{Holdout, Store};
 use crate::{CuratorError, Event, Intake};
@@ -148,13 +148,13 @@ impl Curator {
             self.has_read_exports = true;
         }
         let trusted = self.session.get_client().get_chain().get_trusted().clone();
-        match find_missing_rounds(&trusted, history.read_covered_round()?, &self.previous_exports) {
-            Some(rounds) if self.first_compared_round == 1 => {
-                let (first_round, last_round) = rounds.into_inner();
-                Err(CuratorError::MissingPreviousRounds { first_round, last_round })
-            }
-            rounds => Ok(rounds.is_none()),
-        }
+        let covered_round = history.read_covered_round()?;
+        check_previous_chain(
+            &trusted,
+            covered_round,
+            &self.previous_exports,
+            self.first_compared_round,
+        )
     }
 
     /// Returns a flag that is set while a step fails, although its event occurs only once per round.

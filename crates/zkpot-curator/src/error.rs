@@ -26,8 +26,8 @@ pub enum CuratorError {
     )]
     DamagedHistory,
     #[error(
-        "no holdout is announced, because the state directory lacks the benchmarks of the previous \
-         chain from round {first_round} to {last_round}; pass its exports with --previous-export. If \
+        "cannot compare new holdouts with the benchmarks of the previous chain \
+         from round {first_round} to {last_round}; pass its exports with --previous-export. If \
          they are lost, --compare-from-round 2 skips them"
     )]
     MissingPreviousRounds { first_round: Round, last_round: Round },

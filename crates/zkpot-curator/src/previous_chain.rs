@@ -7,7 +7,7 @@ use zkpot_files::{FileError, FileFormat};
 use zkpot_ledger::{ACTIVATION_DELAY, ChainId, Configuration, Round};
 use zkpot_model::Benchmark;
 
-use crate::History;
+use crate::{CuratorError, History};
 
 /// An export of an earlier chain.
 pub struct PreviousExport {
@@ -26,9 +26,26 @@ impl PreviousExport {
     }
 }
 
+/// Returns whether `covered_round` and `exports` cover the predecessor of `configuration`, if it has one.
+/// A gap is an error unless `first_compared_round` skips earlier rounds.
+pub(crate) fn check_previous_chain(
+    configuration: &Configuration,
+    covered_round: Option<(ChainId, Round)>,
+    exports: &[PreviousExport],
+    first_compared_round: Round,
+) -> Result<bool, CuratorError> {
+    match find_missing_rounds(configuration, covered_round, exports) {
+        Some(rounds) if first_compared_round == 1 => {
+            let (first_round, last_round) = rounds.into_inner();
+            Err(CuratorError::MissingPreviousRounds { first_round, last_round })
+        }
+        rounds => Ok(rounds.is_none()),
+    }
+}
+
 /// Returns the rounds of the predecessor of `configuration` from the first one that is neither in
 /// `exports` nor up to `covered_round`.
-pub(crate) fn find_missing_rounds(
+fn find_missing_rounds(
     configuration: &Configuration,
     covered_round: Option<(ChainId, Round)>,
     exports: &[PreviousExport],

@@ -13,6 +13,7 @@ use zkpot_model::Benchmark;
 use crate::CuratorError;
 use crate::known_rows::KnownRows;
 use crate::ledger_scan::{fetch_stored_benchmark, list_ledger_benchmarks};
+use crate::previous_chain::{PreviousExport, check_previous_chain};
 
 /// A copy of each holdout that this state directory has released. A restored chain lacks them.
 const RELEASED_DIRECTORY: &str = "released";
@@ -22,18 +23,25 @@ pub struct ReleaseCheck<'a> {
     session: &'a Session,
     holdout: &'a Benchmark,
     first_compared_round: Round,
+    previous_exports: Vec<PreviousExport>,
     compared_digests: BTreeSet<BenchmarkDigest>,
     known_rows: KnownRows<'a>,
 }
 
 impl<'a> ReleaseCheck<'a> {
     /// Benchmarks that only rounds before `first_compared_round` name are not downloaded.
-    pub fn new(session: &'a Session, holdout: &'a Benchmark, first_compared_round: Round) -> Self {
+    pub fn new(
+        session: &'a Session,
+        holdout: &'a Benchmark,
+        first_compared_round: Round,
+        previous_exports: Vec<PreviousExport>,
+    ) -> Self {
         let compared_digests = BTreeSet::new();
         Self {
             session,
             holdout,
             first_compared_round,
+            previous_exports,
             compared_digests,
             known_rows: KnownRows::new(holdout),
         }
@@ -52,6 +60,16 @@ impl<'a> ReleaseCheck<'a> {
                 && path != self.get_copy_path()
             {
                 self.known_rows.add_benchmark(&Benchmark::read_file(&path)?)?;
+                self.compared_digests.insert(digest);
+            }
+        }
+        let trusted = client.get_chain().get_trusted().clone();
+        check_previous_chain(&trusted, None, &self.previous_exports, self.first_compared_round)?;
+        for path in self.previous_exports.iter().flat_map(|export| &export.benchmark_paths) {
+            let benchmark = Benchmark::read_file(path)?;
+            let digest = benchmark.get_digest().into();
+            if !self.compared_digests.contains(&digest) {
+                self.known_rows.add_benchmark(&benchmark)?;
                 self.compared_digests.insert(digest);
             }
         }

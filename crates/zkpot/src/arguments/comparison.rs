@@ -1,6 +1,11 @@
 //! Which of the ledger's benchmarks a new holdout is compared with.
 
+use std::path::PathBuf;
+
 use clap::{Args, value_parser};
+use zkpot_audit::Export;
+use zkpot_curator::PreviousExport;
+use zkpot_files::FileError;
 use zkpot_ledger::Round;
 
 #[derive(Args)]
@@ -10,4 +15,22 @@ pub struct ComparisonArgument {
     #[arg(long, value_name = "ROUND", default_value_t = 1)]
     #[arg(value_parser = value_parser!(Round).range(1..))]
     pub compare_from_round: Round,
+    /// An export of the chain before `genesis restore`, whose benchmarks banks know but no validator
+    /// stores. Repeat it for several exports.
+    #[arg(long, value_name = "DIR")]
+    previous_export: Vec<PathBuf>,
+}
+
+impl ComparisonArgument {
+    pub fn open_exports(&self) -> Result<Vec<PreviousExport>, FileError> {
+        let open_export = |directory: &PathBuf| {
+            let export = Export::open(directory)?;
+            Ok(PreviousExport {
+                chain_id: export.read_chain_id()?,
+                rounds: export.get_rounds(),
+                benchmark_paths: export.list_benchmark_paths()?,
+            })
+        };
+        self.previous_export.iter().map(open_export).collect()
+    }
 }

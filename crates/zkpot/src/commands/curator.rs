@@ -2,7 +2,7 @@
 
 use std::fmt;
 use std::net::SocketAddr;
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 use std::process::ExitCode;
 use std::sync::atomic::Ordering;
 
@@ -12,10 +12,8 @@ use prometheus_client::metrics::counter::Counter;
 use prometheus_client::metrics::gauge::Gauge;
 use prometheus_client::registry::Registry;
 use serde::Serialize;
-use zkpot_audit::Export;
 use zkpot_curator::{
-    Curator, Event, Inspector, Intake, PreviousExport, count_refused_files, open_history,
-    withdraw_holdout,
+    Curator, Event, Inspector, Intake, count_refused_files, open_history, withdraw_holdout,
 };
 use zkpot_files::FileFormat;
 use zkpot_ledger::Round;
@@ -45,10 +43,6 @@ pub struct Arguments {
     /// Serve Prometheus metrics over HTTP at this IP address and port, such as 127.0.0.1:7003.
     #[arg(long, value_name = "ADDRESS")]
     metrics_address: Option<SocketAddr>,
-    /// An export of the chain before `genesis restore`, whose benchmarks banks know. A state directory
-    /// that lacks rounds of that chain needs it once. Repeat it for several exports.
-    #[arg(long, value_name = "DIR")]
-    previous_export: Vec<PathBuf>,
     #[command(flatten)]
     comparison: ComparisonArgument,
     #[command(flatten)]
@@ -118,8 +112,7 @@ impl Arguments {
             self.config.zip(self.directory).context("--config and --directory are required")?;
         let inspector = self.inspection.read_inspector()?;
         let intake = Intake { input_directory: directory.clone(), inspector };
-        let exports = self.previous_export.iter().map(|path| open_previous_export(path));
-        let exports = exports.collect::<Result<_, _>>()?;
+        let exports = self.comparison.open_exports()?;
         let first_round = self.comparison.compare_from_round;
         let curator = Curator::open(config.open_session()?, intake, first_round, exports)?;
         let (errors, refused_files, failing): (Counter, Gauge, Gauge) = Default::default();
@@ -144,15 +137,6 @@ impl Arguments {
         let service = curator.run_rounds(self.last_round.unwrap_or(Round::MAX), report_event);
         events.run_service(service, &*log_queue).await
     }
-}
-
-fn open_previous_export(directory: &Path) -> anyhow::Result<PreviousExport> {
-    let export = Export::open(directory)?;
-    Ok(PreviousExport {
-        chain_id: export.read_chain_id()?,
-        rounds: export.get_rounds(),
-        benchmark_paths: export.list_benchmark_paths()?,
-    })
 }
 
 impl Command {

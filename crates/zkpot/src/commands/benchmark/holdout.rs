@@ -37,8 +37,9 @@ impl ReleaseArguments {
         let ReleaseReport { scheduled, stored_count, validator_count } = block_on(async {
             let session = self.config.connect_session().await?;
             let (client, key) = (session.get_client(), session.get_key()?);
-            let mut check =
-                ReleaseCheck::new(&session, &benchmark, self.comparison.compare_from_round);
+            let (first_round, exports) =
+                (self.comparison.compare_from_round, self.comparison.open_exports()?);
+            let mut check = ReleaseCheck::new(&session, &benchmark, first_round, exports);
             loop {
                 match client.check_release(key, &benchmark).await {
                     Ok(entry) => {
@@ -50,8 +51,10 @@ impl ReleaseArguments {
                     }
                     Err(ReleaseError::TooEarly { cutoff_round, .. }) if self.wait => {
                         // This leaves time for another holdout. The release repeats a failed read.
-                        if let Err(error @ CuratorError::KnownRows { .. }) =
-                            check.compare_benchmarks().await
+                        if let Err(
+                            error @ (CuratorError::KnownRows { .. }
+                            | CuratorError::MissingPreviousRounds { .. }),
+                        ) = check.compare_benchmarks().await
                         {
                             return Err(error.into());
                         }

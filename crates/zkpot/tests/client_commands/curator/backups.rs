@@ -4,17 +4,40 @@ use std::fs;
 use std::process::Command;
 
 use zkpot_client::{format_time, get_time_ms};
+use zkpot_ledger::BenchmarkDigest;
 
 use super::{spawn_agent, wait_for_event};
 use crate::cluster::{AUDITOR, Cluster};
 use crate::holdout::CURATOR;
-use crate::rolling::{spawn_curator, start_cluster, write_files};
+use crate::rolling::{is_ranked, spawn_curator, start_cluster, write_files};
 
 fn replace_with_copy(cluster: &Cluster, source: &str, destination: &str) {
     let _ = fs::remove_dir_all(cluster.get_path(destination));
     let mut copy = Command::new("cp");
     copy.args(["--archive", source, destination]).current_dir(cluster.get_path(""));
     assert!(copy.status().unwrap().success());
+}
+
+/// Writes `export` once the first file has scored a round.
+fn export_scored_holdout(cluster: &Cluster) {
+    let (_agent, curator) = (spawn_agent(cluster), spawn_curator(cluster, ""));
+    let first_round = wait_for_event(&curator, "released", "")["first_round"].as_u64().unwrap();
+    let is_scored = |round: &u64| is_ranked(cluster.read_record(round), 0);
+    (first_round..first_round + 20).find(is_scored).unwrap();
+    cluster.run_command(format!("ledger export {AUDITOR} --output export")).unwrap();
+}
+
+/// Continues `export` on a new chain.
+fn restore_chain(cluster: &mut Cluster, options: &str) {
+    cluster.devnet.supervisor.kill_validators(&[0]).unwrap();
+    let start_time = format_time(get_time_ms() + 1000);
+    let restore = format!("genesis restore {AUDITOR} --export export --start-time {start_time}");
+    cluster.run_command(format!("{restore} {options} --output new.zkc")).unwrap();
+    let layout = cluster.devnet.get_layout();
+    fs::remove_dir_all(layout.get_data_directory(0)).unwrap();
+    fs::remove_file(layout.get_log_path(0)).unwrap();
+    fs::copy(cluster.get_path("new.zkc"), layout.get_genesis_path()).unwrap();
+    cluster.start_validators();
 }
 
 #[test]
@@ -59,22 +82,9 @@ fn a_backup_releases_no_holdout_of_the_previous_chain_on_a_restored_one() {
     wait_for_event(&spawn_curator(&cluster, ""), "accepted", "");
     replace_with_copy(&cluster, "curator/state", "backup");
     replace_with_copy(&cluster, "incoming", "old-incoming");
-    let (agent, curator) = (spawn_agent(&cluster), spawn_curator(&cluster, ""));
-    let first_round = wait_for_event(&curator, "released", "")["first_round"].as_u64().unwrap();
-    let is_scored = |round: &u64| crate::rolling::is_ranked(&cluster.read_record(round), 0);
-    (first_round..first_round + 20).find(is_scored).unwrap();
-    cluster.run_command(format!("ledger export {AUDITOR} --output export")).unwrap();
+    export_scored_holdout(&cluster);
     cluster.run_command(format!("ledger export {AUDITOR} --last-round 1 --output short")).unwrap();
-    drop((agent, curator));
-    cluster.devnet.supervisor.kill_validators(&[0]).unwrap();
-    let start_time = format_time(get_time_ms() + 1000);
-    let restore = format!("genesis restore {AUDITOR} --export export --start-time {start_time}");
-    cluster.run_command(format!("{restore} --output new.zkc")).unwrap();
-    let layout = cluster.devnet.get_layout();
-    fs::remove_dir_all(layout.get_data_directory(0)).unwrap();
-    fs::remove_file(layout.get_log_path(0)).unwrap();
-    fs::copy(cluster.get_path("new.zkc"), layout.get_genesis_path()).unwrap();
-    cluster.start_validators();
+    restore_chain(&mut cluster, "");
     let _agent = spawn_agent(&cluster);
 
     // The input directory shows the upload, as it would one in a round that no export has.
@@ -88,4 +98,29 @@ fn a_backup_releases_no_holdout_of_the_previous_chain_on_a_restored_one() {
     assert!(event.to_string().contains("1000 of its 1000 rows were in earlier"), "{event}");
     write_files(&cluster, "rows", 1..2);
     wait_for_event(&spawn_curator(&cluster, ""), "announced", "rows-0001.csv");
+}
+
+#[test]
+fn a_release_on_a_restored_chain_is_compared_with_the_exports_of_the_previous_one() {
+    let mut cluster = start_cluster(1, 2000, 1);
+    let create = "benchmark create incoming/rows-0000.csv --schema-from public --holdout";
+    cluster.run_command(format!("{create} --output known")).unwrap();
+    export_scored_holdout(&cluster);
+    let curator = cluster.devnet.get_genesis().curators[0].public_key;
+    let entries = [("known", 1), ("holdout", 2)].map(|(name, cutoff_round)| {
+        let digest = BenchmarkDigest(cluster.read_benchmark(name).get_digest());
+        format!(
+            "[[benchmarks]]\nfirst_round = {}\nevaluation = 'holdout'\n\
+             cutoff_round = {cutoff_round}\ncurator = '{curator}'\ndigest = '{digest}'\n",
+            1000 + cutoff_round
+        )
+    });
+    cluster.write_text("change.toml", entries.concat());
+    restore_chain(&mut cluster, "--change change.toml");
+    let release = |arguments: &str| format!("benchmark release {arguments} {CURATOR} --wait");
+    let failure = cluster.get_failure(release("known"));
+    assert!(failure.contains("pass its exports with --previous-export"), "{failure}");
+    let failure = cluster.get_failure(release("known --previous-export export"));
+    assert!(failure.contains("banks know this holdout"), "{failure}");
+    cluster.run_command(release("holdout --previous-export export")).unwrap();
 }
