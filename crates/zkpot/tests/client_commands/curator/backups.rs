@@ -22,7 +22,7 @@ fn replace_with_copy(cluster: &Cluster, source: &str, destination: &str) {
 fn export_scored_holdout(cluster: &Cluster) {
     let (_agent, curator) = (spawn_agent(cluster), spawn_curator(cluster, ""));
     let first_round = wait_for_event(&curator, "released", "")["first_round"].as_u64().unwrap();
-    let is_scored = |round: &u64| is_ranked(cluster.read_record(round), 0);
+    let is_scored = |round: &u64| is_ranked(&cluster.read_record(round), 0);
     (first_round..first_round + 20).find(is_scored).unwrap();
     cluster.run_command(format!("ledger export {AUDITOR} --output export")).unwrap();
 }
