@@ -24,7 +24,7 @@ the first chunk arrives. `trials_cost_one_chunk_for_each_peer_over_a_shared_link
 
 The archive's requests had the same fault: a reply was given up after 10 s although it was arriving. Such a reply now has 120 s, by which a faulty peer can delay a read that the others cannot serve.
 
-**Short files.** A model-run review found that the bound of one chunk for each peer is 37 chunk times for 7 chunks. A silent peer does differ from a slow link: nothing of its chunk has arrived. With two or more sources,
+**Short files.** A model-run review found that the bound of one chunk for each peer is 37 chunk times for 7 chunks. A silent peer does differ from a slow link: nothing of its chunk has arrived. While two or more chunks are arriving,
 a chunk that has been arriving for 5 s now postpones the next trial to 20 s after the last. Trials became shorter, so a peer's backoff is now 120 times its trial instead of 60.
 `trials_at_most_double_the_time_of_a_download_over_a_shared_link_of_1_mbit_s` shows it. In the simulation, 7 chunks from 30 peers take 1.6 times the link's time at 1 Mbit/s, and 1.9 times at 0.84 Mbit/s.
 Each peer after the first that trickles a chunk now delays a download by 20 s instead of 5 s, as it already could by imitating congestion.

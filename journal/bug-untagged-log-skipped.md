@@ -41,15 +41,16 @@ checksum match. An untagged frame is now valid, or is skipped by its length, onl
 `replays_no_frame_from_a_proof_whose_bank_has_predicted_several_damaged_lengths` shows it. A replay and pruning now hash the untagged proofs. Wide damage within a proof is no longer skipped without the index's copy.
 
 **A hole that ends within a proof.** An interrupted pruning leaves one, and the frame after it was accepted even in a log that had only tagged frames. Now only a start accepts it, and only if `packs/` has a file and no
-tagged frame follows. Any other log with untagged frames has had a copy of its index. `replays_no_frame_from_a_proof_after_a_hole_in_a_log_with_tags_or_without_packs` shows it.
+tagged frame follows. Any other log with untagged frames has had a copy of its index, unless every start of this release so far has found journal entries missing, which postpones the copy.
+Without it, the peers supply those frames. `replays_no_frame_from_a_proof_after_a_hole_in_a_log_with_tags_or_without_packs` shows it.
 
 **The copy's binding.** A model-run test found that one flipped bit in the last 256 bytes of the old log made the copy count as another log's. With wide damage and a lost index as well, a lone validator served none of its records.
 A copy whose checksum of those bytes differs is now used if they are in no valid frame, and the next valid frame has a tag. A log that an earlier release has continued from a backup has no such frame, because each start checks the copy first.
 `uses_the_index_copy_after_damage_to_the_last_bytes_that_it_covers` and `ignores_the_index_copy_of_another_log_that_has_tagged_frames_after_it` show it.
 
 **Limits.** If the index is lost before the first start of this release, or together with its copy, the peers supply the untagged values after wide damage. No replay can do that safely: a log whose damage
-ends inside a proof that consists of frames has the same bytes as one in which those frames are genuine. A test that expected those values was therefore wrong.
-`reports_and_keeps_the_untagged_bytes_after_wide_damage_before_the_first_start` replaces it: the start reports the loss, counts as restored, overwrites nothing, and is whole once the values are appended again.
+ends inside a proof that consists of frames has the same bytes as one in which those frames are genuine. `keeps_the_untagged_values_after_wide_damage_before_the_first_start` is therefore expected to fail.
+`reports_and_keeps_the_untagged_bytes_after_wide_damage_before_the_first_start` shows what happens instead: the start reports the loss, counts as restored, overwrites nothing, and is whole once the values are appended again.
 
 **Open: a hole before the first start.** A log of release 0.3 has packs, has lost both its index and `packs/pruning`, and begins with a hole that ends exactly where a bank has put a frame into its proof.
 `replays_no_frame_from_a_proof_after_a_hole_in_a_packed_log_without_any_tag` is expected to fail. A completed pruning leaves the same bytes.

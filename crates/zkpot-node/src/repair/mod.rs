@@ -130,6 +130,7 @@ pub(crate) fn start_repairer(
 impl Repairer {
     /// Does the most urgent work, and returns the pause after it.
     fn run_step(&mut self) -> Result<Duration, StorageError> {
+        self.store.verify_suspected_index(|| !self.mailbox.is_stopped())?;
         if self.store.is_index_damaged() {
             tracing::warn!("the index is damaged; rebuilding it from the log");
             self.store.rebuild_index(|| !self.mailbox.is_stopped())?;

@@ -179,7 +179,7 @@ pub(super) fn restore_index_copy(
     })
 }
 
-fn check_interruption(may_continue: impl Fn() -> bool) -> Result<(), StorageError> {
+pub(super) fn check_interruption(may_continue: impl Fn() -> bool) -> Result<(), StorageError> {
     if may_continue() { Ok(()) } else { Err(io::Error::from(io::ErrorKind::Interrupted).into()) }
 }
 

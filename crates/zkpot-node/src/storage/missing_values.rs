@@ -1,12 +1,15 @@
 //! Tells a value that a damaged index hides from one that the log has lost.
 //!
-//! Both are a look-up that fails, and only a replay of the log shows which it is. So such a failure
-//! counts as damage to the index, unless a replay of this process has not found the value either.
+//! Both are a look-up that fails, so the log is then searched for the missing values. Only if it has
+//! one is the index rebuilt, because a new index lacks the intact values of damaged frames.
 //! See `journal/bug-index-hides-values.md`.
+
+use std::sync::atomic::Ordering;
 
 use zkpot_ledger::{FinalRecord, Round, TransactionId};
 
 use super::index::Kind;
+use super::index_copy::check_interruption;
 use super::log::Key;
 use super::{StorageError, Store};
 
@@ -18,18 +21,69 @@ impl Store {
         error
     }
 
-    /// Marks the index as damaged if `error` names a value that the log may have.
+    /// Requests [`Self::verify_suspected_index`] if `error` names a value that the log may have.
     pub(super) fn suspect_index(&self, error: &StorageError) {
         if let StorageError::MissingValue { round, .. } = error
             && !self.is_packed(*round)
             && self.incomplete_rounds.lock().as_ref().is_some_and(|known| !known.contains(round))
         {
-            self.get_index().mark_damaged(error);
+            self.is_index_suspected.store(true, Ordering::SeqCst);
         }
     }
 
-    /// Notes the rounds after `after_round` that lack a value, once a replay has indexed them. Stops
-    /// early if `may_continue` returns `false`.
+    /// After a failed look-up, marks the index as damaged if the log has a value that it lacks. Reads
+    /// continue meanwhile. `may_continue` is called after each frame.
+    pub fn verify_suspected_index(
+        &self,
+        may_continue: impl Fn() -> bool,
+    ) -> Result<(), StorageError> {
+        if !self.is_index_suspected.load(Ordering::SeqCst) {
+            return Ok(());
+        }
+        self.note_incomplete_rounds(0, &may_continue);
+        let rounds = self.incomplete_rounds.lock().clone().unwrap_or_default();
+        let start_offset = self.pruning_state.lock().current.log_offset;
+        let mut reader = self.create_frame_reader(|_| may_continue());
+        let result = reader.read_frames(start_offset..self.get_log_length(), |offset, frame| {
+            check_interruption(&may_continue)?;
+            for key in frame.parse_items(offset)?.into_iter().map(|item| item.key) {
+                if let Some(round) = key.get_round().filter(|round| rounds.contains(round))
+                    && self.is_hidden(key)
+                    && !self.is_packed(round)
+                {
+                    return Err(self.get_index().mark_damaged(format!("it lacks {key:?}")));
+                }
+            }
+            Ok(())
+        });
+        if let Ok(_) | Err(StorageError::DamagedIndex(_)) = result {
+            self.is_index_suspected.store(false, Ordering::SeqCst);
+            return Ok(());
+        }
+        result.map(drop)
+    }
+
+    /// Returns whether a value that the log has should have a location, and has none.
+    fn is_hidden(&self, key: Key) -> bool {
+        match key {
+            Key::Record(round) => {
+                self.find_location(round, Kind::Record).is_err()
+                    || self.find_transaction(round, TransactionId([0; 32])).is_err()
+            }
+            Key::Header(round) => self.find_location(round, Kind::Header).is_err(),
+            Key::Transition(round) => self.find_location(round, Kind::Transition).is_err(),
+            // The log also has transactions that no record lists.
+            Key::Transaction(round, id) => {
+                !matches!(self.find_transaction(round, id), Ok(Some(_)))
+                    && (self.read_required(round, Kind::Record, Key::Record(round))).is_ok_and(
+                        |stored: FinalRecord| stored.record.find_entry_index(id).is_some(),
+                    )
+            }
+            _ => false,
+        }
+    }
+
+    /// Notes the rounds after `after_round` that lack a value. Stops early if `may_continue` returns `false`.
     pub(super) fn note_incomplete_rounds(
         &self,
         after_round: Round,

@@ -68,6 +68,8 @@ pub(crate) struct Store {
     damaged_rounds: Mutex<BTreeSet<Round>>,
     /// The rounds of which the log lacks a value, as far as known. `None` while they are determined.
     incomplete_rounds: Mutex<Option<BTreeSet<Round>>>,
+    /// Whether a look-up has failed in another round since [`Store::verify_suspected_index`].
+    is_index_suspected: AtomicBool,
     /// The next result of [`Store::take_replay_damage_count`].
     replay_damage_count: Mutex<u64>,
     /// The next result of [`Store::take_transient_failure`].

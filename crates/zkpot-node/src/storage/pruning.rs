@@ -274,7 +274,7 @@ impl Store {
 
 impl Key {
     /// Returns `None` for a value that the next checkpoint replaces.
-    fn get_round(self) -> Option<Round> {
+    pub(super) fn get_round(self) -> Option<Round> {
         match self {
             Self::Journal(_)
             | Self::ReportingState

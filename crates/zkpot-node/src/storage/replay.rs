@@ -109,6 +109,7 @@ impl Store {
             head: head.into(),
             damaged_rounds: Default::default(),
             incomplete_rounds: Some(BTreeSet::new()).into(),
+            is_index_suspected: Default::default(),
             replay_damage_count: Default::default(),
             has_transient_failure: Default::default(),
             has_lost_journal_entries: false,

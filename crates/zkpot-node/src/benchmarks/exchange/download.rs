@@ -110,11 +110,14 @@ impl Download {
             self.trial_time = now + TRIAL_DURATION;
         }
         // A chunk that is arriving slowly may fill the link, unlike that of a silent peer. One such
-        // source alone postpones nothing, because its own link may be the slow one.
+        // source alone postpones nothing, because it may be paused, or its own link the slow one.
         let is_slow = |(peer, source): (&PublicKey, &Source)| {
             now - source.last_chunk_time >= TRIAL_DURATION && is_receiving(*peer)
         };
-        if now >= self.trial_time && self.sources.len() > 1 && self.sources.iter().any(is_slow) {
+        if now >= self.trial_time
+            && self.sources.keys().filter(|peer| is_receiving(**peer)).count() > 1
+            && self.sources.iter().any(is_slow)
+        {
             self.trial_time = self.trial_time.max(self.last_start_time + CONGESTED_TRIAL_INTERVAL);
         }
         // A trial starts first, because it lengthens the timeouts.
@@ -232,16 +235,16 @@ mod tests {
     /// Returns the seconds and the chunk requests that a download takes from peers that each need
     /// one of `delays_ms` for a chunk, and that offer the file in that order.
     fn simulate_download(delays_ms: &[u64]) -> (u64, u32) {
-        simulate_separate_links(delays_ms, false)
+        simulate_separate_links(delays_ms, 0)
     }
 
-    /// `is_receiving` tells whether each requested chunk is arriving all the time.
-    fn simulate_separate_links(delays_ms: &[u64], is_receiving: bool) -> (u64, u32) {
+    /// The chunks of the first `arriving_count` peers are arriving all the time.
+    fn simulate_separate_links(delays_ms: &[u64], arriving_count: usize) -> (u64, u32) {
         let start_time = Instant::now();
         let (mut now, mut download) = (start_time, Download::new(delays_ms.len(), start_time));
         let (mut arrivals, mut request_count) = (BTreeSet::new(), 0);
         loop {
-            match download.poll_request(now, |_| is_receiving) {
+            match download.poll_request(now, |peer| usize::from(peer.0[0]) < arriving_count) {
                 Some(Request::Query) => (0..delays_ms.len() as u8)
                     .for_each(|index| download.add_offer(PublicKey([index; 32]), now)),
                 Some(Request::Chunk(peer, index)) => {
@@ -279,13 +282,19 @@ mod tests {
         for delay_ms in [6_000, 60_000, 1_000_000] {
             for (peer_count, max_seconds) in [(1, 7), (10, 187)] {
                 let delays_ms = [vec![delay_ms; peer_count], vec![20]].concat();
-                let (seconds, _) = simulate_separate_links(&delays_ms, true);
+                let (seconds, _) = simulate_separate_links(&delays_ms, peer_count);
                 assert!(
                     seconds <= max_seconds,
                     "{seconds} s for {peer_count} peers, {delay_ms} ms"
                 );
             }
         }
+    }
+
+    #[test]
+    fn a_peer_that_is_paused_within_a_chunk_postpones_no_trial() {
+        let (seconds, _) = simulate_separate_links(&[&[1_000_000; 10][..], &[20]].concat(), 1);
+        assert!(seconds <= 60, "{seconds} s");
     }
 
     /// Returns the time that `chunk_count` chunks take from `peer_count` peers that share one link, on
@@ -347,7 +356,7 @@ mod tests {
         assert!(duration <= Duration::from_secs(2 * 7 * 28), "the link is congested");
     }
 
-    /// Until a chunk has arrived, a slow link looks like ten silent peers, which must not delay the file.
+    /// Until a chunk has arrived, a slow link looks like ten trickling peers, whose delay must be bounded.
     #[test]
     fn trials_cost_one_chunk_for_each_peer_over_a_shared_link_of_any_rate() {
         for (peer_count, chunk_count) in [(3, 7), (6, 7), (30, 7), (30, CHUNK_COUNT)] {

@@ -406,6 +406,18 @@ fn loses_only_the_untagged_frame_with_any_one_damaged_byte() {
     }
 }
 
+/// A known issue: without any index, these frames cannot be told from a proof that imitates them.
+#[test]
+#[should_panic(expected = "the later frames are hidden")]
+fn keeps_the_untagged_values_after_wide_damage_before_the_first_start() {
+    let scenario = create_scenario(1_500);
+    let payloads = list_payloads(&scenario, false);
+    let (disk, start) = (write_disk(&payloads), find_frame_offset(&payloads, PROOF_BATCH));
+    disk.edit_file(LOG, |log| log[start..start + 512].fill(0));
+    let expected = scenario.compute_expected(scenario.batches.len());
+    assert!(scenario.recover_content(&disk).unwrap() == expected, "the later frames are hidden");
+}
+
 /// Without any index, the later frames cannot be told from a proof that imitates them.
 #[test]
 fn reports_and_keeps_the_untagged_bytes_after_wide_damage_before_the_first_start() {

@@ -33,6 +33,7 @@ fn check_flipped_pages() {
         let store = writer.get_store();
         let content = scenario.read_content(store).unwrap_or_else(|error| {
             missing_count += usize::from(matches!(error, StorageError::MissingValue { .. }));
+            store.verify_suspected_index(|| true).unwrap();
             assert!(store.is_index_damaged(), "byte {offset}: {error}");
             store.rebuild_index(|| true).unwrap();
             scenario.read_content(store).unwrap()
@@ -43,24 +44,22 @@ fn check_flipped_pages() {
 }
 
 #[test]
-fn rebuilds_the_index_at_most_once_for_values_that_the_log_lacks() {
+fn keeps_the_index_if_the_log_lacks_the_missing_values_too() {
     let scenario = Scenario::new(6);
     let disk = build_disk(&scenario, 0);
     let _writer = scenario.open_writer(&disk).unwrap().commit_repair(Repair::ReplayCheckpoint);
     let disk = disk.copy_after_crash();
     disk.edit_file(LOG, |bytes| bytes[1_000..4_000].fill(0));
+    let expected = scenario.compute_expected(scenario.batches.len());
     // The first start replays the gap. The second has only an index that lacks the same values.
-    for has_replayed_gap in [true, false] {
+    for _ in 0..2 {
         let writer = scenario.open_writer(&disk).unwrap();
         let store = writer.get_store();
-        let is_missing =
-            || matches!(scenario.read_content(store), Err(StorageError::MissingValue { .. }));
-        assert!(is_missing());
-        assert_eq!(store.is_index_damaged(), !has_replayed_gap);
-        if !has_replayed_gap {
-            store.rebuild_index(|| true).unwrap();
-        }
-        assert!(is_missing() && !store.is_index_damaged());
+        let result = scenario.read_content(store);
+        assert!(matches!(result, Err(StorageError::MissingValue { .. })));
+        store.verify_suspected_index(|| true).unwrap();
+        assert!(!store.is_index_damaged());
+        assert_eq!(store.read_record(6).unwrap(), expected.records[6]);
         store.update_index().unwrap();
     }
 }
