@@ -16,7 +16,7 @@ A checksum in each file was rejected, because every file of such a backup is int
 **Tests.** `a_history_with_outdated_or_damaged_row_hashes_is_downloaded_again` and `withdraws_a_holdout_whose_fingerprint_a_backup_lacks` fail without the fix.
 `detects_damage_to_any_file_and_completes_an_interrupted_insertion` covers the other files.
 
-**Cost.** Each start reads all hashes, which grow by 21 GB a year at 50,000 rows in each ten-minute round, and holds the history's lock meanwhile. An upgraded state directory rewrites its shards and downloads the ledger's benchmarks once,
+**Cost.** Each start reads all hashes, which grow by 21 GB a year at 50,000 rows in each ten-minute round, and holds the history's lock meanwhile. That took 3.3 s for 288 million hashes that had just been written, in one run on a loaded machine. An upgraded state directory rewrites its shards and downloads the ledger's benchmarks once,
 because its progress cannot be verified.
 
 **What remains.** Damage while the curator runs is unnoticed until the next verification. `curator check` does not verify. The sampled rows have no such binding, so a backup can lack a file's sample, and then misses an edited copy of it.

@@ -66,4 +66,4 @@ every benchmark, and keeps a copy in `released/` of a writable state directory. 
 without neighbours, so up to 41% of that label's rows can be known if the benchmark has that many duplicates. The limit of the minority label is unchanged. `accepts_a_month_with_recurring_legitimate_payments` fails without that.
 
 **What remains.** Rows that were edited are recognized only statistically. [A later fix](bug-oversampled-rows-score-again.md) replaced the rule for scheduled holdouts, and lists its limits.
-After `genesis restore`, only the state directory knows the old chain's rows.
+[A restored chain](bug-restored-chain-reuses-holdouts.md) has its own limits.
