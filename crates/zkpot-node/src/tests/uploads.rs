@@ -1,6 +1,6 @@
 //! Concurrent, repeated and wrong uploads of benchmarks.
 
-use std::io::Write;
+use std::io::{Read, Write};
 use std::net::TcpStream;
 
 use zkpot_api::{Availability, BenchmarkRelease, ErrorCode};
@@ -19,6 +19,19 @@ fn start_upload(cluster: &TestCluster, length: u64) -> TcpStream {
     cluster.send_raw(header.as_bytes())
 }
 
+/// Like [`start_upload`], but it returns once the validator has started to read the body.
+fn start_accepted_upload(cluster: &TestCluster, length: u64) -> TcpStream {
+    let digest = BenchmarkDigest(cluster.benchmark.get_digest());
+    let header = format!(
+        "PUT /v1/benchmarks/{digest} HTTP/1.1\r\nConnection: close\r\nExpect: 100-continue\r\n\
+         Content-Length: {length}\r\n\r\n"
+    );
+    let (mut stream, mut response) = (cluster.send_raw(header.as_bytes()), [0; 25]);
+    stream.read_exact(&mut response).unwrap();
+    assert_eq!(&response, b"HTTP/1.1 100 Continue\r\n\r\n");
+    stream
+}
+
 #[test]
 fn answers_the_upload_of_a_stored_benchmark_without_its_body() {
     let cluster = TestCluster::start(1);
@@ -32,11 +45,10 @@ fn concurrent_uploads_of_the_largest_length_all_succeed_once_one_is_complete() {
     cluster.start_node(0);
     cluster.wait_for_availability(0, Availability::NoBenchmark);
     let file = cluster.benchmark.encode_file();
-    let mut uploads = vec![start_upload(&cluster, file.len() as u64)];
+    let mut uploads = vec![start_accepted_upload(&cluster, file.len() as u64)];
     for _ in 0..8 {
-        uploads.push(start_upload(&cluster, Benchmark::MAX_LENGTH));
-        // The sockets buffer less than this, so the validator has started to read the body.
-        uploads.last().unwrap().write_all(&vec![0; 16 << 20]).unwrap();
+        uploads.push(start_accepted_upload(&cluster, Benchmark::MAX_LENGTH));
+        uploads.last().unwrap().write_all(&[0; 1 << 10]).unwrap();
     }
     uploads[0].write_all(&file).unwrap();
     let statuses: Vec<_> = uploads.into_iter().map(|upload| read_response(upload).0).collect();
