@@ -16,6 +16,10 @@ A checksum in each file was rejected, because every file of such a backup is int
 **Tests.** `a_history_with_outdated_or_damaged_row_hashes_is_downloaded_again` and `withdraws_a_holdout_whose_fingerprint_a_backup_lacks` fail without the fix.
 `detects_damage_to_any_file_and_completes_an_interrupted_insertion` covers the other files.
 
+**A model-run test of that fix** copied `curator.redb` across commits, and the curator then failed to start. A start now checks the database's checksums, and replaces a damaged one with the files in `sources/`.
+Those get new digests, and are compared with the ledger like any file. The same test restored a database that listed a released holdout whose file was gone, which gave an error in every round. Such a holdout is now retired.
+`a_damaged_database_is_rebuilt_from_the_copies_of_its_files` and `a_released_holdout_is_retired_although_a_backup_lacks_its_file` show both.
+
 **Cost.** Each start reads all hashes, which grow by 21 GB a year at 50,000 rows in each ten-minute round, and holds the history's lock meanwhile. That took 3.3 s for 288 million hashes that had just been written, in one run on a loaded machine. An upgraded state directory rewrites its shards and downloads the ledger's benchmarks once,
 because its progress cannot be verified.
 

@@ -11,11 +11,18 @@ predecessor's last round. Rounds after the export are in no file of the ledger, 
 
 `benchmark release` had the same gap: with a new state directory it released the rows of the previous chain under a new salt. It keeps no record of covered rounds, so it needs the exports for each holdout.
 
+A model-run test of that fix used a holdout again whose release was in the export, because an export had only the benchmarks of its proofs. It now also has those of rounds without a proof, and the uploaded holdouts that its last record lists.
+For an older export, the curator retires the holdouts that this record shows as released. `a_holdout_that_an_export_shows_as_released_is_not_used_although_it_has_scored_no_round` covers both.
+
+The same test found that an upgrade on a restored chain demanded exports if its first start failed on a mistyped option. The options are now checked after that step; only its script shows this.
+
 A list of digests in the genesis was rejected. It changes the rules, and misses the same rows under a new salt.
 
 **Tests.** `a_release_on_a_restored_chain_is_compared_with_the_exports_of_the_previous_one`, `a_backup_releases_no_holdout_of_the_previous_chain_on_a_restored_one` and `refuses_an_uploaded_file_that_returns_from_accepted_although_the_history_lacks_its_rows` fail without the fix.
 
-**Cost.** On a restored chain, a new curator needs the option once. So does one that had stopped over two rounds before the export's end, or that release 0.3 last ran. Each `benchmark release` of a holdout on a restored chain needs it. Each upload adds an empty file.
+**Cost.** On a restored chain, a new curator needs the option once. So does one that had stopped over two rounds before the export's end, or that release 0.3 last ran. Each `benchmark release` of a holdout on a restored chain needs it. An export has more benchmarks. Each upload adds an empty file.
 
 **What remains.** If the input directory is from a backup too, nothing shows which files were released after the last export. The same holds for rows of those rounds that arrive in a new file, or in a scheduled holdout that `released/` lacks.
+No record of those rounds survives, so no fix is possible. `a_holdout_that_was_released_after_the_last_export_is_not_used_if_both_directories_are_restored` is its expected failure.
+An export lacks a holdout that was uploaded, never released and is no longer listed. Without a quorum, it can lack one that no proof is about.
 Only the direct predecessor's exports are required, and a file that was deleted from an export is not missed.

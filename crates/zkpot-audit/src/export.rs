@@ -5,8 +5,8 @@
 //! export.incomplete        written first, locked, and removed last; lets another run continue
 //! state.zks                the state before the range, unless the export starts at the genesis
 //! round-R.zkr              each later round, with its registrations; in the range, all transactions
-//! benchmark-DIGEST.zkb     each benchmark that a proof in the range is about, and the released public
-//!                          ones of later rounds, with which a restored chain continues
+//! benchmark-DIGEST.zkb     each benchmark that a proof in the range is about, and the other released
+//!                          ones of these or later rounds, which a restored chain uses or must avoid
 //! ```
 
 use std::collections::BTreeSet;
@@ -25,7 +25,8 @@ use zkpot_files::{
     list_directory,
 };
 use zkpot_ledger::{
-    ACTIVATION_DELAY, BenchmarkDigest, ChainId, Configuration, ConfigurationHash, Evaluation, Round,
+    ACTIVATION_DELAY, BenchmarkDigest, Configuration, ConfigurationHash, Evaluation, RecordHeader,
+    Round,
 };
 
 use crate::source::RoundData;
@@ -97,10 +98,10 @@ impl Export {
         self.manifest.first_round..=self.manifest.last_round
     }
 
-    /// Returns the chain that its last record names, without verifying that record.
-    pub fn read_chain_id(&self) -> Result<ChainId, FileError> {
+    /// Returns the header of its last record, without verifying it.
+    pub fn read_last_header(&self) -> Result<RecordHeader, FileError> {
         let data = RoundData::read_file(&self.get_round_path(self.manifest.last_round))?;
-        Ok(data.final_record.record.header.chain_id)
+        Ok(data.final_record.record.header)
     }
 
     /// Returns the paths of its benchmarks.
@@ -191,6 +192,39 @@ impl Export {
         Ok(())
     }
 
+    /// Writes the holdouts that banks can already download, although later rounds are to use them.
+    async fn write_later_holdouts(&self, client: &Client) -> Result<(), AuditErrorKind> {
+        let header = self.read_last_header()?;
+        let queue = header.upcoming.iter().flat_map(|upcoming| &upcoming.holdouts.0);
+        let configuration = client.get_configuration(header.round + ACTIVATION_DELAY);
+        let scheduled = configuration.get_benchmarks_from(header.round).iter().copied();
+        for entry in queue.map(|holdout| holdout.to_scheduled()).chain(scheduled) {
+            if entry.get_cutoff_round().is_some_and(|round| round <= header.round) {
+                self.write_stored_benchmark(client, entry.digest).await?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Writes a benchmark that no audit needs. An export must be possible without a quorum, so the
+    /// download may fail unless validators have confirmed storing it.
+    async fn write_stored_benchmark(
+        &self,
+        client: &Client,
+        digest: BenchmarkDigest,
+    ) -> Result<(), AuditErrorKind> {
+        let path = self.get_benchmark_path(digest);
+        if path.exists() {
+            return Ok(());
+        }
+        let benchmark = match client.is_benchmark_stored(digest).await {
+            Ok(true) => Some(client.fetch_whole_benchmark(digest).await?),
+            Ok(false) => None,
+            Err(_) => client.fetch_whole_benchmark(digest).await.ok(),
+        };
+        Ok(benchmark.map_or(Ok(()), |benchmark| benchmark.write_file(&path, IfExists::Fail))?)
+    }
+
     /// Writes the round's benchmark if it is new, and starts to write the round on another thread.
     async fn start_round_write(
         &self,
@@ -203,7 +237,15 @@ impl Export {
         {
             source.load_benchmark(digest).await?.write_file(&path, IfExists::Fail)?;
         }
-        let path = self.get_round_path(data.final_record.record.header.round);
+        let header = &data.final_record.record.header;
+        if let Source::Network(client) = source
+            && let Some(entry) = header.benchmark
+            && entry.first_round == header.round
+            && self.get_rounds().contains(&header.round)
+        {
+            self.write_stored_benchmark(client, entry.digest).await?;
+        }
+        let path = self.get_round_path(header.round);
         Ok(spawn_blocking_task(move || data.write_file(&path, IfExists::Replace)))
     }
 }
@@ -315,7 +357,11 @@ pub async fn export_rounds(
         report_progress(round);
     }
     drop(writes);
-    let result = export.write_later_benchmarks(client).await;
+    let result = async {
+        export.write_later_benchmarks(client).await?;
+        export.write_later_holdouts(client).await
+    }
+    .await;
     result.map_err(|kind| AuditError { round: last_round, kind })?;
     manifest.write_file(&directory.join(MANIFEST_FILE), IfExists::Fail)?;
     let marker_path = directory.join(MARKER_FILE);

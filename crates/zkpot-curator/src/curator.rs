@@ -77,7 +77,14 @@ impl Curator {
         previous_exports: Vec<PreviousExport>,
     ) -> Result<Self, CuratorError> {
         session.get_key()?;
-        let store = Store::open(&session.get_state_path(""))?;
+        let state_directory = session.get_state_path("");
+        let (store, is_damaged) = match Store::open(&state_directory) {
+            Err(CuratorError::DamagedDatabase) => {
+                intake.requeue_sources(&state_directory)?;
+                (Store::replace_database(&state_directory)?, true)
+            }
+            result => (result?, false),
+        };
         intake.create_subdirectories()?;
         intake.archive_accepted_files(&store)?;
         store.lock_history()?.write_input_directory(&intake.input_directory)?;
@@ -105,7 +112,11 @@ impl Curator {
             has_failed: false,
             is_failing: Arc::default(),
         };
-        let integrity = curator.verify_history()?;
+        if is_damaged {
+            let round = curator.session.get_next_round();
+            curator.report_failure(round, Err(CuratorError::DamagedDatabase))?;
+        }
+        let integrity = curator.verify_hashes()?;
         let trusted = curator.session.get_client().get_chain().get_trusted().clone();
         let is_uploaded = |holdout: &Holdout| {
             Marker::Uploaded.has_file(&curator.intake.input_directory, &holdout.file_name)
@@ -116,26 +127,33 @@ impl Curator {
             // A release without a manifest has run on this chain, so an upgrade needs no export.
             curator.store.lock_history()?.write_covered_round(trusted.chain_id, 0)?;
         }
+        curator.add_local_rows()?;
         Ok(curator)
     }
 
-    /// Verifies the history, and adds the rows that do not come from the ledger.
-    fn verify_history(&mut self) -> Result<Integrity, CuratorError> {
+    /// Verifies the history. The caller must then call [`Self::add_local_rows`].
+    fn verify_hashes(&mut self) -> Result<Integrity, CuratorError> {
         let (history, start_time) = (self.store.lock_history()?, Instant::now());
         let integrity = history.verify_rows()?;
         self.has_read_exports &= integrity == Integrity::Intact;
         if integrity == Integrity::Damaged {
             self.report_failure(self.session.get_next_round(), Err(CuratorError::DamagedHistory))?;
         }
-        self.intake.inspector.prepare_history(&history)?;
-        for holdout in self.store.list_holdouts()?.iter().filter(|holdout| holdout.is_exposed) {
-            self.store.expose_holdout(&history, holdout)?;
-        }
         if integrity == Integrity::Intact {
             let interval = start_time.elapsed() * VERIFICATION_INTERVAL_FACTOR;
             self.next_verification_time = start_time + interval;
         }
         Ok(integrity)
+    }
+
+    /// Adds the rows that do not come from the ledger.
+    fn add_local_rows(&self) -> Result<(), CuratorError> {
+        let history = self.store.lock_history()?;
+        self.intake.inspector.prepare_history(&history)?;
+        for holdout in self.store.list_holdouts()?.iter().filter(|holdout| holdout.is_exposed) {
+            self.store.expose_holdout(&history, holdout)?;
+        }
+        Ok(())
     }
 
     /// Returns whether the history has the previous chain's benchmarks, which only the operator can waive.
@@ -145,6 +163,12 @@ impl Curator {
             self.previous_exports
                 .iter()
                 .try_for_each(|export| export.exclude_benchmarks(&history))?;
+            for holdout in self.store.list_holdouts()? {
+                let mut exports = self.previous_exports.iter();
+                if exports.any(|export| export.released_digests.contains(&holdout.digest)) {
+                    self.store.expose_holdout(&history, &holdout)?;
+                }
+            }
             self.has_read_exports = true;
         }
         let trusted = self.session.get_client().get_chain().get_trusted().clone();
@@ -294,7 +318,8 @@ impl Curator {
             return Ok(());
         }
         if Instant::now() >= self.next_verification_time {
-            self.verify_history()?;
+            self.verify_hashes()?;
+            self.add_local_rows().inspect_err(|_| self.next_verification_time = Instant::now())?;
         }
         let has_previous_chain = self.read_previous_exports()?;
         let holdouts = self.store.list_holdouts()?;
@@ -329,8 +354,17 @@ impl Curator {
         let path = self.store.get_source_path(&holdout.file_name);
         let is_known = self.intake.inspector.has_known_rows(&history, &path, &benchmark)?;
         if is_known {
-            let result = self.intake.remove_holdout(&self.store, &history, holdout);
-            self.report_failure(round, result)?;
+            match self.intake.remove_holdout(&self.store, &history, holdout) {
+                // A backup can lack the file of a holdout that was released meanwhile.
+                Err(CuratorError::MissingSource(file_name))
+                    if !history.find_known_rows(&benchmark)?.contains(&false) =>
+                {
+                    self.store.remove_holdout(&history, holdout)?;
+                    self.unreported_events
+                        .push(Event::Retired { file_name, digest: holdout.digest });
+                }
+                result => self.report_failure(round, result)?,
+            }
         }
         Ok(is_known)
     }

@@ -21,6 +21,11 @@ pub enum CuratorError {
     #[error("the state directory has curator.redb, but lacks history/; restore it from a backup")]
     MissingHistory,
     #[error(
+        "curator.redb is damaged, as a copy of a running curator's can be; its holdouts must be read \
+         again from the files in sources/"
+    )]
+    DamagedDatabase,
+    #[error(
         "history/ is damaged or inconsistent, so the ledger's benchmarks are downloaded again. Add \
          any former --schema-from benchmark that the ledger lacks"
     )]

@@ -6,7 +6,7 @@ use std::os::unix::fs::{OpenOptionsExt, symlink};
 use std::path::{Path, PathBuf};
 use std::time::{Duration, SystemTime};
 
-use zkpot_files::{FileError, attach_path, list_directory};
+use zkpot_files::{FileError, FileErrorKind, attach_path, list_directory};
 
 use crate::history::{create_private_directory, list_names};
 
@@ -70,7 +70,31 @@ pub(crate) fn move_new_input(source: &Path, destination: &Path) -> Result<(), Fi
         })?;
         move_file(&temporary_path, source)?;
     }
-    move_file(source, destination)
+    match move_file(source, destination) {
+        Err(FileError { kind: FileErrorKind::Io(error), .. })
+            if error.kind() == io::ErrorKind::PermissionDenied && source.is_dir() =>
+        {
+            hide_and_link_directory(source, destination)
+        }
+        result => result,
+    }
+}
+
+/// A directory needs write permission to move to another parent, but not to be renamed. After a kill
+/// between the two steps, the dangling link is refused, and `source` is taken again.
+fn hide_and_link_directory(source: &Path, destination: &Path) -> Result<(), FileError> {
+    let file_name = destination.file_name().unwrap_or_default().to_string_lossy();
+    let hidden_path = source.with_file_name(format!(".{file_name}"));
+    attach_path(destination, || {
+        symlink(std::path::absolute(&hidden_path)?, destination)?;
+        Ok(File::open(destination.with_file_name(""))?.sync_all()?)
+    })?;
+    move_file(source, &hidden_path).or_else(|error| {
+        if source.exists() {
+            remove_input(destination)?;
+        }
+        Err(error)
+    })
 }
 
 /// The move is durable, so a power loss cannot return a withdrawn or refused file to the intake.

@@ -12,7 +12,7 @@ use zkpot_ledger::Digest;
 use crate::history::{create_private_directory, list_names};
 use crate::input_files::{copy_file, find_first_file, move_file, move_new_input, remove_input};
 use crate::markers::Marker;
-use crate::store::{Holdout, Store};
+use crate::store::{Holdout, SOURCES_DIRECTORY, Store};
 use crate::{CuratorError, Event, History, Inspector, NewRows};
 
 /// A second input directory, whose files skip the statistical comparisons.
@@ -51,6 +51,7 @@ pub fn count_refused_files(input_directory: &Path) -> usize {
 impl Intake {
     pub(crate) fn create_subdirectories(&self) -> Result<(), FileError> {
         list_names(&self.input_directory)?;
+        Marker::create_directories(&self.input_directory)?;
         SUBDIRECTORIES
             .iter()
             .try_for_each(|name| create_private_directory(&self.input_directory.join(name)))
@@ -124,6 +125,22 @@ impl Intake {
             let path = self.get_path(ACCEPTED_DIRECTORY, &file_name);
             if !store.get_source_path(&file_name).exists() && path.exists() {
                 copy_file(&path, &store.get_source_path(&file_name))?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Returns each file that `state_directory` has a copy of to `processing/`, so that it is read again.
+    pub(crate) fn requeue_sources(&self, state_directory: &Path) -> Result<(), FileError> {
+        let directory = state_directory.join(SOURCES_DIRECTORY);
+        create_private_directory(&directory)?;
+        self.create_subdirectories()?;
+        for file_name in list_names(&directory)? {
+            self.move_if_present(&file_name, ACCEPTED_DIRECTORY, PROCESSING_DIRECTORY)?;
+            let path = self.get_path(PROCESSING_DIRECTORY, &file_name);
+            if path.is_symlink() || !path.exists() {
+                remove_input(&path)?;
+                copy_file(&directory.join(file_name), &path)?;
             }
         }
         Ok(())

@@ -15,6 +15,13 @@ pub(crate) enum Marker {
 }
 
 impl Marker {
+    /// The curator does this, so that it owns the directories although root writes a marker.
+    pub fn create_directories(input_directory: &Path) -> Result<(), FileError> {
+        [Self::Withdrawn, Self::Uploaded]
+            .into_iter()
+            .try_for_each(|marker| create_private_directory(&marker.get_directory(input_directory)))
+    }
+
     pub fn create_file(self, input_directory: &Path, file_name: &str) -> Result<(), FileError> {
         let directory = self.get_directory(input_directory);
         create_private_directory(&directory)?;

@@ -4,7 +4,7 @@ use std::ops::RangeInclusive;
 use std::path::PathBuf;
 
 use zkpot_files::{FileError, FileFormat};
-use zkpot_ledger::{ACTIVATION_DELAY, ChainId, Configuration, Round};
+use zkpot_ledger::{ACTIVATION_DELAY, BenchmarkDigest, ChainId, Configuration, Round};
 use zkpot_model::Benchmark;
 
 use crate::{CuratorError, History};
@@ -17,6 +17,8 @@ pub struct PreviousExport {
     pub rounds: RangeInclusive<Round>,
     /// The files of those benchmarks.
     pub benchmark_paths: Vec<PathBuf>,
+    /// The released holdouts of its last record, whose files an export of release 0.3 can lack.
+    pub released_digests: Vec<BenchmarkDigest>,
 }
 
 impl PreviousExport {

@@ -5,6 +5,7 @@
 use std::fs::File;
 use std::io;
 use std::os::unix::fs::OpenOptionsExt;
+use std::panic::catch_unwind;
 use std::path::{Path, PathBuf};
 
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -17,7 +18,7 @@ use zkpot_ledger::{BenchmarkDigest, ChainId, Digest, Round};
 use zkpot_model::Benchmark;
 
 use crate::history::create_private_directory;
-use crate::input_files::remove_input;
+use crate::input_files::{move_file, remove_input};
 use crate::{CuratorError, History};
 
 /// Each [`Holdout`] by file name.
@@ -32,7 +33,8 @@ const MIGRATION_MARKER: TableDefinition<(), ()> = TableDefinition::new("row_hash
 /// The restored chains that the curator has run on.
 const CHAIN_IDS: TableDefinition<[u8; 32], ()> = TableDefinition::new("chain_ids");
 /// A copy of each holdout's file, from which it can be read again.
-const SOURCES_DIRECTORY: &str = "sources";
+pub(crate) const SOURCES_DIRECTORY: &str = "sources";
+const DATABASE_FILE: &str = "curator.redb";
 const CACHE_LENGTH: usize = 64 << 20;
 
 /// An accepted file whose release is not final yet. Each round is stored before the action that it
@@ -68,7 +70,14 @@ impl Store {
     /// Opens or creates the database and the history, and locks the database.
     pub fn open(state_directory: &Path) -> Result<Self, CuratorError> {
         let history = History::lock(state_directory)?;
-        let database = open_database(state_directory)?;
+        // The `redb` crate panics on some damaged pages instead of returning an error.
+        let database = match catch_unwind(|| open_database(state_directory)) {
+            Ok(Err(Error::Io(error))) if error.kind() == io::ErrorKind::UnexpectedEof => {
+                return Err(CuratorError::DamagedDatabase);
+            }
+            Ok(Err(Error::Corrupted(_))) | Err(_) => return Err(CuratorError::DamagedDatabase),
+            Ok(result) => result?,
+        };
         let mut store = Self { database, state_directory: state_directory.to_owned() };
         if store.create_old_tables()? {
             if !history.is_complete() {
@@ -87,6 +96,16 @@ impl Store {
         }
         store.remove_obsolete_pending(&history)?;
         Ok(store)
+    }
+
+    /// Replaces a damaged database with an empty one. That of release 0.2 also has the history, so it stays.
+    pub fn replace_database(state_directory: &Path) -> Result<Self, CuratorError> {
+        if !History::lock(state_directory)?.is_complete() {
+            return Err(CuratorError::DamagedDatabase);
+        }
+        let path = state_directory.join(DATABASE_FILE);
+        move_file(&path, &path.with_extension("damaged"))?;
+        Self::open(state_directory)
     }
 
     pub fn lock_history(&self) -> Result<History, CuratorError> {
@@ -254,10 +273,12 @@ impl Store {
 }
 
 fn open_database(state_directory: &Path) -> Result<Database, Error> {
-    let path = state_directory.join("curator.redb");
+    let path = state_directory.join(DATABASE_FILE);
     // The database holds secret rows, so it is created with mode 0600.
     File::options().append(true).create(true).mode(0o600).open(&path)?;
-    let database = Database::builder().set_cache_size(CACHE_LENGTH).create(path)?;
+    let mut database = Database::builder().set_cache_size(CACHE_LENGTH).create(path)?;
+    // A read verifies no checksum, and a copy can have pages of several commits.
+    database.check_integrity()?;
     File::open(state_directory)?.sync_all()?;
     Ok(database)
 }

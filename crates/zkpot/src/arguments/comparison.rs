@@ -25,8 +25,12 @@ impl ComparisonArgument {
     pub fn open_exports(&self) -> Result<Vec<PreviousExport>, FileError> {
         let open_export = |directory: &PathBuf| {
             let export = Export::open(directory)?;
+            let header = export.read_last_header()?;
+            let holdouts = header.upcoming.iter().flat_map(|upcoming| &upcoming.holdouts.0);
+            let released = holdouts.filter(|holdout| holdout.first_round.is_some());
             Ok(PreviousExport {
-                chain_id: export.read_chain_id()?,
+                chain_id: header.chain_id,
+                released_digests: released.map(|holdout| holdout.digest).collect(),
                 rounds: export.get_rounds(),
                 benchmark_paths: export.list_benchmark_paths()?,
             })

@@ -1,15 +1,16 @@
 //! State directories that are inconsistent, damaged or older than a restored chain.
 
 use std::fs;
+use std::os::unix::fs::PermissionsExt;
 use std::process::Command;
 
 use zkpot_client::{format_time, get_time_ms};
 use zkpot_ledger::BenchmarkDigest;
 
 use super::{spawn_agent, wait_for_event};
-use crate::cluster::{AUDITOR, Cluster};
+use crate::cluster::{AUDITOR, Cluster, PROGRAM, wait_until};
 use crate::holdout::CURATOR;
-use crate::rolling::{is_ranked, spawn_curator, start_cluster, write_files};
+use crate::rolling::{is_ranked, list_events, spawn_curator, start_cluster, write_files};
 
 fn replace_with_copy(cluster: &Cluster, source: &str, destination: &str) {
     let _ = fs::remove_dir_all(cluster.get_path(destination));
@@ -94,10 +95,15 @@ fn a_backup_releases_no_holdout_of_the_previous_chain_on_a_restored_one() {
     replace_with_copy(&cluster, "backup", "curator/state");
     replace_with_copy(&cluster, "old-incoming", "incoming");
     wait_for_event(&spawn_curator(&cluster, "--previous-export short"), "error", "its exports");
-    let event = wait_for_event(&spawn_curator(&cluster, "--previous-export export"), "refused", "");
+    write_files(&cluster, "again", 0..1);
+    let curator = spawn_curator(&cluster, "--previous-export export");
+    let event = wait_for_event(&curator, "refused", "again-0000.csv");
     assert!(event.to_string().contains("1000 of its 1000 rows were in earlier"), "{event}");
     write_files(&cluster, "rows", 1..2);
-    wait_for_event(&spawn_curator(&cluster, ""), "announced", "rows-0001.csv");
+    wait_for_event(&curator, "announced", "rows-0001.csv");
+    drop(curator);
+    write_files(&cluster, "rows", 2..3);
+    wait_for_event(&spawn_curator(&cluster, ""), "announced", "rows-0002.csv");
 }
 
 #[test]
@@ -123,4 +129,133 @@ fn a_release_on_a_restored_chain_is_compared_with_the_exports_of_the_previous_on
     let failure = cluster.get_failure(release("known --previous-export export"));
     assert!(failure.contains("banks know this holdout"), "{failure}");
     cluster.run_command(release("holdout --previous-export export")).unwrap();
+}
+
+const CURATOR_DIRECTORIES: [(&str, &str); 2] =
+    [("curator/state", "old-state"), ("incoming", "old-incoming")];
+
+/// Starts a cluster, and copies both directories of its curator while the only file is waiting.
+fn start_cluster_with_backup() -> Cluster {
+    let cluster = start_cluster(1, 2000, 1);
+    wait_for_event(&spawn_curator(&cluster, ""), "accepted", "");
+    for (original, backup) in CURATOR_DIRECTORIES {
+        replace_with_copy(&cluster, original, backup);
+    }
+    cluster
+}
+
+fn restore_backup(cluster: &Cluster) {
+    for (original, backup) in CURATOR_DIRECTORIES {
+        replace_with_copy(cluster, backup, original);
+    }
+}
+
+/// Runs a curator until it has announced or dropped the only file, and asserts that it has dropped it.
+fn assert_no_announcement(cluster: &Cluster, options: &str) {
+    let (_agent, curator) = (spawn_agent(cluster), spawn_curator(cluster, options));
+    let names = ["announced", "refused", "retired", "withdrawn"];
+    wait_until("the file is announced or dropped", || {
+        names.iter().any(|name| !list_events(&curator, name).is_empty())
+    });
+    assert!(list_events(&curator, "announced").is_empty(), "the file was announced again");
+}
+
+fn release_first_file(cluster: &Cluster) -> serde_json::Value {
+    let (_agent, curator) = (spawn_agent(cluster), spawn_curator(cluster, ""));
+    wait_for_event(&curator, "released", "")
+}
+
+#[test]
+fn a_holdout_that_an_export_shows_as_released_is_not_used_although_it_has_scored_no_round() {
+    let mut cluster = start_cluster_with_backup();
+    let released = release_first_file(&cluster);
+    let last_round = released["first_round"].as_u64().unwrap() - 2;
+    let command = format!("ledger export {AUDITOR} --last-round {last_round} --output export");
+    cluster.run_command(command).unwrap();
+    restore_chain(&mut cluster, "");
+    // Release 0.3 exported no such benchmark.
+    let path = format!("export/benchmark-{}.zkb", released["digest"].as_str().unwrap());
+    fs::remove_file(cluster.get_path(&path)).expect("the export has the released holdout");
+    restore_backup(&cluster);
+    assert_no_announcement(&cluster, "--previous-export export");
+}
+
+#[test]
+#[should_panic(expected = "the file was announced again")]
+fn a_holdout_that_was_released_after_the_last_export_is_not_used_if_both_directories_are_restored()
+{
+    let mut cluster = start_cluster_with_backup();
+    cluster.read_record(1);
+    cluster.run_command(format!("ledger export {AUDITOR} --output export")).unwrap();
+    release_first_file(&cluster);
+    restore_chain(&mut cluster, "");
+    restore_backup(&cluster);
+    assert_no_announcement(&cluster, "--previous-export export");
+}
+
+#[test]
+#[should_panic(expected = "the file was announced again")]
+fn a_withdrawal_holds_if_both_directories_are_restored() {
+    let cluster = start_cluster_with_backup();
+    cluster.run_command(format!("curator withdraw rows-0000.csv {CURATOR}")).unwrap();
+    restore_backup(&cluster);
+    assert_no_announcement(&cluster, "");
+}
+
+#[test]
+fn a_released_holdout_is_retired_although_a_backup_lacks_its_file() {
+    let cluster = start_cluster_with_backup();
+    write_files(&cluster, "rows", 1..2);
+    let (agent, curator) = (spawn_agent(&cluster), spawn_curator(&cluster, ""));
+    cluster.read_record(&wait_for_event(&curator, "released", "rows-0001.csv")["first_round"]);
+    drop((agent, curator));
+    replace_with_copy(&cluster, "old-state", "curator/state");
+    for path in ["curator/state/sources", "incoming/accepted"] {
+        fs::remove_dir_all(cluster.get_path(path)).unwrap();
+    }
+    assert_no_announcement(&cluster, "");
+}
+
+#[test]
+fn a_damaged_database_is_rebuilt_from_the_copies_of_its_files() {
+    let cluster = start_cluster_with_backup();
+    fs::remove_dir_all(cluster.get_path("incoming/accepted")).unwrap();
+    let path = cluster.get_path("curator/state/curator.redb");
+    let mut bytes = fs::read(&path).unwrap();
+    bytes[4096..].fill(0);
+    fs::write(&path, bytes).unwrap();
+    let curator = spawn_curator(&cluster, "");
+    wait_for_event(&curator, "error", "curator.redb is damaged");
+    assert_eq!(wait_for_event(&curator, "accepted", "rows-0000.csv")["row_count"], 1000);
+}
+
+#[test]
+fn a_directory_that_the_curator_may_not_move_blocks_no_later_file() {
+    let cluster = start_cluster(1, 2000, 1);
+    let directory = cluster.get_path("incoming/a.parquet");
+    fs::create_dir(&directory).unwrap();
+    fs::write(directory.join("part-0.parquet"), "").unwrap();
+    fs::set_permissions(&directory, PermissionsExt::from_mode(0o555)).unwrap();
+    let directory = fs::File::open(directory).unwrap();
+    let mut command = Command::new("setpriv");
+    if rustix::process::geteuid().is_root() {
+        command.args(["--bounding-set", "-dac_override"]);
+    }
+    let arguments = format!("curator {CURATOR} --directory incoming --schema-from public");
+    command.arg(PROGRAM).args(arguments.split(' ')).args(["--last-round", "100"]);
+    let mut curator = command.current_dir(cluster.get_path("")).spawn().unwrap();
+    wait_until("one input is accepted, and one is refused", || {
+        ["incoming/accepted", "incoming/refused"]
+            .iter()
+            .all(|path| fs::read_dir(cluster.get_path(path)).is_ok_and(|names| names.count() == 1))
+    });
+    curator.kill().unwrap();
+    curator.wait().unwrap();
+    directory.set_permissions(PermissionsExt::from_mode(0o755)).unwrap();
+}
+
+/// Otherwise a withdrawal by root creates a directory that the service cannot write.
+#[test]
+fn the_curator_creates_the_directory_of_withdrawal_markers() {
+    assert!(start_cluster_with_backup().get_path("incoming/.withdrawn").is_dir());
 }
