@@ -10,6 +10,7 @@
 If it finds one, the index is rebuilt. Otherwise those rounds cause no further search, and are repaired from peers as before. The search for the last record at a start also verifies the entries that it passes.
 
 **Regression.** The first version rebuilt the index without that search, once after each start. An independent, model-run test showed that this made an intact record in a damaged frame unreadable, which only the old index could locate.
+A second test showed the same loss with one hidden value and one damaged frame. The index is now kept if the log has any damaged frame, and peers supply the hidden value. A lone validator with both faults may have to delete its index.
 
 | Option | Why not |
 | --- | --- |

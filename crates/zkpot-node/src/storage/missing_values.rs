@@ -1,7 +1,7 @@
 //! Tells a value that a damaged index hides from one that the log has lost.
 //!
 //! Both are a look-up that fails, so the log is then searched for the missing values. Only if it has
-//! one is the index rebuilt, because a new index lacks the intact values of damaged frames.
+//! one, and no damaged frame, is the index rebuilt, because a new index lacks the intact values of damaged frames.
 //! See `journal/bug-index-hides-values.md`.
 
 use std::sync::atomic::Ordering;
@@ -44,18 +44,23 @@ impl Store {
         let rounds = self.incomplete_rounds.lock().clone().unwrap_or_default();
         let start_offset = self.pruning_state.lock().current.log_offset;
         let mut reader = self.create_frame_reader(|_| may_continue());
+        let mut hidden_key = None;
         let result = reader.read_frames(start_offset..self.get_log_length(), |offset, frame| {
             check_interruption(&may_continue)?;
             for key in frame.parse_items(offset)?.into_iter().map(|item| item.key) {
                 if let Some(round) = key.get_round().filter(|round| rounds.contains(round))
+                    && hidden_key.is_none()
                     && self.is_hidden(key)
                     && !self.is_packed(round)
                 {
-                    return Err(self.get_index().mark_damaged(format!("it lacks {key:?}")));
+                    hidden_key = Some(key);
                 }
             }
             Ok(())
         });
+        if let (Ok(true), Some(key)) = (&result, hidden_key) {
+            self.get_index().mark_damaged(format!("it lacks {key:?}"));
+        }
         if let Ok(_) | Err(StorageError::DamagedIndex(_)) = result {
             self.is_index_suspected.store(false, Ordering::SeqCst);
             return Ok(());

@@ -32,7 +32,10 @@ fn check_flipped_pages() {
         let writer = scenario.open_writer(&disk).unwrap();
         let store = writer.get_store();
         let content = scenario.read_content(store).unwrap_or_else(|error| {
-            missing_count += usize::from(matches!(error, StorageError::MissingValue { .. }));
+            if matches!(error, StorageError::MissingValue { .. }) {
+                missing_count += 1;
+                assert_index_is_kept_beside_damaged_frame(&scenario, &disk);
+            }
             store.verify_suspected_index(|| true).unwrap();
             assert!(store.is_index_damaged(), "byte {offset}: {error}");
             store.rebuild_index(|| true).unwrap();
@@ -41,6 +44,17 @@ fn check_flipped_pages() {
         assert!(content == expected, "byte {offset} changed the content");
     }
     assert!(missing_count > 0);
+}
+
+/// Only the index of `disk` can locate the other values of that frame.
+fn assert_index_is_kept_beside_damaged_frame(scenario: &Scenario, disk: &SimulatedDisk) {
+    let disk = disk.copy_after_crash();
+    disk.edit_file(LOG, |bytes| bytes[1_000] ^= 1);
+    let writer = scenario.open_writer(&disk).unwrap();
+    let store = writer.get_store();
+    store.is_index_suspected.store(true, std::sync::atomic::Ordering::SeqCst);
+    store.verify_suspected_index(|| true).unwrap();
+    assert!(!store.is_index_damaged());
 }
 
 #[test]
