@@ -9,11 +9,12 @@ We gave validators and load generators separate cores, and sampled each thread's
 | --- | --- | --- | --- |
 | `all-faults` | 8, 4 | 0 of 699 | none that left before T |
 | `all-faults`, seed 62001 | 3, 2 | 116 | The same. 81 met a backlog, and 35 started late, in the round whose cut-off record was late. |
-| `all-faults` | 4, 1 | 17 | 438 notices left after T, up to 5 s late. Two that left before T were stamped 5 s later, which we did not explain. |
+| `all-faults` | 4, 1 | 17 | 438 notices left after T, up to 5 s late. Two lapsed at paused validators: their requests came 2.6 s after the pause. |
 | `validators-100` | 8, 4 | 0 of 594, no violation | none that left before T |
 | `target-size`, 600 banks submit | 9, 3 | 0 of 585 | none that left before T |
 | `churn-wan` | 8, 4 | 0 | none that left before T |
 | The liars | 6, 6 | 901 and 1,680 of 1,785 | none |
+| The liars, 150 banks submit | 7, 5 | 0 of 438 | none |
 | The liars | 9, 3 | 1,230 | 21,855 notices left after T. 2,289 lapsed: their request came over 2 s later, from a saturated generator. |
 
 **A validator's queue made no request late.** With the liars on six cores, handshakes waited for over 7 s, and all 43,435 stamps of each run were at most 16 ms after their notice had left.
@@ -26,6 +27,9 @@ and the generator sent most of its notices after T.
 **Starved validators.** On one to three cores they answered `overloaded` or `no_quorum`, or too slowly for the checker's 5 s. Every `recovery` violation came from the workload's own steps: its change or its holdout was not saved in time,
 and the three validators that should have joined then served nothing. All members caught up once the load ended. `target-size` was final after 66 s, which violates `timely_finality`; the tables alone took 5.8 of its 9 cores for over 90 s.
 We did not reproduce the `benchmark_unavailable` answers. By the code, they mean that the rows are not stored yet, and the workload submits without waiting for their upload.
+
+**Open.** Two runs had one `minority_is_refused` violation each. A validator accepted a single request within a second of being cut off, before it could detect that. It voted 5.5 or 11 s later, with its verifiers behind, instead of
+refusing within 5 s. One vote admits nothing. We tried no fix, and no test shows it.
 
 ## The bug: a backlog was reported as `late`
 
