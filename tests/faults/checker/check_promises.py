@@ -40,6 +40,11 @@ def parse_options():
         "--old-binary", type=lambda text: Path(text).resolve(),
         help="validators start on this release, and half of their restarts upgrade them",
     )  # fmt: skip
+    parser.add_argument("--faulty-peers", type=int, default=0, help="see faulty_peer.py")
+    parser.add_argument("--packet-loss", type=int, default=0, help="dropped packets per thousand")
+    parser.add_argument("--public", action="store_true", help="validators have public access")
+    parser.add_argument("--max-fault-rounds", type=float, default=2, help="a fault's duration")
+    parser.add_argument("--vary-parameters", action="store_true", help="local parameters differ")
     parser.add_argument("--no-mutations", action="store_true", help="plant no violations")
     parser.add_argument("--no-changes", action="store_true", help="keep the configuration")
     parser.add_argument("--directory", type=Path, help="a new directory that keeps all files")

@@ -97,7 +97,9 @@ class Scenario:
     def write_config(self, index):
         """A validator keeps its `bootstrap_peers`, which become stale."""
         if index not in self.settings and self.random.random() < 0.2:
-            peers = self.random.sample([other for other in self.members if other != index], 2)
+            peers = self.random.sample(
+                [other for other in self.members if other != index], min(2, len(self.members) - 1)
+            )
             self.settings[index] = (
                 "bootstrap_peers = ["
                 + ", ".join(

@@ -270,7 +270,7 @@ class HistoryCheck(LedgerCheck):
             )
 
     def check_access(self, event, number, case):
-        if event["key"] == self.configurations[0]["auditors"][0]["public_key"]:
+        if self.events["public_access"] or event["key"] == self.configurations[0]["auditors"][0]["public_key"]:
             return
         rounds = [n for n in range(1, self.last_round + 3) if self.find_bank_id(n, event["key"]) is not None]
         is_allowed = bool(rounds)

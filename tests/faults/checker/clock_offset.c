@@ -87,3 +87,16 @@ static int sync_descriptor(long number, int descriptor) {
 int fsync(int descriptor) { return sync_descriptor(SYS_fsync, descriptor); }
 
 int fdatasync(int descriptor) { return sync_descriptor(SYS_fdatasync, descriptor); }
+
+#include <arpa/inet.h>
+/* With $FAULTY_PROXY_ADDRESS, a connection to an odd (peer) port goes to faulty_peer.py instead. */
+int connect(int descriptor, const struct sockaddr *address, socklen_t length) {
+    const char *proxy = getenv("FAULTY_PROXY_ADDRESS");
+    if (!proxy || address->sa_family != AF_INET) return syscall(SYS_connect, descriptor, address, length);
+    struct sockaddr_in target = *(const struct sockaddr_in *)address;
+    if (ntohs(target.sin_port) % 2) {
+        target.sin_port = htons(ntohs(target.sin_port) + 1000);
+        target.sin_addr.s_addr = inet_addr(proxy);
+    }
+    return syscall(SYS_connect, descriptor, &target, length);
+}

@@ -47,6 +47,7 @@ class Key:
     public_key: str
     signing_key: SigningKey
     contexts: dict
+    pem_path: Path = None
 
     def sign_digest(self, digest):
         return self.signing_key.sign(bytes.fromhex(digest)).signature.hex()
@@ -68,6 +69,7 @@ class Member:
     binary: Path = None
     settings: str = ""
     suspended_seconds: float = 0
+    proxy_address: str = ""
 
     @property
     def config(self):
@@ -112,6 +114,7 @@ def write_rows(path, row_count, seed):
 class Cluster:
     def __init__(self, binary, directory, base_port, round_seconds):
         self.binary, self.directory, self.round_seconds = binary, directory, round_seconds
+        self.first_port = base_port
         self.next_port, self.next_group_id, self.file_count = base_port, 40000, 0
         self.validators, self.processes, self.cuts = [], set(), Counter()
         self.configurations, self.blob_names, self.final_round = [], set(), 0
@@ -155,6 +158,8 @@ class Cluster:
         if member:
             offset_file = str(member.directory / "clock_offset")
             environment.update(LD_PRELOAD=str(self.library), CLOCK_OFFSET_FILE=offset_file)
+            if member.proxy_address:
+                environment.update(FAULTY_PROXY_ADDRESS=member.proxy_address)
         # A change of group in this process would force a slow fork instead of a vfork.
         prefix = ["setpriv", "--regid", str(member.group_id), "--keep-groups"] if member else []
         with ((member.directory if member else self.directory) / "stderr.log").open("ab") as log:
@@ -204,7 +209,7 @@ class Cluster:
             context.check_hostname, context.verify_mode = False, ssl.CERT_NONE
             context.load_cert_chain(pem_path)
             context.set_alpn_protocols([protocol])
-        return Key(path, report["public_key"], SigningKey(path.read_bytes()[12:-32]), contexts)
+        return Key(path, report["public_key"], SigningKey(path.read_bytes()[12:-32]), contexts, pem_path)
 
     def install_key(self, member, key):
         member.key = key
@@ -274,7 +279,20 @@ class Cluster:
         self.configurations.append(read_file("Configuration", path))
         self.record_event("genesis", configuration=self.configurations[0])
 
+    def write_routes(self):
+        faulty = {
+            v.key.public_key: {"address": v.proxy_address, "pem": str(v.key.pem_path)}
+            for v in self.validators
+            if v.proxy_address
+        }
+        ports = {v.port + 1: str(v.key.pem_path) for v in self.validators}
+        (self.directory / "routes.new").write_text(
+            json.dumps({"first_port": self.first_port, "faulty": faulty, "ports": ports})
+        )
+        os.rename(self.directory / "routes.new", self.directory / "routes.json")
+
     async def start_validator(self, validator):
+        self.write_routes()
         arguments = f"validator --config {validator.directory}/validator.toml"
         validator.process = await self.start_process(validator, arguments)
         key, offset = validator.key.public_key, validator.base_offset_seconds

@@ -95,6 +95,16 @@ class Workload:
     async def create_validator(self, name):
         settings = f"log_retention_seconds = {self.random.choice([0, 0, 20])}\n"
         settings += 'retention = "full"\n' if self.random.random() < 0.1 else ""
+        settings += 'api_access = "public"\n' if self.options.public else ""
+        if self.options.vary_parameters:
+            choose = self.random.choice
+            settings += f"""scrub_interval_seconds = {choose([1, 5, 86400])}
+[parameters]
+max_replay_round_count = 2
+verdict_timeout = "{choose([0, 1, 10, 500])}ms"
+heartbeat_interval = "{choose([100, 250, 400])}ms"
+retry_interval = "{choose([20, 200, 500])}ms"
+"""
         return await self.cluster.create_validator(name, settings)
 
     async def create_consortium(self):
@@ -127,9 +137,33 @@ class Workload:
         self.period = self.random.choice([1, 2, 3])
         settings += f"period_round_count = {self.period}\nreward_rule = {self.draw_reward_rule()}"
         await cluster.create_genesis(settings, 3 + options.validators // 3)
+        if options.public:
+            cluster.record_event("public_access")
+        if options.packet_loss:
+            rule = f"add rule ip faults drop_input numgen random mod 1000 lt {options.packet_loss} drop"
+            await (await asyncio.create_subprocess_exec("nft", rule)).wait()
+        for index, validator in enumerate(cluster.validators[1 : 1 + options.faulty_peers]):
+            validator.proxy_address, validator.is_faulty = f"127.0.0.{10 + index}", True
+            cluster.record_event(
+                "fault", fault="byzantine", validators=[validator.key.public_key], start=0, offset=0, time=2e9
+            )  # fmt: skip
+            self.start_task(self.restart_faulty_peer(validator), True)
+        if options.faulty_peers:
+            cluster.write_routes()
+            arguments = Path(__file__).with_name("faulty_peer.py"), cluster.directory / "routes.json", options.seed
+            cluster.processes.add(await asyncio.create_subprocess_exec(sys.executable, *map(str, arguments)))
         for validator in cluster.validators:
             validator.binary = options.old_binary if self.random.random() < 0.7 else None
             await self.launch_validator(validator)
+
+    async def restart_faulty_peer(self, validator):
+        """Makes it send the requests of a recovery, which faulty_peer.py then mutates."""
+        while self.cluster.get_open_round() < self.last_round - 4:
+            await asyncio.sleep(self.random.uniform(10, 25))
+            await self.cluster.stop_process(validator)
+            if self.random.random() < 0.5:
+                await asyncio.to_thread(shutil.rmtree, validator.directory / "data", True)
+            await self.cluster.start_validator(validator)
 
     async def launch_validator(self, validator):
         validator.base_offset_seconds = self.random.uniform(-1, 1) * self.options.clock_error
@@ -483,7 +517,14 @@ class Workload:
             targets = draw.sample(healthy, count)
             for target in targets:
                 target.is_faulty = True
-            duration = draw.choice([0.1, draw.uniform(0, 3), draw.uniform(3, 2 * cluster.round_seconds)])
+            duration = draw.choice(
+                [
+                    0.1,
+                    draw.uniform(0, 3),
+                    *[draw.uniform(3, self.options.max_fault_rounds * cluster.round_seconds)]
+                    * (1 + 2 * self.options.vary_parameters),
+                ]
+            )
             kinds = OUTAGE_KINDS if is_outage else self.options.faults or FAULT_KINDS
             await self.inject_fault(draw.choice(kinds), targets, duration)
 
@@ -533,7 +574,7 @@ class Workload:
         committee = cluster.get_committee(cluster.get_open_round())
         edits = [f"set_reward_rule = {self.draw_reward_rule()}"]
         kind = draw.choice(["replace", "replace", "resize", "move", "move", "none"])
-        target, new_validator = draw.choice(committee[1:]), None
+        target, new_validator = draw.choice([v for v in committee[1:] if not v.proxy_address] or committee), None
         if kind == "move":
             moved = dataclasses.replace(target, port=cluster.allocate_port())
             edits.append(f"replace_validator = {cluster.format_validator(moved)}")
@@ -580,6 +621,7 @@ class Workload:
         while validator.is_faulty:
             await asyncio.sleep(0.05)
         validator.is_faulty = True
+        validator.set_clock_offset(0)
         await cluster.stop_process(validator, signal.SIGTERM)
         cluster.write_validator_config(validator, port)
         await cluster.start_validator(validator)
@@ -676,7 +718,7 @@ class Workload:
         cluster, auditor = self.cluster, self.auditor
         last_round = cluster.get_open_round()
         await self.wait_for_round(last_round, 60)
-        committee = cluster.get_committee(last_round + 1)
+        committee = [v for v in cluster.get_committee(last_round + 1) if not v.proxy_address]
         await asyncio.gather(*(self.read_whole_ledger(v, last_round) for v in committee))
         await asyncio.gather(*(
             cluster.run_command(
@@ -736,3 +778,5 @@ class Workload:
             while self.tasks:
                 await asyncio.wait(self.tasks)
         await self.finish_run()
+        for validator in cluster.validators:
+            await cluster.stop_process(validator)
