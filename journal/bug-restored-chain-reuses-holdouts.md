@@ -16,6 +16,8 @@ For an older export, the curator retires the holdouts that this record shows as 
 
 The same test found that an upgrade on a restored chain demanded exports if its first start failed on a mistyped option. The options are now checked after that step; only its script shows this.
 
+The ledger also lacks an upload to an abandoned history, so each announcement checks the marker. `a_holdout_is_not_announced_after_an_upload_that_only_the_input_directory_shows` writes one; no test forks the ledger.
+
 A list of digests in the genesis was rejected. It changes the rules, and misses the same rows under a new salt.
 
 **Tests.** `a_release_on_a_restored_chain_is_compared_with_the_exports_of_the_previous_one`, `a_backup_releases_no_holdout_of_the_previous_chain_on_a_restored_one` and `refuses_an_uploaded_file_that_returns_from_accepted_although_the_history_lacks_its_rows` fail without the fix.

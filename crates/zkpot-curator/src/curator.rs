@@ -492,9 +492,14 @@ impl Curator {
                 let error = CuratorError::AnnouncementLimit(holdout.file_name);
                 return if self.expected_holdouts.is_empty() { Err(error) } else { Ok(()) };
             }
-            if !self.remove_if_known(&holdout, round)? {
+            if self.remove_if_known(&holdout, round)? {
+                continue;
+            }
+            if !Marker::Uploaded.has_file(&self.intake.input_directory, &holdout.file_name) {
                 break holdout;
             }
+            // The ledger lacks an upload to a history that the members have abandoned.
+            self.store.expose_holdout(&self.store.lock_history()?, &holdout)?;
         };
         holdout.announcement_round = round.max(holdout.announcement_round);
         self.store.update_holdout(&holdout)?;

@@ -10,7 +10,7 @@ use crate::history::create_private_directory;
 #[derive(Clone, Copy)]
 pub(crate) enum Marker {
     Withdrawn,
-    /// Its rows may have been sent. The ledger shows that too, unless it has been restored since.
+    /// Its rows may have been sent. The ledger shows that too, unless it was restored or has forked.
     Uploaded,
 }
 

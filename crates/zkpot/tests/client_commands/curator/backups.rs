@@ -259,3 +259,12 @@ fn a_directory_that_the_curator_may_not_move_blocks_no_later_file() {
 fn the_curator_creates_the_directory_of_withdrawal_markers() {
     assert!(start_cluster_with_backup().get_path("incoming/.withdrawn").is_dir());
 }
+
+#[test]
+fn a_holdout_is_not_announced_after_an_upload_that_only_the_input_directory_shows() {
+    let cluster = start_cluster(1, 2000, 1);
+    let accepted = wait_for_event(&spawn_curator(&cluster, ""), "accepted", "");
+    cluster
+        .write_text(&format!("incoming/.uploaded/{}", accepted["file_name"].as_str().unwrap()), "");
+    assert_no_announcement(&cluster, "");
+}
