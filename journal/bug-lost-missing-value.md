@@ -35,3 +35,13 @@ The sentinel and every new category have one code, and no benchmark shows which 
 
 The tests are `test_unnamed_missing_value_applies_to_thresholds`, `test_unnamed_missing_value_applies_to_a_set_of_categories` and `test_new_category_is_not_missing`.
 The cost is one more option for such imports. A benchmark with both the sentinel and new categories still gives them one code, which the comparison counts.
+
+**A sentinel as a category.** An independent, model-run test found that a one-hot encoder's category -999 was still read as unseen if the schema did not name it: 355 of 4,000 later rows differed.
+`--missing-category` changed only empty cells, and behind an encoder of numbers not even those. The check above looks for a replacement, and an encoder has none.
+
+The import now refuses a negative usual sentinel among a model's unnamed categories, unless its imputer produces it (`import/unnamed_sentinels.rs`). The stated number applies to every unnamed category.
+A network has no input for those, so the category's weights move into the bias and are subtracted from all other categories. A user who filled empty cells with -999 needs new categories to stay
+unseen, and adds `--missing-value=nan`. Rows with empty cells are refused without it, so that this earlier meaning of the option does not change unnoticed for them.
+
+The tests are `test_unnamed_sentinel_category_applies_to_later_rows`, `test_sentinel_category_for_empty_cells_leaves_new_categories_unseen` and `test_imputed_sentinel_category_needs_no_statement`.
+The cost is one or two more options. Positive codes such as 9999, and CatBoost's hashes, are only listed under `unnamed_categories`, like any other category.

@@ -81,3 +81,17 @@ The first version missed two of four columns, because it took the knot that mirr
 **Tests.** `test_every_float16_has_the_value_of_its_csv_file`, `test_schema_of_exact_float16_values_keeps_them` and `test_model_of_either_float16_file_is_exact_on_their_benchmark`.
 
 **Cost.** A new schema from float16 Parquet has another digest than before. A network reads the decimal, which is within half a unit of the float16's last bit.
+
+### Integer categories
+
+An independent, model-run test found that this fix had renamed the float16 category 5912 to its shortest decimal, 5910. A model that was fitted on the integers matched nothing, and 241 of 734
+flagged rows changed without a report. Matching 5912 to 5910 would be wrong wherever 5910 is a real code, so the renaming itself was removed.
+
+A categorical float16 now takes the reading that the schema names, cell by cell, and otherwise an integer keeps its exact value. A CSV file and a numeric column still have 5910. The import refuses
+a model if it has one reading of a category, the schema has only the other, and all numbers on both sides fit those readings.
+
+The tests are `test_float16_integer_categories_match_their_exact_values`, `test_float16_categories_keep_their_codes_in_any_schema`, `test_other_reading_of_a_float16_category_is_refused`,
+`test_float16_category_in_a_numeric_column_is_refused` and `test_category_is_not_bound_to_its_float16_decimal`.
+
+The cost is that such categories give a new schema another digest from Parquet than from CSV, which has lost the value. With a given schema from the CSV file, both agree.
+A model with a real 5912 is refused beside a schema with a real 5910, if neither has the other and every other category also fits float16.

@@ -261,6 +261,60 @@ def test_unnamed_missing_value_applies_to_a_set_of_categories():
     assert (model.predict(Benchmark.from_rows(rows, schema_from=benchmark)) == rows["fraud"]).all()
 
 
+def fit_sentinel_classifier(name, code_type):
+    """Returns rows whose category -999 is fraud, and a classifier that was fitted on them."""
+    rows = generate_coded_rows([code_type(code) for code in [-999, 1, 2, 3]])
+    return rows, clone(CLASSIFIERS[name]).fit(*split_labels(rows))
+
+
+def predict_codes(classifier, codes, code_type):
+    """Returns the predictions of `classifier` for the rows with `codes`."""
+    return classifier.predict(split_labels(generate_coded_rows(list(map(code_type, codes))))[0])
+
+
+@pytest.mark.parametrize("name", ["logistic", "encoded lightgbm", "lightgbm"])
+@pytest.mark.parametrize("code_type", [int, float, str])
+def test_unnamed_sentinel_category_applies_to_later_rows(name, code_type, tmp_path):
+    rows, classifier = fit_sentinel_classifier(name, code_type)
+    # The schema names 4, which the model has not seen.
+    benchmark = Benchmark.from_rows(generate_coded_rows([1, 2, 3, 4]), "fraud")
+    model = import_with_missing_category(classifier, benchmark, "code", "-999", weight_bits=16)
+    later = Benchmark.from_rows(rows, schema_from=benchmark)
+    expected = classifier.predict(split_labels(rows)[0])
+    assert (model.predict(later) == expected).all()
+    assert (model.predict(benchmark) == predict_codes(classifier, [1, 2, 3, 4], code_type)).all()
+    options = {"missing_categories": {"code": "-999"}, "weight_bits": 16}
+    model = Model.from_estimator(classifier, remove_original_values(later, tmp_path), **options)
+    assert (model.predict(later) == expected).all()
+    model = Model.from_estimator(classifier, benchmark, missing_categories={"code": None})
+    assert model.report["unnamed_categories"] == {"code": ["-999"]}
+
+
+@pytest.mark.parametrize("name", ["logistic", "encoded lightgbm", "lightgbm"])
+@pytest.mark.parametrize("code_type", [int, float, str])
+def test_sentinel_category_for_empty_cells_leaves_new_categories_unseen(name, code_type):
+    _, classifier = fit_sentinel_classifier(name, code_type)
+    benchmark = Benchmark.from_rows(generate_coded_rows([None, 1, 2, 3]), "fraud")
+    options = {"missing_categories": {"code": "-999"}, "weight_bits": 16}
+    with pytest.raises(InputError, match=r"empty cells.*missing_value"):
+        Model.from_estimator(classifier, benchmark, **options)
+    model = Model.from_estimator(classifier, benchmark, missing_value=np.nan, **options)
+    later = Benchmark.from_rows(generate_coded_rows([None, 1, 2, 7]), schema_from=benchmark)
+    assert (model.predict(later) == predict_codes(classifier, [-999, 1, 2, 7], code_type)).all()
+
+
+@pytest.mark.parametrize("classifier", [LogisticRegression(), BOOSTERS["lightgbm"]])
+def test_imputed_sentinel_category_needs_no_statement(classifier):
+    rows = generate_coded_rows([None, 1, 2, 3]).astype({"code": float})
+    imputer = SimpleImputer(strategy="constant", fill_value=-999)
+    encoder = make_pipeline(imputer, OneHotEncoder(handle_unknown="ignore"))
+    columns = make_column_transformer((encoder, ["code"]), ("passthrough", ["amount"]))
+    pipeline = make_pipeline(columns, clone(classifier)).fit(*split_labels(rows))
+    benchmark = Benchmark.from_rows(rows, "fraud", categorical_columns=["code"])
+    model = Model.from_estimator(pipeline, benchmark, weight_bits=16)
+    assert (model.predict(benchmark) == rows["fraud"]).all()
+
+
 @pytest.mark.parametrize("has_missing_cells", [True, False])
 def test_new_category_is_not_missing(has_missing_cells):
     grades = np.tile([np.nan, 1, 2, 3, 4, 5], 300)

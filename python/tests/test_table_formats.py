@@ -79,18 +79,26 @@ def test_thousands_of_a_data_frame_do_not_match_units(categories, tmp_path):
     assert read_with_stated_mark(rows, "point", schema_from=benchmark).digest == expected.digest
 
 
-def write_decimal_comma_rows(categories, directory):
+def write_decimal_comma_rows(categories, directory, is_mark_inferred=True):
     """Returns the rows with text `categories`, and the benchmark of their CSV file."""
     rows = pd.DataFrame({"tier": pd.Categorical(categories * 200), "fee": 0.5})
     rows["fraud"] = rows["tier"].isin(categories[1::2]).astype(int)
     rows.to_csv(directory / "rows.csv", sep=";", decimal=",", index=False)
-    options = {"categorical_columns": ["tier"], "decimal_mark": "comma"}
-    return rows, Benchmark.from_rows(directory / "rows.csv", "fraud", **options)
+    path, options = directory / "rows.csv", {"categorical_columns": ["tier"]}
+    if not is_mark_inferred:
+        return rows, read_with_stated_mark(path, "comma", "fraud", **options)
+    benchmark = Benchmark.from_rows(path, "fraud", **options)
+    stated = Benchmark.from_rows(path, "fraud", decimal_mark="comma", **options)
+    assert benchmark.digest == stated.digest
+    return rows, benchmark
 
 
-@pytest.mark.parametrize("categories", [["500", "1.000", "2.500"], ["0,750", "1,500", "3,125"]])
-def test_text_of_a_decimal_comma_file_matches_its_number(categories, tmp_path):
-    rows, benchmark = write_decimal_comma_rows(categories, tmp_path)
+@pytest.mark.parametrize(
+    ("categories", "is_mark_inferred"),
+    [(["500", "1.000", "2.500"], False), (["0,750", "1,500", "3,125"], True)],
+)
+def test_text_of_a_decimal_comma_file_matches_its_number(categories, is_mark_inferred, tmp_path):
+    rows, benchmark = write_decimal_comma_rows(categories, tmp_path, is_mark_inferred)
     classifier = clone(BOOSTERS["lightgbm"]).fit(*split_labels(rows))
     assert (Model.from_estimator(classifier, benchmark).predict(benchmark) == rows["fraud"]).all()
 
@@ -107,8 +115,11 @@ def test_text_of_a_decimal_comma_file_matches_its_number(categories, tmp_path):
 )
 def test_text_with_an_ambiguous_comma_matches_its_decimal_comma_file(categories, tmp_path):
     rows, expected = write_decimal_comma_rows(categories, tmp_path)
-    assert read_with_stated_mark(rows, "comma", "fraud").digest == expected.digest
+    frame_benchmark = read_with_stated_mark(rows, "comma", "fraud")
+    assert frame_benchmark.digest == expected.digest
     assert read_with_stated_mark(rows, "comma", schema_from=expected).digest == expected.digest
+    actual = Benchmark.from_rows(tmp_path / "rows.csv", schema_from=frame_benchmark)
+    assert actual.digest == frame_benchmark.digest
 
 
 @pytest.mark.parametrize("name", ["lightgbm", "xgboost", "logistic"])
@@ -279,3 +290,50 @@ def test_model_of_either_float16_file_is_exact_on_their_benchmark(name, is_fitte
     model = Model.from_estimator(classifier, benchmark)
     assert (model.predict(benchmark) == classifier.predict(split_labels(rows[3000:])[0])).all()
     assert model.report["estimator"]["benchmark"]["changed_row_count"] == 0
+
+
+@pytest.mark.parametrize("name", CODE_CLASSIFIERS)
+def test_float16_integer_categories_match_their_exact_values(name):
+    rows = generate_coded_rows([5912, 742, 4512, 5812])
+    float16_rows = rows.astype({"code": np.float16})
+    benchmark = Benchmark.from_rows(float16_rows, "fraud", categorical_columns=["code"])
+    classifier = clone(CODE_CLASSIFIERS[name]).fit(*split_labels(rows))
+    model = Model.from_estimator(classifier, benchmark, weight_bits=16)
+    assert (model.predict(benchmark) == classifier.predict(split_labels(rows)[0])).all()
+    assert Benchmark.from_rows(rows, schema_from=benchmark).digest == benchmark.digest
+
+
+@pytest.mark.parametrize("codes", [[0.1, 0.2, 5912], [0.1, 4512, 5912]])
+@pytest.mark.parametrize("source", ["frame", "csv", "float64"])
+def test_float16_categories_keep_their_codes_in_any_schema(codes, source, tmp_path):
+    rows = generate_coded_rows(codes).astype({"code": np.float16})
+    rows.to_csv(tmp_path / "rows.csv", index=False)
+    sources = {"frame": rows, "csv": tmp_path / "rows.csv", "float64": rows.astype(np.float64)}
+    expected = Benchmark.from_rows(sources[source], "fraud", categorical_columns=["code"])
+    assert Benchmark.from_rows(rows, schema_from=expected).digest == expected.digest
+
+
+@pytest.mark.parametrize("name", ["lightgbm", "xgboost", "logistic", "encoded lightgbm"])
+@pytest.mark.parametrize(("fitted_code", "benchmark_code"), [(5912, 5910), (5910, 5912)])
+def test_other_reading_of_a_float16_category_is_refused(name, fitted_code, benchmark_code):
+    fitted_rows = generate_coded_rows([fitted_code, 742, 5812])
+    classifier = clone(CODE_CLASSIFIERS[name]).fit(*split_labels(fitted_rows))
+    benchmark = Benchmark.from_rows(generate_coded_rows([benchmark_code, 742, 5812]), "fraud")
+    with pytest.raises(InputError, match=f"{fitted_code} .* {benchmark_code} .*float16"):
+        Model.from_estimator(classifier, benchmark)
+
+
+def test_float16_category_in_a_numeric_column_is_refused():
+    rows = generate_coded_rows([5912, 742, 5812])
+    classifier = clone(CODE_CLASSIFIERS["lightgbm"]).fit(*split_labels(rows))
+    with pytest.raises(InputError, match="float16"):
+        Model.from_estimator(classifier, Benchmark.from_rows(rows.astype(np.float16), "fraud"))
+
+
+@pytest.mark.parametrize("codes", [[5912, 742, 5411], [5912, 742, 5910]])
+def test_category_is_not_bound_to_its_float16_decimal(codes):
+    classifier = clone(CODE_CLASSIFIERS["logistic"]).fit(*split_labels(generate_coded_rows(codes)))
+    rows = generate_coded_rows(list(dict.fromkeys([5910, *codes[1:]])))
+    benchmark = Benchmark.from_rows(rows, "fraud")
+    actual = Model.from_estimator(classifier, benchmark, weight_bits=16).predict(benchmark)
+    assert (actual == classifier.predict(split_labels(rows)[0])).all()

@@ -290,7 +290,8 @@ def decode_categories(
 ) -> Any:
     """Returns the cells as the fitted `names` spell them. `codes` index `texts`, or are NaN."""
     # A missing cell gets the category that the user filled in before fitting.
-    missing_cell = next((name for name in names if str(name) == missing_text), missing_text)
+    spellings = [missing_text, f"{missing_text}.0"]
+    missing_cell = next((name for name in names if str(name) in spellings), missing_text)
     if missing_cell is None or (names and missing_cell not in names):
         missing_cell = None if None in names else np.nan
     is_text = any(isinstance(name, str) for name in names) or not all(

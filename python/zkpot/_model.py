@@ -126,6 +126,10 @@ class Model:
         row_sets["benchmark"] = benchmark._native
         rule = DecisionRule(exported.positive_label, threshold, metric)
         report = json.loads(report_text)
+        # The import may read the unnamed categories of these columns as the stated number.
+        sentinel_columns = [
+            name for name, text in report.get("missing_categories", {}).items() if text[:1] == "-"
+        ]
         feature_format = FeatureFormat(
             exported.estimator_columns,
             float_types[0],
@@ -133,7 +137,7 @@ class Model:
             stated_categories,
             report.get("missing_categories", {}),
             missing_value,
-            list(report.get("unnamed_categories", [])),
+            [*report.get("unnamed_categories", []), *sentinel_columns],
         )
         counts = compare_with_estimator(estimator, native, row_sets, feature_format, rule, report)
         for other_type in float_types[1:]:

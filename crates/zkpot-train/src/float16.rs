@@ -1,5 +1,6 @@
 //! The two readings of a float16: its exact value, and the shortest decimal, which CSV has for it.
 
+use std::collections::HashSet;
 use std::sync::LazyLock;
 
 use half::f16;
@@ -53,4 +54,54 @@ pub(crate) fn has_exact_values(column: &FeatureColumn) -> bool {
     let classes = list_observed_values(column).into_iter().map(classify_number);
     classes.map(|(is_exact, is_decimal)| i32::from(is_exact) - i32::from(is_decimal)).sum::<i32>()
         > 0
+}
+
+/// Returns the number that names the category `value`. That is the reading that `schema_values` has,
+/// or else an integer's exact value, because 5912 is another code than its shortest decimal 5910.
+pub(crate) fn to_category_number(value: f16, schema_values: &HashSet<u32>) -> f64 {
+    let (exact, decimal) = (f64::from(value), to_shortest_decimal(value));
+    let named =
+        [exact, decimal].into_iter().find(|&number| schema_values.contains(&to_bits(number)));
+    named.unwrap_or(if exact.fract() == 0.0 { exact } else { decimal })
+}
+
+/// Returns the bits of the values that `column` publishes, as float32.
+pub(crate) fn list_value_bits(column: &FeatureColumn) -> HashSet<u32> {
+    list_observed_values(column).into_iter().map(to_bits).collect()
+}
+
+fn to_bits(number: f64) -> u32 {
+    (number as f32).to_bits()
+}
+
+/// Returns a model's category among `numbers` and a value of `column` that are the two readings of one
+/// float16, if each side lacks the other's, and if all its numbers fit its reading.
+pub(crate) fn find_other_reading(numbers: &[f64], column: &FeatureColumn) -> Option<[f64; 2]> {
+    let numbers = Vec::from_iter(numbers.iter().copied().filter(|number| number.is_finite()));
+    let model_bits = HashSet::<_>::from_iter(numbers.iter().copied().map(to_bits));
+    let schema_bits = list_value_bits(column);
+    // One of a numeric column's values is computed.
+    let max_other_count = usize::from(column.get_categories().is_none());
+    [true, false].into_iter().find_map(|is_model_exact| {
+        let read_value = |number: f64, is_exact: bool| match f16::from_f64(number) {
+            value if is_exact => value.into(),
+            value => to_shortest_decimal(value),
+        };
+        let count_others = |bits: &HashSet<u32>, is_exact: bool| {
+            let read_bits = |bits| to_bits(read_value(f32::from_bits(bits).into(), is_exact));
+            bits.iter().filter(|&&bits| read_bits(bits) != bits).count()
+        };
+        if count_others(&model_bits, is_model_exact) > 0
+            || count_others(&schema_bits, !is_model_exact) > max_other_count
+        {
+            return None;
+        }
+        let pairs = numbers.iter().map(|&number| [number, read_value(number, !is_model_exact)]);
+        let pairs = pairs.filter(|&[number, other]| {
+            !schema_bits.contains(&to_bits(number))
+                && schema_bits.contains(&to_bits(other))
+                && !model_bits.contains(&to_bits(other))
+        });
+        pairs.min_by(|first, second| first[0].total_cmp(&second[0]))
+    })
 }

@@ -6,6 +6,7 @@ use zkpot_model::{FeatureColumn, FeatureSchema};
 
 use super::spelling::to_key;
 use super::{CategoryMatcher, format_numeral, is_marker, to_canonical};
+use crate::float16;
 use crate::names::match_names;
 
 /// What users write for a missing category before a library that needs text, in lower case.
@@ -57,6 +58,12 @@ pub enum CategoryError {
          thousands; train on numbers, or on text that spells them as the benchmark does"
     )]
     DecimalMark { name: String, text: String },
+    #[error(
+        "the model has the category {model_value} in column {name:?}, and the benchmark has \
+         {schema_value} instead, which is the same float16: a CSV file or a numeric column rounds a \
+         float16 to its shortest decimal; train on the values that the benchmark has"
+    )]
+    Float16 { name: String, model_value: Box<str>, schema_value: Box<str> },
 }
 
 impl CategoryError {
@@ -199,6 +206,13 @@ impl<'a> CategoryBinder<'a> {
             CategoryError::DecimalMark { name: column.name.clone(), text: text.clone() }
         })?;
         state.numerals.extend(numerals.into_iter().map(|(text, numeral)| (text.clone(), numeral)));
+        // The user may state -999 for the model's `-999.0`.
+        if let Some(stated) = state.missing_text.as_mut().filter(|stated| !texts.contains(stated))
+            && let Some(numeral) = format_numeral(stated)
+            && let Some(text) = texts.iter().find(|text| to_canonical(text) == numeral)
+        {
+            stated.clone_from(text);
+        }
         if state.missing_text.is_none() && !state.is_missing_text_stated {
             self.states[column_index].missing_text =
                 self.find_missing_text(column_index, texts, support)?;
@@ -220,6 +234,11 @@ impl<'a> CategoryBinder<'a> {
                 let text = text.as_str().into();
                 return Err(CategoryError::Ambiguous { name: name(), text, candidates });
             }
+        }
+        let numbers = Vec::from_iter(texts_by_name.keys().filter_map(|name| name.parse().ok()));
+        if let Some(values) = float16::find_other_reading(&numbers, column) {
+            let [model_value, schema_value] = values.map(|value| value.to_string().into());
+            return Err(CategoryError::Float16 { name: name(), model_value, schema_value });
         }
         self.states[column_index].bound_texts = texts.into();
         self.states[column_index].bound_names.extend(texts_by_name.into_keys());

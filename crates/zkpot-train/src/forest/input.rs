@@ -11,7 +11,7 @@ use crate::InputType;
 use crate::categories::to_canonical;
 
 /// The id of a category that the model does not name.
-const UNKNOWN_ID: f64 = -1.0;
+pub(super) const UNKNOWN_ID: f64 = -1.0;
 /// The id of a missing cell.
 pub(crate) const MISSING_ID: f64 = -2.0;
 /// The number of a category that has none. No library has it in a set of categories.

@@ -6,7 +6,7 @@
 use zkpot_model::FeatureColumn;
 
 use super::SourceForest;
-use super::input::{Cell, Operation, UNNAMED_NUMBER};
+use super::input::{Cell, MISSING_ID, Operation, UNKNOWN_ID, UNNAMED_NUMBER};
 
 impl SourceForest {
     /// Returns the numbers that the forest replaces as missing values in `column`, that `column` does
@@ -42,6 +42,53 @@ impl SourceForest {
             }
         }
         values
+    }
+
+    /// Returns whether no split on the column at `column_index` separates a missing cell from the
+    /// category `value`.
+    pub(crate) fn is_imputed_category(&self, column_index: usize, value: f64) -> bool {
+        let mut stack = Vec::new();
+        self.iter_splits().all(|split| {
+            let input = &self.inputs[split.input_index];
+            let mut is_left = |number| {
+                let cell = Cell::Number(number);
+                split.is_left(input.compute_value(cell, &self.category_ids, &mut stack))
+            };
+            input.column_index != column_index || is_left(value) == is_left(f64::NAN)
+        })
+    }
+
+    /// Gives the category `value` to a missing cell of `column`, and if `includes_unnamed`, also to
+    /// each category without a known text. Among texts, it must already have the id of a missing cell.
+    pub(crate) fn apply_sentinel(
+        &mut self,
+        column_index: usize,
+        column: &FeatureColumn,
+        value: f64,
+        includes_unnamed: bool,
+    ) {
+        let mut number_operations = vec![Operation::new_replacement(f64::NAN, value)];
+        let mut id_operations = Vec::new();
+        if includes_unnamed {
+            // A named category that the model lacks stays unseen.
+            for name in column.get_categories().unwrap_or_default() {
+                self.category_ids.assign_id(name.clone());
+            }
+            number_operations.push(Operation::new_replacement(UNNAMED_NUMBER, value));
+            let ids = [UNKNOWN_ID, self.category_ids.assign_id(value.to_string())];
+            id_operations.extend(ids.map(|id| Operation::new_replacement(id, MISSING_ID)));
+        }
+        for input in self.inputs.iter_mut().filter(|input| input.column_index == column_index) {
+            for operation in std::mem::take(&mut input.operations) {
+                let replacements = match operation {
+                    Operation::ReadNumber => &number_operations[..],
+                    Operation::ReadCategory => &id_operations[..],
+                    _ => &[],
+                };
+                input.operations.push(operation);
+                input.operations.extend_from_slice(replacements);
+            }
+        }
     }
 
     /// Makes a missing cell and each category without a known text the number `value`, in the column

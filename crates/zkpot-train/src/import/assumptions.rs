@@ -1,13 +1,13 @@
 //! Tests what a model's file has left open against labelled rows.
 
 use rayon::prelude::*;
-use zkpot_model::{Benchmark, ConfusionMatrix};
+use zkpot_model::{Benchmark, ConfusionMatrix, MISSING_CODE, to_code};
 
 use super::ImportedModel;
 use super::column_order::{OrderEvidence, check_predictions, check_thresholds, sample_classes};
 use crate::forest::{Cell, SourceTest};
 use crate::original_values::OriginalRows;
-use crate::{OriginalValues, SourceForest, SourceModel};
+use crate::{OriginalValues, SourceForest, SourceModel, view_features};
 
 /// The number of rows from which the values of a column are taken.
 const MAX_SAMPLE_ROW_COUNT: usize = 1 << 16;
@@ -33,6 +33,11 @@ pub enum UnstatedFact {
          was, 0 for a sparse matrix, or nan for the default"
     )]
     Sentinel { name: String, value: f64 },
+    #[error(
+        "column {name:?} has empty cells, so its unnamed categories may be new ones and not the \
+         missing value {value}; pass --missing-value=nan to give only the empty cells that category"
+    )]
+    SentinelBesideEmptyCells { name: String, value: f64 },
     #[error(
         "the model was trained with missing values in column {name:?}, which has no missing cell in \
          the rows, and XGBoost's file does not say whether a number stood for them; pass its \
@@ -101,6 +106,13 @@ impl ImportedModel {
         benchmark: &Benchmark,
         values: Option<&OriginalValues>,
     ) -> Result<(), UnstatedFact> {
+        for &(index, value) in &self.sentinel_columns {
+            let features = view_features(benchmark);
+            if features.column(index).iter().any(|&feature| to_code(feature) == MISSING_CODE) {
+                let name = benchmark.get_schema().get_columns()[index].name.clone();
+                return Err(UnstatedFact::SentinelBesideEmptyCells { name, value });
+            }
+        }
         match &self.source {
             SourceModel::Forest(forest) => self.check_forest(forest, benchmark, values)?,
             SourceModel::Network(network) if self.is_class_order_assumed => {

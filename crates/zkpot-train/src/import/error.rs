@@ -3,7 +3,7 @@
 use std::io;
 
 use crate::onnx::OnnxError;
-use crate::{CategoryError, ReboundFeature, SourceForestError};
+use crate::{CategoryError, FloatModelError, ReboundFeature, SourceForestError};
 
 /// A model that cannot be imported.
 #[derive(Debug, thiserror::Error)]
@@ -96,6 +96,16 @@ pub enum ImportError {
          makes every unnamed category missing. If they do not, pass --missing-category COLUMN"
     )]
     UnnamedMissingValue { name: String, value: f32 },
+    #[error(
+        "the model has the category {value} in column {name:?}, which may stand for a missing value. \
+         The schema does not name it, and so cannot distinguish it from a new category. If \
+         benchmarks write a missing value as {value} there, pass --missing-category COLUMN=TEXT with \
+         that number, which makes every unnamed category {value}. If they have empty cells instead, \
+         also pass --missing-value=nan. If it is an ordinary category, pass --missing-category COLUMN"
+    )]
+    UnnamedSentinelCategory { name: String, value: f64 },
+    #[error(transparent)]
+    Network(#[from] FloatModelError),
     #[error(transparent)]
     ReboundFeature(#[from] ReboundFeature),
     #[error(transparent)]

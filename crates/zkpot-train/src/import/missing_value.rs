@@ -17,7 +17,7 @@ const SENTINEL_DISTANCE_RATIO: f64 = 10.0;
 /// The number of sentinels that are tried, most frequent first.
 const MAX_SENTINEL_COUNT: usize = 8;
 /// The numbers that tables commonly have for a missing value.
-const USUAL_SENTINELS: [f64; 17] = [
+pub(super) const USUAL_SENTINELS: [f64; 17] = [
     -1.0,
     -9.0,
     -99.0,

@@ -11,6 +11,7 @@ mod lightgbm;
 mod lightgbm_categories;
 mod missing_value;
 mod unmatched_hash;
+mod unnamed_sentinels;
 mod xgboost;
 mod xgboost_categories;
 
@@ -104,6 +105,8 @@ pub struct ImportedModel {
     pub(crate) unstated_column_indexes: Vec<usize>,
     /// Whether neither the file nor the user says which class is positive.
     pub(crate) is_class_order_assumed: bool,
+    /// The index of each column whose unnamed categories are read as a sentinel, and that number.
+    pub(crate) sentinel_columns: Vec<(usize, f64)>,
 }
 
 impl ImportedModel {
@@ -115,6 +118,7 @@ impl ImportedModel {
             is_column_order_assumed: false,
             is_boundary_assumed: false,
             hashed_columns: Vec::new(),
+            sentinel_columns: Vec::new(),
             missing_value_record: MissingValueRecord::Complete,
             unstated_column_indexes: Vec::new(),
             is_class_order_assumed: false,
@@ -201,20 +205,23 @@ fn import_content(
             SourceModel::Network(_) => return Err(unsupported::MISSING_VALUE_OPTION),
         };
     }
+    let mut applied_indexes = Vec::new();
     if let SourceModel::Forest(mut forest) = model.source {
-        apply_missing_categories(&mut forest, schema, options)?;
+        applied_indexes = apply_missing_categories(&mut forest, schema, options)?;
         model.source = forest.with_float16_columns(schema).into();
     }
+    model.apply_sentinel_categories(schema, options, &applied_indexes)?;
     Ok(model)
 }
 
 /// Makes the user state what the unnamed categories of a column are, if they include a number that
-/// `forest` reads as missing.
+/// `forest` reads as missing. Returns the indexes of the columns in which they are that number.
 fn apply_missing_categories(
     forest: &mut SourceForest,
     schema: &FeatureSchema,
     options: &ImportOptions,
-) -> Result<(), ImportError> {
+) -> Result<Vec<usize>, ImportError> {
+    let mut applied_indexes = Vec::new();
     let names = Vec::from_iter(schema.get_columns().iter().map(|column| column.name.as_str()));
     for (index, column) in schema.get_columns().iter().enumerate() {
         let values = forest.list_unnamed_missing_values(index, column);
@@ -232,6 +239,7 @@ fn apply_missing_categories(
                 return Err(ImportError::UnnamedMissingValue { name, value });
             }
         }
+        applied_indexes.push(index);
     }
-    Ok(())
+    Ok(applied_indexes)
 }

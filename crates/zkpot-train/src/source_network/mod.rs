@@ -1,6 +1,7 @@
 //! The network that a bank trained or imported, before its weights and features are rounded.
 
 mod folding;
+mod sentinels;
 mod variables;
 
 use std::collections::BTreeSet;

@@ -201,7 +201,15 @@ impl<T: Clone + Default, F: Fn(usize, f64) -> T> RowConverter<'_, T, F> {
             let is_categorical = self.columns.categorical_flags[index];
             let column = self.schema.map(|schema| &schema.get_columns()[index]);
             let mut cells = reader.read_cells(batch_row_count)?;
-            if cells.iter().any(|cell| matches!(cell, Cell::Float16(_))) {
+            let has_float16 = cells.iter().any(|cell| matches!(cell, Cell::Float16(_)));
+            if has_float16 && is_categorical {
+                let schema_values = column.map(float16::list_value_bits).unwrap_or_default();
+                for cell in &mut cells {
+                    if let Cell::Float16(value) = *cell {
+                        *cell = Cell::Number(float16::to_category_number(value, &schema_values));
+                    }
+                }
+            } else if has_float16 {
                 let is_exact = *self.exact_float16_flags[index]
                     .get_or_insert_with(|| column.is_some_and(float16::has_exact_values));
                 cells.iter_mut().for_each(|cell| cell.widen_float16(is_exact));

@@ -1,0 +1,85 @@
+//! Decides what a model's category such as -999 is given, if the schema does not name it.
+//!
+//! The category then has the one code of all new categories. The user states whether benchmarks write
+//! a missing value as that number, as an empty cell, or not at all.
+
+use zkpot_model::{FeatureColumn, FeatureSchema};
+
+use super::missing_value::USUAL_SENTINELS;
+use super::{ImportError, ImportOptions, ImportedModel};
+use crate::SourceModel;
+use crate::names::match_names;
+use crate::schema_fitting::list_observed_values;
+
+/// Returns the number that `text` spells, if it is a usual sentinel below all categories of `column`.
+/// A code such as 9999 is as likely to be a rare category, and so is -1 beside other negative ones.
+fn parse_sentinel(text: &str, column: &FeatureColumn) -> Option<f64> {
+    let is_sentinel = |value: &f64| {
+        let min_category = if *value <= -99.0 { value.next_up() } else { 0.0 };
+        *value < 0.0
+            && USUAL_SENTINELS.contains(value)
+            && list_observed_values(column).iter().all(|&number| number >= min_category)
+    };
+    text.trim().parse().ok().filter(is_sentinel)
+}
+
+impl ImportedModel {
+    /// Applies [`ImportOptions::missing_categories`] to each sentinel that the model has as a category
+    /// and that `schema` does not name. It refuses one that the user has not stated.
+    pub(super) fn apply_sentinel_categories(
+        &mut self,
+        schema: &FeatureSchema,
+        options: &ImportOptions,
+        skipped_indexes: &[usize],
+    ) -> Result<(), ImportError> {
+        let columns = schema.get_columns();
+        let names = Vec::from_iter(columns.iter().map(|column| column.name.as_str()));
+        for (index, column) in columns.iter().enumerate() {
+            let mut entries = options.missing_categories.iter();
+            let stated_text = match entries.find(|(name, _)| match_names(&names, name) == [index]) {
+                _ if column.get_categories().is_none() || skipped_indexes.contains(&index) => {
+                    continue;
+                }
+                Some((_, None)) => continue,
+                entry => entry.and_then(|(_, text)| text.as_ref()),
+            };
+            let stated_value = stated_text.and_then(|text| parse_sentinel(text, column));
+            let texts = self.source.list_unnamed_categories(schema, index);
+            let values =
+                Vec::from_iter(texts.iter().filter_map(|text| parse_sentinel(text, column)));
+            let bound_texts = self.categories.texts.get(index).map_or(&[][..], Vec::as_slice);
+            let is_category = |value: &f64| {
+                values.contains(value)
+                    || bound_texts.iter().any(|text| text.trim().parse() == Ok(*value))
+            };
+            if let Some(value) = stated_value.filter(is_category) {
+                // With `missing_value` NaN, no number stands for a missing value in the rows.
+                let includes_unnamed = !options.missing_value.is_some_and(f64::is_nan);
+                match &mut self.source {
+                    SourceModel::Forest(forest) => {
+                        forest.apply_sentinel(index, column, value, includes_unnamed)
+                    }
+                    SourceModel::Network(network) => {
+                        network.apply_sentinel(index, column, value, includes_unnamed)?
+                    }
+                }
+                if includes_unnamed {
+                    self.sentinel_columns.push((index, value));
+                }
+                continue;
+            }
+            // The model's imputer, or another stated category, accounts for the missing values.
+            let is_imputed = |value: f64| match &self.source {
+                SourceModel::Forest(forest) => forest.is_imputed_category(index, value),
+                SourceModel::Network(network) => network.is_imputed_category(index, value),
+            };
+            let has_other_text = stated_text.is_some_and(|text| bound_texts.contains(text));
+            if let Some(value) = values.iter().find(|&&value| !has_other_text && !is_imputed(value))
+            {
+                let (name, value) = (column.name.clone(), *value);
+                return Err(ImportError::UnnamedSentinelCategory { name, value });
+            }
+        }
+        Ok(())
+    }
+}
