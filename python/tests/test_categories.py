@@ -315,6 +315,13 @@ def test_imputed_sentinel_category_needs_no_statement(classifier):
     assert (model.predict(benchmark) == rows["fraud"]).all()
 
 
+def test_stated_sentinel_of_a_numeric_column_leaves_all_rows_in_the_comparison():
+    rows, classifier = fit_sentinel_classifier("catboost", int)
+    benchmark = Benchmark.from_rows(rows.astype({"code": float}).replace(-999, np.nan), "fraud")
+    model = Model.from_estimator(classifier, benchmark, missing_categories={"code": "-999"})
+    assert model.report["estimator"]["benchmark"]["row_count"] == len(rows)
+
+
 @pytest.mark.parametrize("has_missing_cells", [True, False])
 def test_new_category_is_not_missing(has_missing_cells):
     grades = np.tile([np.nan, 1, 2, 3, 4, 5], 300)

@@ -49,8 +49,8 @@ class EstimatorRows:
         values = np.frombuffer(content, np.float64).reshape(rows.row_count, -1)
         self.lacks_category = np.zeros(len(values), np.bool_)
         for name, codes, named in zip(rows.feature_names, values.T, categories, strict=True):
-            if name in feature_format.unnamed_columns:
-                self.lacks_category |= codes >= len(named or [])
+            if named is not None and name in feature_format.unnamed_columns:
+                self.lacks_category |= codes >= len(named)
         self.names = get_fitted_names(estimator)
         indexes = [rows.find_column(name) for name in feature_format.input_columns or self.names]
         if all(index is None for index in indexes):
