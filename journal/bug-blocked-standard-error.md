@@ -25,3 +25,7 @@ The agent advances its stored progress only while the queue is empty, so a kill 
 **Tests.** `submits_while_its_standard_output_is_blocked_and_owes_the_results_after_a_kill`, `a_curator_releases_while_its_standard_output_is_blocked_and_writes_its_events_afterwards` and `each_event_is_written_in_order_or_counted`.
 
 **Cost.** A stop discards the other queued events, as the warning says. A file in the state directory would keep them, but would grow without a bound and need an owner among the processes that share the directory.
+The expected failure `reports_its_queued_events_after_a_restart` shows the loss.
+
+**A nonblocking stream.** An independent, model-run test found that a full pipe with `O_NONBLOCK` ended the agent, because the writer took `WouldBlock` for a failure. It now repeats the write every 20 ms.
+The test is `waits_for_a_full_standard_output_that_is_nonblocking`.

@@ -43,3 +43,20 @@ for uploads of 3 to 10 s. The last one caught a draft that started a second tria
 **Cost.** An upload of over 4 s carries one more copy of the proof, and some handshakes. Each spare connection that is accepted, and unanswered after 2 s, therefore extends the timeouts by 10 s divided by the number of validators. The deadline does not move.
 A lying validator can swallow the trial, which restores the wait of 10 s, or answer only the trial, which doubles the rest of a slow upload. A drop between an unverified vote and its verdict also waits 10 s.
 Rules versions 1 and 2 get no repetitions, because a refusal on one connection would not show what became of the other request.
+
+## Reads before the upload
+
+**Found by** an independent, model-run test of the spare connections.
+
+**Symptom.** After one silent drop during its read of the configuration, the first `submit` after a key rotation was refused. A drop during the read of a holdout's record did the same.
+
+**Cause.** Only streams had a second attempt. An HTTP read on a new connection had none, and its connect timeout of 20 s exceeded the command's 11 s.
+
+**Fix.** A GET whose response has not started after 3 s, plus any long poll, is repeated on a second connection, and the first answer counts. That connection tries a host's other addresses if the handshake has stalled.
+Whole records, states and chunks of benchmarks are not repeated, because a validator may take longer to prepare them. No timeout has changed.
+
+**Tests.** `repeats_a_read_on_a_second_connection_unless_its_response_has_started`, and the scripts in `tests/faults/clients`.
+
+**Cost.** A validator that is over 3 s slow gets one more handshake and request for each read.
+
+**Open.** `a_validator_that_ignores_the_repetition_does_not_delay_the_others` is the expected failure for a swallowed trial. A trial with f + 1 validators would fix it, but adds that many proofs to every slow upload.

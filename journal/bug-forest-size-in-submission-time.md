@@ -26,4 +26,5 @@ after a change.
 
 **Cost.** Such a network is delayed like a forest. Proofs that together exceed the padded time double it, which shows as much as a slow machine does.
 
-**Not changed.** An agent's repeated submission, or that of a replaced model, can wait for the proof of the next round, which started at a time that validators may estimate.
+**The agent's own lock.** A repeated submission, or that of a replaced model, waited without padding for the proof of the next round. That proof no longer holds the agent's lock, so a stored submission is sent
+at once, and a new proof has the padded wait. The test is `a_stored_submission_does_not_wait_for_the_proof_of_the_next_round`.

@@ -39,7 +39,7 @@ run_faults() {
   for script in tests/faults/checker/check_{promises,recovery}.py; do
     python3 "$script" target/release/zkpot --seed "$RANDOM" || status=1
   done
-  for script in tests/faults/old_logs/{frame,missing,proof}_*.py; do
+  for script in tests/faults/old_logs/{frame,missing,proof}_*.py tests/faults/clients/silent_*.py; do
     python3 "$script" target/release/zkpot || status=1
   done
   return "$status"

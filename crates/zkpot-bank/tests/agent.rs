@@ -4,16 +4,18 @@
 #[path = "../../zkpot-client/tests/client/mock.rs"]
 mod mock;
 
+use std::sync::Mutex;
 use std::time::Duration;
 
-use zkpot_bank::{Agent, Bank, Event, OutcomeName};
+use zkpot_bank::{Agent, Bank, Event, OutcomeName, ProgressEvent, SendOptions};
 use zkpot_files::{FileFormat, IfExists};
 use zkpot_ledger::testing::derive_key;
 use zkpot_ledger::{
-    Body, Edit, Evaluation, ModelLimit, Round, ScheduledBenchmark, ScheduledSchema, Signer,
+    Body, Edit, Evaluation, ModelLimit, PublicKey, Round, ScheduledBenchmark, ScheduledSchema,
+    Signer,
 };
 use zkpot_model::Benchmark;
-use zkpot_train::SyntheticPopulation;
+use zkpot_train::{ClassWeight, ForestSize, SyntheticPopulation};
 
 use self::mock::{MockCluster, sign_change};
 
@@ -144,4 +146,101 @@ async fn registers_again_if_the_record_lacks_its_saved_registration() {
         if saved_count == 2 { Err(has_cause) } else { Ok(()) }
     });
     assert_eq!(tokio::time::timeout(Duration::from_secs(60), run).await, Ok(Err(true)));
+}
+
+/// Returns the number of results that an agent with a new key reports, if the state directory has a
+/// submission of `bank-0` for round 2, and lacks the change with the edit of `create_edit`.
+async fn count_results(create_edit: fn(PublicKey) -> Edit) -> usize {
+    let (cluster, key) = (MockCluster::start(4).await, derive_key(1, "new", 0));
+    let (directory, consortium) = (tempfile::tempdir().unwrap(), cluster.get_consortium());
+    let (operators, edits) = (&consortium.validator_keys, vec![create_edit(key.get_public_key())]);
+    let change = sign_change(&cluster.genesis, &operators[0], operators, 1, edits);
+    let submission = consortium.sign_submission(0, 2, 90, Default::default());
+    cluster.open_session(&directory).get_send_log().store_transaction(&submission).unwrap();
+    for transactions in [vec![change], vec![submission], vec![]] {
+        cluster.lock_ledger().append_round(&transactions);
+    }
+    key.write_file(&directory.path().join("key"), IfExists::Replace).unwrap();
+    let model = SyntheticPopulation::new(1, 4).unwrap().train_bank_model(0, &[], 0).unwrap();
+    let model_path = directory.path().join("model");
+    model.write_file(&model_path, IfExists::Fail).unwrap();
+
+    let agent = Agent::new(Bank::open(&directory.path().join("bank.toml")).unwrap(), &model_path);
+    let mut result_count = 0;
+    let run = agent.unwrap().run_rounds(2, |event| {
+        result_count += usize::from(matches!(event, Event::Result(_)));
+        Ok::<_, ()>(())
+    });
+    tokio::time::timeout(Duration::from_secs(60), run).await.unwrap().unwrap();
+    result_count
+}
+
+#[tokio::test]
+async fn a_new_key_reports_the_results_of_its_own_bank_only() {
+    let add_bank = |public_key| Edit::AddBank { name: "new".into(), public_key, delegate: None };
+    assert_eq!(count_results(add_bank).await, 0);
+    let rotate_key = |public_key| Edit::RotateBankKey { name: "bank-0".into(), public_key };
+    assert_eq!(count_results(rotate_key).await, 1);
+    assert_eq!(count_results(|_| Edit::SetMaxHiddenUnits(8)).await, 0);
+}
+
+#[tokio::test]
+async fn does_not_adopt_the_legacy_schema_model_of_another_bank() {
+    let population = SyntheticPopulation::new(1, 4).unwrap();
+    let [other, own] = [0, 1].map(|index| population.train_bank_model(index, &[], 0).unwrap());
+    let digest = own.get_private_model().schema_digest.into();
+    let cluster = MockCluster::start_with(1, |c| c.settings.schema_digest = digest).await;
+    let directory = tempfile::tempdir().unwrap();
+    let (session, model_path) = (cluster.open_session(&directory), directory.path().join("model"));
+    let submission = cluster.get_consortium().sign_submission(1, 1, 90, Default::default());
+    session.get_send_log().store_transaction(&submission).unwrap();
+    let model_directory = session.get_state_path("models");
+    let legacy_path = model_directory.join(format!("schema-{digest}.zkm"));
+    session.store_file(&legacy_path, &other).unwrap();
+    own.write_file(&model_path, IfExists::Fail).unwrap();
+
+    let agent = Agent::new(Bank::open(&directory.path().join("bank.toml")).unwrap(), &model_path);
+    // The first event is the failed download, which follows the selection of the model.
+    agent.unwrap().run_rounds(Round::MAX, |_| Err(())).await.unwrap_err();
+    let mut paths = zkpot_files::list_directory(&model_directory).unwrap();
+    paths.retain(|path| std::fs::read(path).is_ok_and(|bytes| bytes == other.encode_file()));
+    assert_eq!(paths, [legacy_path]);
+}
+
+#[tokio::test]
+async fn a_stored_submission_does_not_wait_for_the_proof_of_the_next_round() {
+    let population = SyntheticPopulation::new(1, 4).unwrap();
+    let benchmark = population.generate_benchmark(0, 200, Benchmark::PUBLIC_SALT).unwrap();
+    let cluster = MockCluster::start_with(1, |consortium| {
+        let settings = &mut consortium.settings;
+        settings.schema_digest = benchmark.get_schema().get_digest().into();
+        settings.schedule[0].digest = benchmark.get_digest().into();
+    })
+    .await;
+    cluster.lock_ledger().benchmark = Some(benchmark.into());
+    let directory = tempfile::tempdir().unwrap();
+    cluster.open_session(&directory);
+    let bank = Bank::open(&directory.path().join("bank.toml")).unwrap();
+    let network = population.train_bank_model(0, &[], 0).unwrap();
+    let stored =
+        bank.submit_model(network.get_private_model(), &SendOptions::default()).await.unwrap();
+    let (size, model_path) =
+        (ForestSize { tree_count: 2, leaf_count: 4, depth: 2 }, directory.path().join("model"));
+    let forest = population.train_bank_forest(0, size, ClassWeight::Ratio(1.0)).unwrap();
+    forest.write_file(&model_path, IfExists::Fail).unwrap();
+
+    let (_resume_sender, resume_receiver) = std::sync::mpsc::channel::<()>();
+    let (resume_receiver, replaced_path) = (Mutex::new(resume_receiver), model_path.clone());
+    let bank = bank.with_progress(move |event| {
+        // The proof for round 2 stays suspended until the test ends.
+        if matches!(event, ProgressEvent::Proving { round: 2, .. }) {
+            network.write_file(&replaced_path, IfExists::Replace).unwrap();
+            resume_receiver.lock().unwrap().recv().unwrap_err();
+        }
+    });
+    let run = Agent::new(bank, &model_path).unwrap().run_rounds(Round::MAX, |event| match event {
+        Event::Submission(report) if report.header == stored.header => Err(()),
+        _ => Ok(()),
+    });
+    assert_eq!(tokio::time::timeout(Duration::from_secs(60), run).await, Ok(Err(())));
 }

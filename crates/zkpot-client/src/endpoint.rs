@@ -4,6 +4,7 @@ mod direct;
 
 use std::fmt::{self, Display};
 use std::ops::{Range, RangeInclusive};
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
 
@@ -37,6 +38,8 @@ use crate::{Connector, RequestError, TcpConnector};
 
 /// Bounds the sockets that one paused validator can occupy.
 const MAX_CONCURRENT_REQUESTS: usize = 512;
+/// A read without a response is repeated after this time, which leaves 2 s of the shortest timeout.
+const REPEAT_DELAY: Duration = Duration::from_secs(3);
 
 /// The limits on one response.
 #[derive(Clone, Copy)]
@@ -45,6 +48,8 @@ struct Limits {
     timeout: Duration,
     /// The limit on the wait for the response's first byte, if that is shorter.
     header_timeout: Option<Duration>,
+    /// The time without a response's header after which a GET is repeated on a second connection.
+    repeat_delay: Option<Duration>,
     max_length: usize,
 }
 
@@ -52,6 +57,7 @@ struct Limits {
 const SMALL_RESPONSE: Limits = Limits {
     timeout: Duration::from_secs(5),
     header_timeout: None,
+    repeat_delay: Some(REPEAT_DELAY),
     max_length: 2 * MAX_HEADER_LENGTH,
 };
 /// Its Borsh encoding has a fixed length, and no padding.
@@ -61,6 +67,7 @@ const GATEWAY_RESPONSE: Limits =
 const MEDIUM_RESPONSE: Limits = Limits {
     timeout: Duration::from_secs(30),
     header_timeout: None,
+    repeat_delay: Some(REPEAT_DELAY),
     max_length: 2 * Transaction::MAX_ENCODED_LENGTH,
 };
 /// A page of headers with the certificates of the most validators.
@@ -71,6 +78,7 @@ const LEDGER_RESPONSE: Limits = Limits { max_length: 256 << 20, ..LARGE_RESPONSE
 const LARGE_RESPONSE: Limits = Limits {
     timeout: Duration::from_secs(300),
     header_timeout: Some(STALL_TIMEOUT),
+    repeat_delay: None,
     max_length: Benchmark::MAX_LENGTH as usize,
 };
 
@@ -410,9 +418,10 @@ impl Endpoint {
         let query = WaitQuery { wait_ms: wait.as_millis().try_into().ok() };
         let request = request.query(&query);
         let header_timeout = limits.header_timeout.map(|timeout| timeout + wait);
+        let repeat_delay = limits.repeat_delay.map(|delay| delay + wait);
         self.fetch_value(
             request,
-            Limits { timeout: limits.timeout + wait, header_timeout, ..limits },
+            Limits { timeout: limits.timeout + wait, header_timeout, repeat_delay, ..limits },
         )
         .await
     }
@@ -460,12 +469,37 @@ impl Endpoint {
             let value = format!("bytes={start}-{}", end - 1).try_into();
             request.headers_mut().insert(RANGE, value.expect("the value is printable ASCII"));
         }
-        let report_timeout = |_| RequestError::Unanswered(format!("timeout of {timeout:?}"));
         let permit = tokio::time::timeout(timeout, self.request_permits.acquire()).await;
-        let _permit = permit.map_err(report_timeout)?;
+        let _permit = permit.map_err(|_| describe_timeout(timeout))?;
+        let has_response = AtomicBool::new(false);
+        let repeat_request = async {
+            let delay = limits.repeat_delay.filter(|_| request.method() == Method::GET)?;
+            tokio::time::sleep(delay).await;
+            (!has_response.load(Ordering::Relaxed)).then_some(())?;
+            // Whatever has dropped that connection has probably dropped the idle ones too.
+            self.pool.close_idle_connections();
+            let result = Box::pin(self.attempt_request(&request, limits, &has_response)).await;
+            matches!(result, Ok(_) | Err(RequestError::Api(_))).then_some(result)
+        };
+        // The first attempt continues, because the validator or the link may only be slow.
+        tokio::select! {
+            biased;
+            result = self.attempt_request(&request, limits, &has_response) => result,
+            Some(result) = repeat_request => result,
+        }
+    }
+
+    /// Sends `request` on an idle connection, and on a new one if there is none or it fails.
+    async fn attempt_request(
+        &self,
+        request: &Request<Bytes>,
+        limits: Limits,
+        has_response: &AtomicBool,
+    ) -> Result<Vec<u8>, RequestError> {
+        let report_timeout = |_| describe_timeout(limits.timeout);
         let send_request = |connection| {
-            let exchange = self.send_request(connection, request.clone(), limits);
-            tokio::time::timeout(timeout, exchange)
+            let exchange = self.send_request(connection, request.clone(), limits, has_response);
+            tokio::time::timeout(limits.timeout, exchange)
         };
         let mut has_stalled = false;
         if let Some(connection) = self.pool.take_idle_connection() {
@@ -492,10 +526,12 @@ impl Endpoint {
         &self,
         mut connection: Connection,
         request: Request<Bytes>,
-        limits: Limits,
+        Limits { max_length, header_timeout, .. }: Limits,
+        has_response: &AtomicBool,
     ) -> Result<Vec<u8>, RequestError> {
-        let result =
-            connection.send_request(request, limits.max_length, limits.header_timeout).await;
+        let result = connection
+            .send_observed_request(request, max_length, header_timeout, has_response)
+            .await;
         self.finish_request(connection, &result);
         result
     }
@@ -506,6 +542,10 @@ impl Endpoint {
             self.pool.release_connection(connection);
         }
     }
+}
+
+fn describe_timeout(timeout: Duration) -> RequestError {
+    RequestError::Unanswered(format!("timeout of {timeout:?}"))
 }
 
 /// A request, without the validator's address.

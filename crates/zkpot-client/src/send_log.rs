@@ -18,7 +18,8 @@ use zkpot_files::{
     Access, FileError, FileFormat, IfExists, describe_io, list_directory, write_atomically,
 };
 use zkpot_ledger::{
-    Body, BodyKind, ChainError, Header, InclusionProof, PublicKey, Round, Signer, Transaction,
+    BankId, Body, BodyKind, ChainError, Header, InclusionProof, PublicKey, Round, Signer,
+    Transaction,
 };
 use zkpot_secrets::TrackedSigner;
 use zkpot_submission::Answer;
@@ -239,23 +240,49 @@ impl<'a> SendLog<'a> {
         Ok(rounds)
     }
 
-    /// Returns whether `header` belongs to another bank that shares the state directory.
+    /// Returns the id of the bank that sent `header`, if a known configuration has its key.
+    pub fn find_sender_id(&self, header: &Header) -> Option<BankId> {
+        let configuration = self.session.get_client().get_configuration(header.round);
+        (configuration.find_bank_id(&header.sender))
+            .or_else(|| self.session.find_bank_id(&header.sender))
+    }
+
+    /// Returns whether the state directory has a submission or registration of another bank.
+    pub fn has_other_bank(&self) -> Result<bool, FileError> {
+        for kind in [TransactionKind::Submission, TransactionKind::Registration] {
+            for round in self.list_rounds(kind)?.into_iter().rev() {
+                let stored = self.read_transactions(kind, round)?;
+                if stored.iter().any(|stored| self.is_from_other_bank(stored.get_header())) {
+                    return Ok(true);
+                }
+            }
+        }
+        Ok(false)
+    }
+
+    /// Returns whether `header` is known to belong to another bank that shares the state directory.
     fn is_from_other_bank(&self, header: &Header) -> bool {
         let (session, sender) = (self.session, &header.sender);
-        let find_sender_id = || {
-            let configuration = session.get_client().get_configuration(header.round);
-            configuration.find_bank_id(sender).or_else(|| session.find_bank_id(sender))
-        };
         header.body.get_kind() != BodyKind::Governance
             && session.get_key().is_ok_and(|key| key.get_public_key() != *sender)
             && session
                 .find_own_bank_id()
-                .is_some_and(|own_id| find_sender_id().is_some_and(|id| id != own_id))
+                .is_some_and(|own_id| self.find_sender_id(header).is_some_and(|id| id != own_id))
     }
 
     /// Returns this chain's stored transactions of `kind` in `round`, except those of other banks. A
     /// damaged file is left out, so that it cannot keep a bank from proving again.
     pub fn list_transactions(
+        &self,
+        kind: TransactionKind,
+        round: Round,
+    ) -> Result<Vec<Transaction>, FileError> {
+        let mut transactions = self.read_transactions(kind, round)?;
+        transactions.retain(|transaction| !self.is_from_other_bank(transaction.get_header()));
+        Ok(transactions)
+    }
+
+    fn read_transactions(
         &self,
         kind: TransactionKind,
         round: Round,
@@ -266,7 +293,6 @@ impl<'a> SendLog<'a> {
             .filter(|path| path.extension().is_some_and(|name| name == TRANSACTION_EXTENSION))
             .filter_map(|path| Transaction::read_file(path).ok())
             .filter(|transaction| transaction.get_header().chain_id == chain_id)
-            .filter(|transaction| !self.is_from_other_bank(transaction.get_header()))
             .collect())
     }
 

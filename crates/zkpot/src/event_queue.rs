@@ -16,6 +16,34 @@ use zkpot_output::Output;
 const MAX_QUEUED_EVENT_COUNT: usize = 4_096;
 /// A write that takes this long causes a warning.
 const BLOCKED_WRITE_DURATION: Duration = Duration::from_secs(2);
+/// How often a write to a full stream with `O_NONBLOCK` is repeated.
+const WRITE_RETRY_INTERVAL: Duration = Duration::from_millis(20);
+
+/// A stream whose writes wait, even if a process that shares it has set `O_NONBLOCK`.
+struct BlockingWriter<W>(W);
+
+impl<W: Write> BlockingWriter<W> {
+    fn retry_operation<T>(&mut self, operation: impl Fn(&mut W) -> io::Result<T>) -> io::Result<T> {
+        loop {
+            match operation(&mut self.0) {
+                Err(error) if error.kind() == io::ErrorKind::WouldBlock => {
+                    thread::sleep(WRITE_RETRY_INTERVAL);
+                }
+                result => return result,
+            }
+        }
+    }
+}
+
+impl<W: Write> Write for BlockingWriter<W> {
+    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
+        self.retry_operation(|stream| stream.write(bytes))
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        self.retry_operation(W::flush)
+    }
+}
 
 /// The event that replaces consecutive events for which the queue had no capacity.
 #[derive(Serialize)]
@@ -58,7 +86,7 @@ impl EventQueue {
     /// Starts the thread that writes the events to `stream`.
     pub fn start_writer(
         output: Output,
-        mut stream: impl Write + Send + 'static,
+        stream: impl Write + Send + 'static,
     ) -> io::Result<Arc<Self>> {
         let queue = Arc::new(Self {
             output,
@@ -67,7 +95,7 @@ impl EventQueue {
             write_ended: Notify::new(),
             unwritten_count: Arc::default(),
         });
-        let writer_queue = Arc::clone(&queue);
+        let (writer_queue, mut stream) = (Arc::clone(&queue), BlockingWriter(stream));
         thread::Builder::new().name("event-writer".into()).spawn(move || {
             let error = loop {
                 if let Err(error) = writer_queue.write_next_entry(&mut stream) {
@@ -145,6 +173,8 @@ impl EventQueue {
             Entry::Dropped(dropped) => self.output.format_report(&dropped)?,
         };
         stream.write_all(text.as_bytes())?;
+        // Standard output buffers the rest of a partly written line.
+        stream.flush()?;
         self.lock_state().write_start_time = None;
         self.unwritten_count.fetch_sub(1, Ordering::Release);
         self.write_ended.notify_one();

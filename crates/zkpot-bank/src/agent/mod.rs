@@ -298,7 +298,7 @@ impl Agent {
             && !self.running_steps.contains(&(Step::Submit, closed_round))
             && self.count_unwritten_events() < MAX_UNWRITTEN_EVENT_COUNT
         {
-            let check = self.context.clone().check_inclusion(closed_round);
+            let check = self.context.clone().check_inclusion(closed_round, self.bank_id);
             self.start_step(Step::CheckInclusion, closed_round, check);
         }
         let timing = self.context.bank.get_client().get_configuration(round).timing;
@@ -455,7 +455,12 @@ impl Agent {
     }
 }
 
-/// Returns whether more than f validators refuse the key. Fewer may be faulty or outdated.
+/// Returns whether more than f validators refuse the key, or no configuration has it. Fewer validators
+/// may be faulty or outdated.
 fn is_denial(error: &BankError) -> bool {
-    matches!(error, BankError::Session(SessionError::Read(ReadError::Denied(_))))
+    matches!(
+        error,
+        BankError::Session(SessionError::Read(ReadError::Denied(_)))
+            | BankError::UnknownBank { .. }
+    )
 }

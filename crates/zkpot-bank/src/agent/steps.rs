@@ -12,7 +12,8 @@ use zkpot_api::ErrorCode;
 use zkpot_client::{ReadError, SessionError, TransactionKind};
 use zkpot_files::list_directory;
 use zkpot_ledger::{
-    ACTIVATION_DELAY, BankId, Commitment, Digest, Round, RoundBenchmark, Signer, TransactionId,
+    ACTIVATION_DELAY, BankId, Commitment, Digest, Header, Round, RoundBenchmark, Signer,
+    TransactionId,
 };
 use zkpot_model::{ModelShape, PrivateModel};
 use zkpot_train::ModelFile;
@@ -22,7 +23,7 @@ use crate::bank::MODEL_DIRECTORY;
 use crate::explanation::explain_result;
 use crate::next_step::{AdmittedModel, Goal, NextStep};
 use crate::participation::Plan;
-use crate::registration::format_model_name;
+use crate::registration::{UNSENT_PREFIX, format_model_name};
 use crate::{Bank, BankError, SendOptions, SendReport, Status};
 
 /// While the ledger is stalled, the agent synchronizes at this interval.
@@ -165,7 +166,9 @@ impl StepContext {
             && let Ok(Some((benchmark, model))) = self.select_model(&plan)
             && matches!(model.model.get_shape(), ModelShape::Forest(_))
         {
-            let _preparation = self.preparation_lock.lock().await;
+            // A submission that waited for this lock would show the proof's duration. The prover's
+            // own lock pads that wait.
+            drop(self.preparation_lock.lock().await);
             let _ = self.bank.prove_ahead(round, benchmark, &model).await;
         }
         Ok(StepReport::complete([]))
@@ -227,13 +230,24 @@ impl StepContext {
         Ok(StepReport { events, ..StepReport::default() })
     }
 
-    pub async fn check_inclusion(self, round: Round) -> Result<StepReport, BankError> {
+    /// Reports the bank's results of `round`. `known_id` is the bank's id under an earlier key, if any.
+    pub async fn check_inclusion(
+        self,
+        round: Round,
+        known_id: Option<BankId>,
+    ) -> Result<StepReport, BankError> {
         self.bank.session.link_round(round).await?;
         let (client, send_log) = (self.bank.get_client(), self.bank.session.get_send_log());
         let (headers, mut events) =
             (send_log.list_headers(TransactionKind::Submission, round)?, Vec::new());
+        let mut has_own_submission = false;
         for header in &headers {
             let explanation = explain_result(client, header).await?;
+            // That read has learned the round's configuration, which may have added either key.
+            if !self.is_own_submission(header, known_id).await? {
+                continue;
+            }
+            has_own_submission = true;
             // This also replaces a damaged receipt with an inclusion proof.
             if send_log.is_unanswered(header)? || send_log.find_receipt(header).is_err() {
                 send_log.settle_transaction(header).await?;
@@ -251,12 +265,31 @@ impl StepContext {
         // After a failure, the check of the next round tries again.
         let refused_cutoff_round = self.find_lost_registration(round).await.ok().flatten();
         client.close_idle_connections();
-        if !headers.is_empty()
-            && let Err(error) = self.bank.prune_state(round).await
-        {
+        if has_own_submission && let Err(error) = self.bank.prune_state(round).await {
             events.push(Event::from_error(round, Step::Prune, &error));
         }
         Ok(StepReport { refused_cutoff_round, ..StepReport::complete(events) })
+    }
+
+    /// Returns whether this bank sent `header`. While no configuration has the configured key, another
+    /// sender may be the bank's earlier key or another bank, so this fails and the round stays unchecked.
+    async fn is_own_submission(
+        &self,
+        header: &Header,
+        known_id: Option<BankId>,
+    ) -> Result<bool, BankError> {
+        let session = &self.bank.session;
+        let key = session.get_key()?.get_public_key();
+        if header.sender == key {
+            return Ok(true);
+        }
+        let find_own_id = || session.find_own_bank_id().or(known_id);
+        if find_own_id().is_none() {
+            session.synchronize().await?;
+        }
+        let round = session.get_next_round();
+        let own_id = find_own_id().ok_or(BankError::UnknownBank { key, round })?;
+        Ok(session.get_send_log().find_sender_id(header).is_none_or(|id| id == own_id))
     }
 
     /// Returns the last round up to `final_round` with a saved registration, if its record lacks that.
@@ -400,19 +433,34 @@ impl StepContext {
         let [own_name, legacy_name] = bank.format_schema_model_names(schema_digest);
         let is_from_other_bank = |name: &str, model: &PrivateModel| {
             let round = bank.session.get_next_round();
-            match name.split('.').next().and_then(|stem| stem.parse::<Commitment>().ok()) {
+            let stem = name.trim_start_matches(UNSENT_PREFIX).split('.').next();
+            match stem.and_then(|stem| stem.parse::<Commitment>().ok()) {
                 Some(named) => bank.compute_commitment(round, model).is_ok_and(|own| own != named),
-                None => name.contains("-bank-") && !name.starts_with(&own_name),
+                None if name.starts_with(&own_name) => false,
+                None if name.starts_with(&legacy_name) => !self.is_own_legacy_model(model),
+                None => name.contains("-bank-"),
             }
         };
-        [own_name.clone(), legacy_name].into_iter().chain(registered).chain(others).find_map(
-            |name| {
-                let file = bank.models.read_file::<ModelFile>(&name).ok()?;
-                let model = file.get_private_model();
-                (model.schema_digest == schema_digest.0 && !is_from_other_bank(&name, model))
-                    .then_some(file)
-            },
-        )
+        let names = [own_name.clone(), legacy_name.clone()];
+        names.into_iter().chain(registered).chain(others).find_map(|name| {
+            let file = bank.models.read_file::<ModelFile>(&name).ok()?;
+            let model = file.get_private_model();
+            (model.schema_digest == schema_digest.0 && !is_from_other_bank(&name, model))
+                .then_some(file)
+        })
+    }
+
+    /// Returns whether `model`, from a `schema-DIGEST.zkm` without a bank id, is this bank's: it has
+    /// sent that model last, or no other bank uses the state directory.
+    fn is_own_legacy_model(&self, model: &PrivateModel) -> bool {
+        let (bank, session) = (&self.bank, &self.bank.session);
+        let was_sent = |commitment| {
+            [TransactionKind::Submission, TransactionKind::Registration].into_iter().any(|kind| {
+                bank.list_last_commitments(kind).is_ok_and(|sent| sent.contains(&commitment))
+            })
+        };
+        bank.compute_commitment(session.get_next_round(), model).is_ok_and(was_sent)
+            || session.get_send_log().has_other_bank().is_ok_and(|is_shared| !is_shared)
     }
 
     /// Stores the model as the last one for its schema.
@@ -431,8 +479,12 @@ impl StepContext {
         {
             let names = self.bank.format_schema_model_names(schema_digest);
             // A holdout may admit the previous model, so only pruning may delete its last copy.
-            if let Some(previous) =
-                names.iter().find_map(|name| self.bank.models.read_file::<ModelFile>(name).ok())
+            let read_model = |name: &str| self.bank.models.read_file::<ModelFile>(name).ok();
+            let read_legacy_model = || {
+                read_model(&names[1])
+                    .filter(|file| self.is_own_legacy_model(file.get_private_model()))
+            };
+            if let Some(previous) = read_model(&names[0]).or_else(read_legacy_model)
                 && previous.get_private_model() != model
             {
                 let round = self.bank.session.get_next_round();

@@ -10,6 +10,7 @@ mod socket;
 mod transport;
 
 use std::error::Error;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -89,6 +90,18 @@ impl Connection {
         max_length: usize,
         header_timeout: Option<Duration>,
     ) -> Result<Vec<u8>, RequestError> {
+        self.send_observed_request(request, max_length, header_timeout, &AtomicBool::new(false))
+            .await
+    }
+
+    /// Like [`Self::send_request`], and sets `has_response` once the response's header has arrived.
+    pub(crate) async fn send_observed_request(
+        &mut self,
+        request: Request<Bytes>,
+        max_length: usize,
+        header_timeout: Option<Duration>,
+        has_response: &AtomicBool,
+    ) -> Result<Vec<u8>, RequestError> {
         let Self { sender, driver, configuration_hash, .. } = self;
         // The request is queued before the driver flushes the end of the TLS handshake.
         let response = sender.send_request(request.map(Full::new));
@@ -100,6 +113,7 @@ impl Connection {
                 None => response.await,
             };
             let (parts, body) = response.map_err(describe_interruption)?.into_parts();
+            has_response.store(true, Ordering::Relaxed);
             let hash = parts.headers.get(CONFIGURATION_HEADER);
             *configuration_hash = hash.and_then(|hash| hash.to_str().ok()?.parse().ok());
             let max_length = if parts.status.is_success() { max_length } else { MAX_ERROR_LENGTH };

@@ -3,6 +3,7 @@
 use std::io;
 use std::net::SocketAddr;
 use std::pin::Pin;
+use std::sync::atomic::{AtomicUsize, Ordering};
 use std::sync::{Arc, Mutex};
 use std::task::{Context, Poll};
 use std::time::Duration;
@@ -142,6 +143,52 @@ async fn repeats_an_idempotent_request_if_the_idle_connection_closes() {
     let endpoint = create_endpoint(server);
     for _ in 0..3 {
         assert_eq!(send_request(&endpoint).await, Ok(()));
+    }
+}
+
+/// A server whose first connection goes to `dropped_server`.
+#[derive(Debug)]
+struct DroppingNetwork {
+    dropped_server: ScriptedServer,
+    server: ScriptedServer,
+    connection_count: Arc<AtomicUsize>,
+}
+
+impl Connector for DroppingNetwork {
+    fn connect<'a>(
+        &'a self,
+        validator: &'a Validator,
+        address: &'a str,
+    ) -> BoxFuture<'a, io::Result<Box<dyn ByteStream>>> {
+        match self.connection_count.fetch_add(1, Ordering::Relaxed) {
+            0 => self.dropped_server.connect(validator, address),
+            _ => self.server.connect(validator, address),
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn repeats_a_read_on_a_second_connection_unless_its_response_has_started() {
+    for (lookup_seconds, response, is_repeated) in [
+        (3_600, "", true),
+        (0, "", true),
+        (0, "HTTP/1.1 200 OK\r\ncontent-length: 9\r\n\r\na", false),
+    ] {
+        let connection_count = Arc::new(AtomicUsize::new(0));
+        let network = Arc::new(DroppingNetwork {
+            dropped_server: ScriptedServer {
+                lookup_duration: Duration::from_secs(lookup_seconds),
+                responses: vec![response],
+                ..ScriptedServer::default()
+            },
+            server: ScriptedServer { responses: vec![EMPTY_RESPONSE], ..ScriptedServer::default() },
+            connection_count: Arc::clone(&connection_count),
+        });
+        let endpoint =
+            Endpoint::with_connector(describe_validator(0, &derive_server_key()), None, network);
+        let result = tokio::time::timeout(Duration::from_secs(4), endpoint.fetch_metrics()).await;
+        assert_eq!(result.ok(), is_repeated.then(|| Ok(String::new())), "{response:?}");
+        assert_eq!(connection_count.load(Ordering::Relaxed), 1 + usize::from(is_repeated));
     }
 }
 

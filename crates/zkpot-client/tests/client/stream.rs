@@ -1,7 +1,7 @@
 //! The lasting connections to four validators, in memory and in virtual time.
 
 use std::io;
-use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
 
@@ -49,6 +49,8 @@ struct Network {
     uplink: Arc<Uplink>,
     /// The next connections, on which no byte arrives.
     dropped_handshake_count: AtomicUsize,
+    /// Whether the next repeated request, on a connection after the first ones, gets no answer.
+    ignores_repetition: Arc<AtomicBool>,
 }
 
 /// The bank's link, which serves its connections in turn, behind a buffer that hides the progress.
@@ -109,8 +111,12 @@ impl Connector for Network {
         }
         let (index, server_end) =
             (connections.len(), Arc::clone(&self.uplink).limit_stream(server_end));
+        let ignores_repetition = Arc::clone(&self.ignores_repetition);
         let record_frame = move |frame: &ClientFrame| {
             let connection = &mut shared.lock().unwrap()[index];
+            if index >= VALIDATOR_COUNT && matches!(frame, ClientFrame::Request(..)) {
+                connection.is_silent |= ignores_repetition.swap(false, Relaxed);
+            }
             connection.frames.push(frame.clone());
             if connection.is_silent { 0 } else { connection.answer_count }
         };
@@ -143,6 +149,7 @@ impl Network {
             descriptor_limit: usize::MAX.into(),
             uplink: Arc::default(),
             dropped_handshake_count: 0.into(),
+            ignores_repetition: Arc::default(),
         });
         let client = client.with_connector(network.clone());
         client.open_connections(1);
@@ -333,6 +340,17 @@ async fn a_request_on_a_dropped_connection_is_repeated_on_a_spare_one() {
         assert_eq!(network.submit_with_options(&client, 1, &COMMAND_OPTIONS).await.as_secs(), 4);
         assert_eq!(network.submit_score(&client, 2).await, Duration::ZERO);
     }
+}
+
+/// A known issue: the other validators get a repetition only once the first one is answered.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the dropped connections are replaced late")]
+async fn a_validator_that_ignores_the_repetition_does_not_delay_the_others() {
+    let (network, client) = Network::connect_client().await;
+    network.lock_connections().iter_mut().for_each(|connection| connection.is_silent = true);
+    network.ignores_repetition.store(true, Relaxed);
+    let duration = network.submit_score(&client, 1).await;
+    assert!(duration.as_secs() < 10, "the dropped connections are replaced late");
 }
 
 #[tokio::test(start_paused = true)]

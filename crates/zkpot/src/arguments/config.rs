@@ -40,9 +40,14 @@ impl ConfigArgument {
             Err(SessionError::Read(error)) => {
                 eprintln!("warning: the known configuration may be outdated: {error}");
             }
-            // The client has learned them, and a command that must write fails at its own file.
+            // A command that must write fails at its own file.
             Err(SessionError::File(error)) => {
                 eprintln!("warning: cannot store the configuration changes: {error}");
+                if !session.get_client().has_synchronized() {
+                    eprintln!(
+                        "warning: the known configuration may be outdated: no quorum answered"
+                    );
+                }
             }
             result => result?,
         }

@@ -208,7 +208,14 @@ struct BlockedService {
 
 impl BlockedService {
     fn spawn(cluster: &Cluster, arguments: &str) -> Self {
-        let (reader, writer) = create_full_socket();
+        Self::spawn_with_socket(cluster, arguments, create_full_socket())
+    }
+
+    fn spawn_with_socket(
+        cluster: &Cluster,
+        arguments: &str,
+        (reader, writer): (UnixStream, UnixStream),
+    ) -> Self {
         let process = Command::new(PROGRAM)
             .arg("--json")
             .args(arguments.split_whitespace())
@@ -234,9 +241,7 @@ fn submits_while_its_standard_output_is_blocked_and_owes_the_results_after_a_kil
     // The first event is an error, and precedes any stored progress.
     cluster.devnet.supervisor.kill_validators(&[0]).unwrap();
     let blocked = BlockedService::spawn(&cluster, &arguments);
-    wait_until("the agent warns", || {
-        fs::read_to_string(cluster.get_path("warnings")).unwrap().contains("output is blocked")
-    });
+    wait_for_blocked_write(&cluster);
     cluster.start_validators();
     let list_saved_rounds = || {
         let directories = list_directory(&cluster.get_path("bank-0/state/submissions")).unwrap();
@@ -248,13 +253,56 @@ fn submits_while_its_standard_output_is_blocked_and_owes_the_results_after_a_kil
         )
     };
     // A restarted agent checks the last two rounds in any case.
-    wait_until("the agent has four receipts", || list_saved_rounds().len() >= 4);
+    wait_until("the agent has receipts of four consecutive rounds", || {
+        Vec::from_iter(list_saved_rounds()).windows(4).any(|rounds| rounds[3] == rounds[0] + 3)
+    });
     drop(blocked);
     let first_round = list_saved_rounds().pop_first().unwrap();
     let agent = cluster.spawn_command(arguments);
     let last_round = cluster.get_open_round();
     wait_for_event(&agent, "result", last_round);
     assert!(list_events(&agent, "result").iter().any(|event| event["round"] == first_round));
+}
+
+/// Returns the first event of `service`, after the bytes that have filled its socket.
+fn read_first_event(service: &BlockedService) -> Value {
+    let mut reader = BufReader::new(&service.reader);
+    reader.skip_until(b'{').unwrap();
+    serde_json::from_str(&format!("{{{}", reader.lines().next().unwrap().unwrap())).unwrap()
+}
+
+fn wait_for_blocked_write(cluster: &Cluster) {
+    wait_until("the agent warns", || {
+        fs::read_to_string(cluster.get_path("warnings")).unwrap().contains("output is blocked")
+    });
+}
+
+#[test]
+fn waits_for_a_full_standard_output_that_is_nonblocking() {
+    let (cluster, socket) = (Cluster::start(), create_full_socket());
+    socket.1.set_nonblocking(true).unwrap();
+    let arguments = format!("agent {} --model model-0", select_bank(0));
+    let agent = BlockedService::spawn_with_socket(&cluster, &arguments, socket);
+    wait_for_blocked_write(&cluster);
+    assert!(read_first_event(&agent)["event"].is_string());
+}
+
+/// A known issue: only the results are derived from the state directory again.
+#[test]
+#[should_panic(expected = "the queued submission event is lost")]
+fn reports_its_queued_events_after_a_restart() {
+    let (cluster, arguments) =
+        (Cluster::start(), format!("agent {} --model model-0", select_bank(0)));
+    let blocked = BlockedService::spawn(&cluster, &arguments);
+    let mut round = 0;
+    wait_until("a record has the agent's submission", || {
+        round = cluster.get_open_round().max(1);
+        !cluster.read_record(round)["entries"].as_array().unwrap().is_empty()
+    });
+    cluster.wait_until_open(round + 2);
+    drop(blocked);
+    let event = wait_for_event(&cluster.spawn_command(arguments), "submission", round);
+    assert_eq!(event["round"], round, "the queued submission event is lost");
 }
 
 #[test]

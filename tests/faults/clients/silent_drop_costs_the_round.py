@@ -1,0 +1,34 @@
+"""A silent drop of the connections during the upload must not cost `submit` its round.
+
+Usage: python3 silent_drop_costs_the_round.py ZKPOT_BINARY [--control]
+
+A CONNECT proxy, which accepts new connections at all times, drops the tunnels as `submit --model` sends its proof.
+Expected: with the default `--retry-seconds`, it is saved. The control closes the connections instead.
+"""
+
+from consortium import ConnectProxy, run_scenario
+
+ROUND_SECONDS, MIN_PROOF_LENGTH = 30, 3000
+
+
+def check_scenario(consortium, is_control):
+    consortium.train_model("model", 1)
+    consortium.launch(ROUND_SECONDS)
+    faulty_tunnels = []
+
+    def observe_bytes(tunnel, is_upload, data):
+        if is_upload and len(data) > MIN_PROOF_LENGTH and not faulty_tunnels:
+            faulty_tunnels.extend(proxy.tunnels)
+        if tunnel in faulty_tunnels:
+            if is_control:
+                raise ConnectionResetError
+            tunnel.is_dropped = True
+
+    proxy = ConnectProxy(consortium.base_port + 38, observe_bytes=observe_bytes)
+    consortium.write_client_config("bank", extra=f'proxy = "{proxy.url}"')
+    _, report = consortium.try_command("submit --config bank.toml --model model.zkm")
+    new_count = len(proxy.tunnels) - len(faulty_tunnels)
+    return report["outcome"] != "saved", f"it is {report['outcome']} after {new_count} new connections"
+
+
+run_scenario(check_scenario, 19900)
