@@ -186,15 +186,14 @@ impl Audit {
             AuditLog::open(path, genesis_hash, &self.source, &self.rounds).map_err(|error| {
                 AuditError::new(*self.rounds.start(), AuditErrorKind::UnreadableLog(error))
             })?;
-        let result = self.replay_with_log(&mut log, accept_round).await;
-        match &result {
-            Ok((AuditSummary { first_round, last_round, record_hash, .. }, _)) => {
-                log.finish_audit(
-                    (first_round <= last_round).then_some((*last_round, *record_hash)),
-                );
+        let mut result = self.replay_with_log(&mut log, accept_round).await;
+        match &mut result {
+            Ok((AuditSummary { first_round, last_round, record_hash, log_error, .. }, _)) => {
+                let passed = (*first_round <= *last_round).then_some((*last_round, *record_hash));
+                *log_error = log.finish_audit(passed).err().map(|error| error.to_string());
             }
             Err(error) if error.is_incomplete() => {}
-            Err(_) => log.finish_audit(None),
+            Err(_) => _ = log.finish_audit(None),
         }
         result
     }
@@ -226,6 +225,7 @@ impl Audit {
                 resumed_round: log.get_resumed_round(),
             },
             unverified_registrations: UnverifiedRegistrations::default(),
+            log_error: None,
         };
         let first_unchecked = log.get_resumed_round().map_or(*rounds.start(), |round| round + 1);
         let mut last_verifier: Option<(BenchmarkDigest, Arc<OnceCell<SharedVerifier>>)> = None;

@@ -1,7 +1,7 @@
 //! An auditor's record of its own work: where passed audits ended, and how far unfinished ones got.
 //!
 //! The hash of a passed audit is evidence against a second history, so it is never replaced. If the
-//! file cannot be written, an audit only repeats work.
+//! file cannot be written, the audit still passes, and its summary has the error.
 
 use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
@@ -159,7 +159,7 @@ impl AuditLog {
     }
 
     /// Ends the audit, so that the next run starts again. `passed` is its last record if it passed.
-    pub fn finish_audit(mut self, passed: Option<(Round, RecordHash)>) {
+    pub fn finish_audit(mut self, passed: Option<(Round, RecordHash)>) -> Result<(), FileError> {
         self.unwritten = None;
         let first_round = self.get_audited_since_round().unwrap_or(self.key.0);
         self.update_file(|file| {
@@ -169,12 +169,13 @@ impl AuditLog {
             if known.0 == hash {
                 known.1 = first_round.min(known.1);
             }
-        });
+        })
     }
 
     fn write_progress(&mut self) {
         let Some(progress) = self.unwritten.take() else { return };
-        self.update_file(|file| {
+        // Lost progress only repeats work.
+        let _ = self.update_file(|file| {
             file.unfinished.insert(self.key.clone(), progress);
         });
         self.write_time = Some(Instant::now());
@@ -192,15 +193,15 @@ impl AuditLog {
     }
 
     /// Reads the file again first, because other audits may use it at the same time.
-    fn update_file(&self, update: impl FnOnce(&mut LogFile)) {
-        if let Some(path) = &self.path
-            && let Ok(_lock) = lock_path(path)
-            && let Ok(mut file) = self.read_file()
-            && file.genesis_hash == self.genesis_hash
-        {
-            update(&mut file);
-            let _ = file.write_file(path, IfExists::Replace);
+    fn update_file(&self, update: impl FnOnce(&mut LogFile)) -> Result<(), FileError> {
+        let Some(path) = &self.path else { return Ok(()) };
+        let _lock = lock_path(path)?;
+        let mut file = self.read_file()?;
+        if file.genesis_hash != self.genesis_hash {
+            return Ok(());
         }
+        update(&mut file);
+        file.write_file(path, IfExists::Replace)
     }
 }
 

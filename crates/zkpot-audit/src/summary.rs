@@ -28,6 +28,9 @@ pub struct AuditSummary {
     /// What an export of release 0.1 cannot prove.
     #[serde(skip_serializing_if = "UnverifiedRegistrations::is_empty")]
     pub unverified_registrations: UnverifiedRegistrations,
+    /// Why `record_hash` was not stored for later audits.
+    #[serde(skip)]
+    pub log_error: Option<String>,
 }
 
 impl AuditSummary {

@@ -4,6 +4,7 @@ use std::ops::RangeInclusive;
 use std::process::ExitCode;
 
 use indicatif::{ProgressBar, ProgressFinish, ProgressStyle};
+use zkpot_audit::AuditSummary;
 use zkpot_bank::{OutcomeName, SendReport};
 use zkpot_client::{Client, QuorumRead};
 use zkpot_ledger::Round;
@@ -47,5 +48,12 @@ pub fn print_outcome(report: &SendReport, output: Output) -> anyhow::Result<Exit
 pub fn warn_if_provisional(client: &Client) {
     if client.is_newest_record_provisional() {
         eprintln!("warning: too few validators answered to confirm the latest record");
+    }
+}
+
+/// Says if later audits cannot compare their source with the last record of `summary`.
+pub fn warn_if_unlogged(summary: &AuditSummary) {
+    if let Some(error) = &summary.log_error {
+        eprintln!("warning: cannot store the audited record's hash for later audits: {error}");
     }
 }

@@ -12,7 +12,7 @@ use zkpot_output::{Output, get_exit_code};
 
 use crate::arguments::{AuditArguments, ConfigArgument};
 use crate::runtime::block_on;
-use crate::terminal::track_rounds;
+use crate::terminal::{track_rounds, warn_if_unlogged};
 
 #[derive(Args)]
 pub struct Arguments {
@@ -30,7 +30,7 @@ impl Arguments {
             let (report_progress, start_time) = (track_rounds(&audit.rounds), Instant::now());
             let result =
                 audit.check_ledger(move |summary, _, _| report_progress(summary.last_round));
-            Ok(match result.await {
+            Ok(match result.await.inspect(warn_if_unlogged) {
                 Ok(summary) => Report::Passed {
                     summary: summary.into(),
                     seconds: start_time.elapsed().as_secs_f64(),

@@ -16,7 +16,7 @@ use zkpot_output::Output;
 use crate::arguments::{AuditArguments, ConfigArgument};
 use crate::configuration_report::ConfigurationReport;
 use crate::runtime::block_on;
-use crate::terminal::track_rounds;
+use crate::terminal::{track_rounds, warn_if_unlogged};
 
 #[derive(Subcommand)]
 pub enum Arguments {
@@ -68,8 +68,9 @@ impl RestoreArguments {
                 used_digests.extend(benchmarks.map(|entry| entry.digest));
                 report_progress(summary.last_round);
             });
-            let (_, state) =
+            let (summary, state) =
                 replay.await.context("the audit did not pass, so nothing was written")?;
+            warn_if_unlogged(&summary);
             Ok((state, source))
         })?;
         let genesis =

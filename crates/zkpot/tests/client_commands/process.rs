@@ -14,7 +14,7 @@ use zkpot_files::{FileFormat, IfExists};
 use zkpot_model::Benchmark;
 use zkpot_train::SyntheticPopulation;
 
-use crate::cluster::{Cluster, PROGRAM, Workspace, select_bank, wait_until};
+use crate::cluster::{AUDITOR, Cluster, PROGRAM, Workspace, select_bank, wait_until};
 
 /// Returns `zkpot` with whitespace-separated `arguments`, which runs after the shell's `setup`.
 fn build_command(workspace: &Workspace, setup: &str, arguments: &str) -> Command {
@@ -132,6 +132,26 @@ fn a_full_disk_under_standard_error_fails_no_command() {
         let output = build_command(&cluster, "true", &arguments).output().unwrap();
         assert!(output.status.success(), "{command}: {output:?}");
     }
+}
+
+#[test]
+fn an_audit_passes_with_a_warning_if_its_log_cannot_be_written() {
+    let cluster = Cluster::start_with(Workspace::with_generated_data(), 1, |_| {});
+    cluster.read_record(1);
+    let run_audit = || {
+        let arguments = format!("audit {AUDITOR}");
+        let output =
+            build_command(&cluster, "true", &arguments).stderr(Stdio::piped()).output().unwrap();
+        assert!(output.status.success(), "{output:?}");
+        String::from_utf8(output.stderr).unwrap()
+    };
+    // Permissions would not stop root.
+    let lock_path = cluster.get_path("auditor/state/audits.lock");
+    fs::create_dir_all(&lock_path).unwrap();
+    let warning = run_audit();
+    assert!(warning.contains("for later audits") && warning.contains("audits.lock"), "{warning}");
+    fs::remove_dir(lock_path).unwrap();
+    assert!(!run_audit().contains("for later audits"));
 }
 
 #[test]

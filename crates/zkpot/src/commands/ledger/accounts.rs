@@ -15,7 +15,7 @@ use zkpot_output::Output;
 
 use super::export::Report;
 use crate::arguments::{AuditArguments, ConfigArgument};
-use crate::terminal::{create_progress_bar, track_rounds};
+use crate::terminal::{create_progress_bar, track_rounds, warn_if_unlogged};
 
 #[derive(Args)]
 pub struct Arguments {
@@ -93,6 +93,7 @@ impl Arguments {
             report_progress(record.header.round);
         });
         let summary = check.await.context("the audit did not pass, so nothing was written")?;
+        warn_if_unlogged(&summary);
         result?;
         self.bank.as_deref().map(|name| find_bank(&last_configuration, name)).transpose()?;
         Ok((rounds, writer.finish_report()?, Some(summary)))
