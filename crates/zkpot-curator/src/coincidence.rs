@@ -14,9 +14,12 @@ const NEIGHBOR_COUNT: usize = 8;
 /// Rows are filtered in blocks of this size, which the compiler vectorizes.
 const BLOCK_LENGTH: usize = 2048;
 
+/// The rows from which the effect of substituting some cells is estimated.
+const MAX_SUBSTITUTION_COUNT: usize = 32;
+
 type CodeRange = RangeInclusive<u16>;
 
-/// The distinct rows of one label of a benchmark, by column.
+/// The distinct rows of one label of a benchmark, in lexicographic order and by column.
 pub(crate) struct DistinctRows {
     row_count: usize,
     columns: Vec<Vec<u16>>,
@@ -56,7 +59,8 @@ impl DistinctRows {
             }));
         let mut chance = row_count * frequencies.iter().product::<f64>();
         for rows in [self, other] {
-            for shared in rows.list_shared_columns(ranges, is_known && std::ptr::eq(rows, self)) {
+            let is_own = std::ptr::eq(rows, self);
+            for (neighbor, shared) in rows.list_neighbors(ranges, is_known && is_own) {
                 if chance >= 1.0 {
                     break;
                 }
@@ -73,12 +77,27 @@ impl DistinctRows {
                         frequency.max(self.estimate_local_frequency(ranges, &shared, &remaining));
                 }
                 let mut expected_count = shared_count * frequency;
-                // The other label's rows count as far as the remaining cells predict this label.
-                // Then a model needs no memory of the row, as for a fixed amount at any merchant.
                 if remaining_count > 0.0 {
-                    let precision = remaining_count / (remaining_count + count_other(&remaining));
-                    expected_count +=
-                        count_other(&shared) * precision * remaining_count / row_count;
+                    // The other label's rows count as far as the remaining cells predict this label.
+                    // Then a model needs no memory of the row, as for a fixed amount at any merchant.
+                    // Cells that are rarer than the shared ones identify an account instead.
+                    let (other_count, remaining_frequency) =
+                        (count_other(&shared), remaining_count / row_count);
+                    if other_count <= remaining_frequency * other.row_count as f64 {
+                        let precision =
+                            remaining_count / (remaining_count + count_other(&remaining));
+                        expected_count += other_count * precision * remaining_frequency;
+                    }
+                    // Dependent columns, such as one-hot ones, leave few rows with the shared cells.
+                    if is_own && remaining.len() <= shared.len() {
+                        let estimate = self.estimate_substitution_chance(
+                            ranges,
+                            neighbor,
+                            &remaining,
+                            remaining_count,
+                        );
+                        expected_count = expected_count.max(estimate);
+                    }
                 }
                 chance = chance.max(expected_count);
             }
@@ -115,6 +134,50 @@ impl DistinctRows {
         count as f64 / (total + 1) as f64
     }
 
+    /// Returns the share of the other rows with the `remaining` cells of `neighbor` that also occur
+    /// with those of `ranges`, which `remaining_count` other rows have.
+    fn estimate_substitution_chance(
+        &self,
+        ranges: &[CodeRange],
+        neighbor: usize,
+        remaining: &[usize],
+        remaining_count: f64,
+    ) -> f64 {
+        let has_cell = |row: usize, index: usize| ranges[index].contains(&self.columns[index][row]);
+        // The stride spreads the sample over the sorted rows.
+        let stride = (remaining_count as usize).div_ceil(MAX_SUBSTITUTION_COUNT);
+        let rows =
+            (0..self.row_count).filter(|row| remaining.iter().all(|index| has_cell(*row, *index)));
+        let rows = rows.filter(|row| !(0..ranges.len()).all(|index| has_cell(*row, index)));
+        let (mut pair_count, mut sample_size) = (0, 0);
+        for row in rows.step_by(stride) {
+            let mut codes = self.list_codes(row);
+            remaining.iter().for_each(|index| codes[*index] = self.columns[*index][neighbor]);
+            pair_count += usize::from(self.contains_codes(&codes));
+            sample_size += 1;
+        }
+        if pair_count == 0 {
+            return 0.0;
+        }
+        let cells = Vec::from_iter(self.list_codes(neighbor).into_iter().map(|code| code..=code));
+        let pair_fraction = pair_count as f64 / f64::from(sample_size);
+        pair_fraction * remaining_count / self.count_rows(&cells, remaining) as f64
+    }
+
+    fn list_codes(&self, row: usize) -> Vec<u16> {
+        self.columns.iter().map(|codes| codes[row]).collect()
+    }
+
+    fn contains_codes(&self, codes: &[u16]) -> bool {
+        let mut rows = 0..self.row_count;
+        self.columns.iter().zip(codes).all(|(column, code)| {
+            let cells = &column[rows.clone()];
+            let start = rows.start + cells.partition_point(|cell| cell < code);
+            rows = start..rows.start + cells.partition_point(|cell| cell <= code);
+            !rows.is_empty()
+        })
+    }
+
     /// Returns the number of cells in `range` without `own_count`, or what the nearest cells suggest.
     fn estimate_cell_count(&self, column_index: usize, range: &CodeRange, own_count: usize) -> f64 {
         let (counts, gap) = (&self.cumulative_counts[column_index], self.min_gaps[column_index]);
@@ -129,11 +192,12 @@ impl DistinctRows {
         let (radius, width) = (radius.unwrap_or(0), (end - start).max(gap));
         let near_count = count_cells(radius) - count_cells(0);
         let smoothed_count = (near_count * width) as f64 / (2 * radius).max(1) as f64;
-        smoothed_count.max(count_cells(0) as f64)
+        // A rare code is not as frequent as a common neighbour, such as the 0 of a one-hot column.
+        smoothed_count.min(min_count as f64).max(count_cells(0) as f64)
     }
 
-    /// Returns the columns in which each of the nearest rows matches, without the nearest if `is_known`.
-    fn list_shared_columns(&self, ranges: &[CodeRange], is_known: bool) -> Vec<Vec<usize>> {
+    /// Returns the nearest rows and the columns in which each matches, without the first if `is_known`.
+    fn list_neighbors(&self, ranges: &[CodeRange], is_known: bool) -> Vec<(usize, Vec<usize>)> {
         let mut nearest = Vec::<(u16, usize)>::new();
         let max_length = NEIGHBOR_COUNT + usize::from(is_known);
         for start in (0..self.row_count).step_by(BLOCK_LENGTH) {
@@ -153,9 +217,9 @@ impl DistinctRows {
             Vec::from_iter(nearest.iter().skip(usize::from(is_known)).map(|(_, row)| {
                 let has_match =
                     |index: &usize| ranges[*index].contains(&self.columns[*index][*row]);
-                Vec::from_iter((0..ranges.len()).filter(has_match))
+                (*row, Vec::from_iter((0..ranges.len()).filter(has_match)))
             }));
-        lists.dedup();
+        lists.dedup_by(|left, right| left.1 == right.1);
         lists
     }
 

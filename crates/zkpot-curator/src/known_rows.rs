@@ -127,7 +127,7 @@ impl<'a> KnownRows<'a> {
                 self.limit_recurrence(own, index, duplicate_chance).max(cross_chance);
             let [sample, distinct_sample] = &mut self.samples[usize::from(is_inverted)][own];
             let sample_size = duplicate_share.total;
-            sample.add_matches(index, |_, _| duplicate_chance, sample_size, origin)?;
+            sample.add_matches(index, |_, _| duplicate_chance, sample_size, false, origin)?;
             let rows = (duplicate_chance > recurrence_chance).then(|| {
                 &*distinct_rows.get_or_insert_with(|| indexes.each_ref().map(DistinctRows::new))
             });
@@ -138,7 +138,15 @@ impl<'a> KnownRows<'a> {
                 combine_chances(chance, recurrence_chance)
             };
             let sample_size = if rows.is_some() { row_count } else { sample_size };
-            distinct_sample.add_matches(index, estimate_chance, sample_size, origin)?;
+            // Recurring payments of the majority label can fill a band.
+            let checks_bands = own == usize::from(self.minority_label);
+            distinct_sample.add_matches(
+                index,
+                estimate_chance,
+                sample_size,
+                checks_bands,
+                origin,
+            )?;
         }
         Ok(())
     }
@@ -176,11 +184,14 @@ impl<'a> Sample<'a> {
     }
 
     /// `estimate_chance` takes a row and whether `index` has it, and rests on `sample_size` rows.
+    /// With `checks_bands`, the rule also applies between consecutive tiers: the reused rows of one
+    /// account raise each other's chance, so the fresh rows of lower tiers would hide them.
     fn add_matches(
         &mut self,
         index: &RowIndex,
         estimate_chance: impl Fn(&[i16], bool) -> f64 + Sync,
         sample_size: usize,
+        checks_bands: bool,
         origin: &str,
     ) -> Result<(), CuratorError> {
         let matches = Vec::from_par_iter(self.rows.par_iter().map(|row| {
@@ -189,7 +200,11 @@ impl<'a> Sample<'a> {
         }));
         for (tier_index, max_chance) in CHANCE_TIERS.into_iter().enumerate() {
             let is_in_tier = |row: &&Match| row.chance <= max_chance;
-            if exceeds_coincidence(matches.iter().filter(is_in_tier), sample_size) {
+            let tier = matches.iter().filter(is_in_tier);
+            let band = tier.clone().filter(|row| {
+                checks_bands && tier_index > 0 && row.chance > CHANCE_TIERS[tier_index - 1]
+            });
+            if exceeds_coincidence(tier, sample_size) || exceeds_coincidence(band, sample_size) {
                 return Err(self.build_error(matches.iter(), origin));
             }
             let pairs = self.totals[tier_index].iter_mut().zip(&matches);

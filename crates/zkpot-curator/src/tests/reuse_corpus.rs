@@ -22,6 +22,12 @@ enum Population {
     Normal { column_count: usize, scale: f64 },
     /// Three one-hot variables with skewed frequencies, and an amount.
     OneHot { amount_count: i32 },
+    /// Only one-hot variables, followed by `flag_count` binary columns.
+    Indicators { category_counts: &'static [i32], is_skewed: bool, flag_count: usize },
+    /// A branch, the region that it determines, and three columns of four values.
+    Branches,
+    /// Four columns of an account and a weekday. Each account has three transactions in one file.
+    Accounts,
     /// Unique rows, except that `fraction` of the negative rows are drawn from 300 payments.
     Recurring { fraction: f64 },
     /// Four values in each column. A fraud is one of some skewed profiles, with a few changed cells.
@@ -76,7 +82,14 @@ impl Population {
             let rows = cards[usize::from(label)].sample(rng, count);
             return rows.map(|row| row[..column_count].iter().map(convert).collect()).collect();
         }
-        (0..count).map(|_| self.generate_row(label, rng)).collect()
+        let mut rows = Vec::from_iter((0..count).map(|_| self.generate_row(label, rng)));
+        if let Self::Accounts = self {
+            for account_rows in rows.chunks_mut(3) {
+                let account = account_rows[0][..4].to_vec();
+                account_rows.iter_mut().for_each(|row| row[..4].copy_from_slice(&account));
+            }
+        }
+        rows
     }
 
     fn generate_row(self, label: bool, rng: &mut StdRng) -> Row {
@@ -100,6 +113,27 @@ impl Population {
                     row.extend((1..=category_count).map(|index| i32::from(index == category)));
                 }
                 row
+            }
+            Self::Indicators { category_counts, is_skewed, flag_count } => {
+                let mut row = Vec::new();
+                for &count in category_counts {
+                    let category = if is_skewed {
+                        draw_skewed(rng, count)
+                    } else {
+                        rng.random_range(1..=count)
+                    };
+                    row.extend((1..=count).map(|index| i32::from(index == category)));
+                }
+                row.extend((0..flag_count).map(|_| rng.random_range(0..2)));
+                row
+            }
+            Self::Branches => {
+                let mut row = Vec::from([40, 4, 4, 4].map(|count| rng.random_range(0..count)));
+                row.push(row[0] / 2);
+                row
+            }
+            Self::Accounts => {
+                [90, 9000, 3000, 500, 7].map(|count| rng.random_range(0..count)).into()
             }
             Self::Recurring { fraction } => {
                 let population = Self::Uniform { column_count: 6, value_count: 4000 };
@@ -164,7 +198,9 @@ impl Case {
             let holdout_count = (row_count as f64 * self.holdout_fraction) as usize;
             let mut rows =
                 self.population.generate_rows(index == 1, row_count + holdout_count, cards, rng);
-            rows.shuffle(rng);
+            if !matches!(self.population, Population::Accounts) {
+                rows.shuffle(rng);
+            }
             let oversampling = if index == 1 { self.oversampling } else { Oversampling::None };
             let (old_rows, new_rows) = rows.split_at(row_count);
             (known[index], fresh[index]) = (oversampling.copy_rows(old_rows, rng), new_rows.into());
@@ -226,6 +262,14 @@ const POPULATIONS: [Population; 14] = [
     Population::Recurring { fraction: 0.05 },
     Population::Recurring { fraction: 0.3 },
 ];
+const DEPENDENT_POPULATIONS: [Population; 6] = [
+    Population::Indicators { category_counts: &[3, 4, 5, 6, 7], is_skewed: false, flag_count: 0 },
+    Population::Indicators { category_counts: &[3, 4, 5, 6, 7], is_skewed: true, flag_count: 0 },
+    Population::Indicators { category_counts: &[30, 40], is_skewed: false, flag_count: 0 },
+    Population::Indicators { category_counts: &[4], is_skewed: false, flag_count: 9 },
+    Population::Branches,
+    Population::Accounts,
+];
 const CARD_POPULATIONS: [Population; 7] = [
     Population::Cards { column_count: 3, scale: 1.0 },
     Population::Cards { column_count: 6, scale: 0.5 },
@@ -272,6 +316,87 @@ fn accepts_fresh_rows_and_refuses_reused_ones_of_each_population() {
             }
         }
     }
+}
+
+impl Case {
+    fn new(
+        population: Population,
+        oversampling: Oversampling,
+        origin: Origin,
+        row_counts: [usize; 2],
+    ) -> Self {
+        let schema_change = SchemaChange::None;
+        Self { population, oversampling, origin, schema_change, row_counts, holdout_fraction: 0.5 }
+    }
+
+    fn is_refused(self) -> bool {
+        self.run_check(&Table::default(), &mut StdRng::seed_from_u64(0)).0.is_some()
+    }
+}
+
+#[test]
+fn accepts_fresh_rows_and_refuses_reused_ones_of_dependent_columns() {
+    for population in DEPENDENT_POPULATIONS {
+        for oversampling in [Oversampling::None, Oversampling::Random(8.0)] {
+            for origin in [Origin::Fresh, Origin::Reused(1.0)] {
+                let case = Case::new(population, oversampling, origin, [8000, 120]);
+                assert_eq!(case.is_refused(), !case.is_fresh(), "{case:?}");
+            }
+        }
+    }
+}
+
+#[test]
+fn refuses_a_part_of_the_accounts_or_rows_of_a_benchmark() {
+    let populations = [
+        Population::Accounts,
+        Population::Uniform { column_count: 8, value_count: 4000 },
+        Population::Normal { column_count: 30, scale: 0.3 },
+    ];
+    for population in populations {
+        for oversampling in [Oversampling::None, Oversampling::Random(5.0)] {
+            for origin in [Origin::Reused(0.3), Origin::Reused(0.6)] {
+                let case = Case::new(population, oversampling, origin, [9000, 600]);
+                assert!(case.is_refused(), "{case:?}");
+            }
+        }
+    }
+}
+
+/// A known issue: 4 matches among 15 frauds are not significant.
+#[test]
+#[should_panic(expected = "the reused frauds are accepted")]
+fn refuses_a_few_reused_frauds_of_a_small_holdout() {
+    let population = Population::Normal { column_count: 4, scale: 2.0 };
+    let case = Case::new(population, Oversampling::Random(8.0), Origin::Reused(0.3), [2000, 30]);
+    assert!(case.is_refused(), "the reused frauds are accepted");
+}
+
+/// A known issue: over a third of fresh frauds match too, which allows nearly two thirds.
+#[test]
+#[should_panic(expected = "the reused frauds are accepted")]
+fn refuses_a_part_of_the_frauds_if_fresh_ones_often_match() {
+    let population = Population::Uniform { column_count: 6, value_count: 4 };
+    let case = Case::new(population, Oversampling::None, Origin::Reused(0.3), [2000, 2000]);
+    assert!(case.is_refused(), "the reused frauds are accepted");
+}
+
+/// A known issue: an oversampled file that was split has the same distribution.
+#[test]
+#[should_panic(expected = "the fresh frauds are refused")]
+fn accepts_fresh_frauds_of_which_half_equal_fixed_profiles() {
+    let mut rng = StdRng::seed_from_u64(0);
+    let population = Population::Uniform { column_count: 8, value_count: 4000 };
+    let mut generate_rows =
+        |count| population.generate_rows(false, count, &Table::default(), &mut rng);
+    let profiles = generate_rows(100);
+    let [benchmark, holdout] = [1, 2].map(|seed| {
+        let (mut frauds, mut rng) = (generate_rows(200), StdRng::seed_from_u64(seed));
+        frauds.extend((0..200).map(|_| profiles.choose(&mut rng).unwrap().clone()));
+        build_benchmark(&[generate_rows(2000), frauds], 8, 1.0)
+    });
+    let result = KnownRows::new(&holdout).add_benchmark(&benchmark);
+    assert!(result.is_ok(), "the fresh frauds are refused");
 }
 
 #[test]
@@ -326,7 +451,7 @@ fn measure_error_rates() {
     let cards = std::env::var("CARD_DATA").map(|path| read_cards(&path)).unwrap_or_default();
     let card_populations = CARD_POPULATIONS.into_iter().filter(|_| !cards[0].is_empty());
     let (mut rng, mut counts) = (StdRng::seed_from_u64(seed), BTreeMap::<_, [usize; 2]>::new());
-    for population in POPULATIONS.into_iter().chain(card_populations) {
+    for population in POPULATIONS.into_iter().chain(card_populations).chain(DEPENDENT_POPULATIONS) {
         let is_cards = matches!(population, Population::Cards { .. });
         let sizes = [[2000, 60], [8000, 240], if is_cards { [40_000, 240] } else { [6000, 2000] }];
         let changes = [SchemaChange::None, SchemaChange::DroppedColumn, SchemaChange::Requantized];
