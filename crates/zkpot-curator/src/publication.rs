@@ -3,8 +3,7 @@
 
 use std::collections::BTreeSet;
 
-use zkpot_api::ErrorCode;
-use zkpot_client::{ReadError, Session};
+use zkpot_client::Session;
 use zkpot_ledger::{Digest, Evaluation, Round, ScheduledBenchmark};
 use zkpot_model::Benchmark;
 
@@ -41,19 +40,14 @@ impl Publisher {
             if *checked_round == round || ![Some(current), next].contains(&Some(schema_digest)) {
                 continue;
             }
-            match client.find_schema_benchmark(schema_digest).await {
-                Ok(_) => {}
-                // Validators of release 0.2 lack the route, and would refuse the upload.
-                Err(ReadError::Absent { cause, .. })
-                    if cause.get_code() == Some(ErrorCode::NotFound) => {}
-                Err(error) => {
-                    let (digest, evaluation) = (benchmark.get_digest().into(), Evaluation::Public);
-                    // The rows may be only for comparison, so a failed read must not publish them.
-                    if !client.is_schema_benchmark_missing(schema_digest, digest).await {
-                        return Err(error.into());
-                    }
+            if let Err(error) = client.find_schema_benchmark(schema_digest).await {
+                let (digest, evaluation) = (benchmark.get_digest().into(), Evaluation::Public);
+                // The rows may be only for comparison, so a failed read must not publish them.
+                if client.is_schema_benchmark_missing(schema_digest, digest).await {
                     let entry = ScheduledBenchmark { first_round: round, digest, evaluation };
                     client.upload_benchmark(session.get_key()?, benchmark, entry).await?;
+                } else if !client.is_schema_route_unsupported(schema_digest).await {
+                    return Err(error.into());
                 }
             }
             *checked_round = round;

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use tempfile::TempDir;
 use zkpot_client::governance::{
-    GovernanceError, check_unused_holdouts, create_change, create_genesis,
+    GovernanceError, check_unused_holdouts, create_change, create_genesis, review_change,
 };
 use zkpot_files::{FileFormat, IfExists};
 use zkpot_ledger::testing::derive_key;
@@ -234,4 +234,23 @@ async fn a_client_stops_waiting_for_a_round_whose_rules_it_lacks() {
     cluster.lock_ledger().append_round(&[change]);
     let message = cluster.create_client().wait_for_round(3).await.unwrap_err().to_string();
     assert!(message.contains("install a newer release"), "{message}");
+}
+
+#[tokio::test]
+async fn a_removal_counts_only_running_validators_whose_metric_shows_a_complete_backfill() {
+    let cluster = MockCluster::start(11).await;
+    (0..10).for_each(|_| cluster.lock_ledger().append_round(&[]));
+    let removed = cluster.genesis.validators[..3].iter();
+    let edits =
+        Vec::from_iter(removed.map(|entry| Edit::RemoveValidator { name: entry.name.clone() }));
+    let change = Change { parent_hash: cluster.genesis.get_hash(), edits: edits.into() };
+    let review_removal = async |backfilled_rounds: &[u64]| {
+        cluster.lock_ledger().backfilled_rounds = backfilled_rounds.to_vec();
+        review_change(&cluster.create_client(), &change, &[]).await
+    };
+    review_removal(&[10, 10, 10, 10, 8, 7, 7]).await.unwrap();
+    let error = review_removal(&[10, 10, 10, 10, 7, 7, 7]).await.unwrap_err();
+    assert!(matches!(error, GovernanceError::TooFewHistoryHolders { actual: 1, .. }), "{error}");
+    let error = review_removal(&[10; 4]).await.unwrap_err();
+    assert!(matches!(error, GovernanceError::NoCurrentQuorum { actual: 4, .. }), "{error}");
 }

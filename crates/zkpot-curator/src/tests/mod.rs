@@ -1,7 +1,11 @@
-//! Tests of the intake, which need no validator.
+//! Tests that need no real validator.
 
 mod comparison;
 mod intake;
+#[allow(dead_code, reason = "the client's tests use the other behaviours")]
+#[path = "../../../zkpot-client/tests/client/mock.rs"]
+mod mock;
+mod publication;
 mod reuse_corpus;
 mod scheduled;
 
