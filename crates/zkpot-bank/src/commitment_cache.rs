@@ -40,10 +40,19 @@ impl CommitmentCache {
 }
 
 #[cfg(test)]
+#[allow(dead_code, reason = "the client's tests use the other behaviours")]
+#[path = "../../zkpot-client/tests/client/mock.rs"]
+mod mock;
+
+#[cfg(test)]
 mod tests {
+    use zkpot_ledger::testing::derive_key;
+    use zkpot_ledger::{Participant, Signer};
     use zkpot_train::SyntheticPopulation;
 
+    use super::mock::MockCluster;
     use super::*;
+    use crate::{Bank, SendOptions};
 
     #[test]
     fn a_known_model_is_not_committed_again() {
@@ -54,5 +63,24 @@ mod tests {
         cache.lock_entries()[0].2 = marker;
         assert_eq!(cache.get_or_compute(1, model), Commitment(compute_commitment(model, 1)));
         assert_eq!(cache.get_or_compute(0, model), marker);
+    }
+
+    #[tokio::test]
+    async fn a_submission_fills_the_cache_before_any_validator_answers() {
+        // With a curator, a submission must read a record before it needs the commitment.
+        let cluster = MockCluster::start_with(5, |consortium| {
+            let public_key = derive_key(1, "curator", 0).get_public_key();
+            consortium.settings.curators.push(Participant { name: "curator".into(), public_key });
+        })
+        .await;
+        let directory = tempfile::tempdir().unwrap();
+        cluster.open_session(&directory);
+        let bank = Bank::open(&directory.path().join("bank.toml")).unwrap();
+        let file = SyntheticPopulation::new(3, 2).unwrap().train_bank_model(0, &[], 0).unwrap();
+        let (model, options) = (file.get_private_model(), SendOptions::default());
+        // The validators share this thread, so they cannot answer during the first poll.
+        let mut submission = Box::pin(bank.submit_model(model, &options));
+        assert!(futures::poll!(&mut submission).is_pending());
+        assert!(bank.commitments.find_model(Commitment(compute_commitment(model, 0))).is_some());
     }
 }

@@ -1,6 +1,7 @@
 //! Old proofs and holdouts as shards: pruning, reads, repair and changes of the committee.
 
 mod benchmarks;
+mod census;
 mod damage;
 mod forks;
 mod liars;

@@ -143,6 +143,31 @@ fn the_unscheduled_benchmark_of_the_next_schema_is_fetched_from_peers_and_repair
 }
 
 #[test]
+fn the_unscheduled_benchmark_of_the_next_schema_survives_a_rebuild_of_every_validator() {
+    let mut cluster = TestCluster::new(4, ApiAccess::Plaintext);
+    let (digest, schema_digest) = add_benchmark(&mut cluster, 5);
+    let change = ScheduledSchema { first_round: 1000, schema_digest };
+    cluster.consortium.settings.schema_changes.push(change);
+    cluster.start_nodes(0..4);
+    cluster.finalize_round(1);
+    for index in 0..4 {
+        cluster.stop_node(index);
+        fs::remove_dir_all(&cluster.configs[index].data_directory).unwrap();
+        cluster.configs[index].benchmarks.clear();
+        cluster.start_nodes([index]);
+        let endpoint = cluster.connect_to(index);
+        let find_benchmark =
+            || cluster.runtime.block_on(endpoint.find_schema_benchmark(schema_digest));
+        wait_until(|| find_benchmark() == Ok(digest));
+        cluster.finalize_round(index as u64 + 2);
+    }
+    for index in 0..4 {
+        let benchmark = cluster.runtime.block_on(cluster.connect_to(index).fetch_benchmark(digest));
+        assert_eq!(benchmark.unwrap().get_digest(), digest.0);
+    }
+}
+
+#[test]
 fn every_scheduled_public_benchmark_is_fetched_and_repaired_and_its_damage_is_counted() {
     let mut cluster = TestCluster::new(2, ApiAccess::Plaintext);
     let (digest, _) = add_benchmark(&mut cluster, 4);
