@@ -21,13 +21,18 @@ pub enum CuratorError {
     #[error("the state directory has curator.redb, but lacks history/; restore it from a backup")]
     MissingHistory,
     #[error(
+        "curator.redb is damaged, as a copy of a running curator's can be; its holdouts must be read \
+         again from the files in sources/"
+    )]
+    DamagedDatabase,
+    #[error(
         "history/ is damaged or inconsistent, so the ledger's benchmarks are downloaded again. Add \
          any former --schema-from benchmark that the ledger lacks"
     )]
     DamagedHistory,
     #[error(
-        "no holdout is announced, because the state directory lacks the benchmarks of the previous \
-         chain from round {first_round} to {last_round}; pass its exports with --previous-export. If \
+        "cannot compare new holdouts with the benchmarks of the previous chain \
+         from round {first_round} to {last_round}; pass its exports with --previous-export. If \
          they are lost, --compare-from-round 2 skips them"
     )]
     MissingPreviousRounds { first_round: Round, last_round: Round },
