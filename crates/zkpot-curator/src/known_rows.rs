@@ -159,10 +159,10 @@ impl<'a> KnownRows<'a> {
         let mut chance = duplicate_chance.min(max_chance);
         // If most rows of the benchmark repeat, it may be oversampled, and only the holdout shows it.
         if repeated.get_fraction() > 0.5 {
-            let size_ratio = repeated.total as f64 / duplicates.total.max(1) as f64;
+            let size_ratio = (repeated.total as f64 / duplicates.total.max(1) as f64).max(1.0);
             // Half a row is the usual estimate for an event that a sample lacks.
-            let min_chance = 0.5 / repeated.total as f64;
-            chance = chance.min(min_chance + duplicates.get_fraction() * size_ratio.max(1.0));
+            let min_fraction = 0.5 / repeated.total.min(duplicates.total).max(1) as f64;
+            chance = chance.min((min_fraction + duplicates.get_fraction()) * size_ratio);
         }
         chance
     }

@@ -308,3 +308,14 @@ fn a_few_hundred_frauds_give_only_a_rough_share_of_duplicates() {
     let holdout = build_labelled_benchmark(&new_frauds, &new_negatives);
     assert_eq!(find_refusal(&holdout, &[build_labelled_benchmark(&frauds, &negatives)]), None);
 }
+
+#[test]
+fn a_small_holdout_without_duplicates_does_not_rule_out_recurring_frauds() {
+    let [frauds, mut new_frauds] =
+        [(0, 240), (1, 60)].map(|(seed, count)| generate_rows(seed, count, 8000));
+    let [negatives, new_negatives] = [2, 3].map(|seed| generate_rows(seed, 4000, 8000));
+    new_frauds[..6].copy_from_slice(&frauds[..6]);
+    let benchmark = build_labelled_benchmark(&frauds.repeat(3)[1..], &negatives);
+    let holdout = build_labelled_benchmark(&new_frauds, &new_negatives);
+    assert_eq!(find_refusal(&holdout, &[benchmark]), None);
+}
