@@ -15,6 +15,7 @@ stored, but `benchmark fetch --next-schema` did not find it.
 
 **Unscheduled benchmarks.** The ledger names only the schema of a benchmark that a curator publishes without a schedule, so a rebuilt validator had no digest to ask for, and still lost it.
 It now asks its peers for the benchmark of the current and the next schema, and fetches the one that more than f current validators name. The request is that for chunk 0 of the schema's digest, which older
-releases ignore, so the wire version is unchanged. With a poll alone, the script failed once in three runs, because a rebuild began before the next poll. A validator therefore also announces each new entry.
+releases ignore, so the wire version is unchanged. With a poll alone, a rolling rebuild on real processes still lost it in one of three runs, because a rebuild began before the next poll. A validator therefore also announces each new entry.
 
-`the_unscheduled_benchmark_of_the_next_schema_is_fetched_from_peers_and_repaired` fails without the fix. It costs one request to each peer every 5 s while a schema has no benchmark.
+`the_unscheduled_benchmark_of_the_next_schema_is_fetched_from_peers_and_repaired` and `the_unscheduled_benchmark_of_the_next_schema_survives_a_rebuild_of_every_validator` fail without the fix.
+The second waits for the benchmark on each rebuilt validator, so it does not cover the announcement. The fix costs one request to each peer every 5 s while a schema has no benchmark.

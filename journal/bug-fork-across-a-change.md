@@ -32,7 +32,7 @@ After a real fork has been resolved, anyone who holds a header of the abandoned 
 **Test.** `a_fork_is_detected_on_both_sides_if_it_drops_the_new_key_of_the_survivor`.
 
 Since a backup without `origin` counts as a copy, the first finder's script no longer forks. With `validator confirm` added to it, it passed 5 of 5 runs.
-`fails_and_the_survivor_alerts_after_a_fork_that_drops_a_new_bank` covers that case with processes.
+`fails_and_the_survivor_alerts_after_a_fork_that_drops_a_new_bank` covers that case with processes. It times out if both the search and the comparison below are disabled, and passes with the comparison alone.
 
 ## If the entries of both sides were replaced
 

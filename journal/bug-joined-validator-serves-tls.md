@@ -8,4 +8,4 @@
 
 **Fix.** If `api_access` is not set and the API listens on loopback, each connection and request follows the validator's current entry. No other validator can become plaintext that way. It has no other cost.
 
-**Test.** `a_validator_that_joins_with_an_http_url_serves_plaintext_without_a_restart`.
+**Test.** `a_validator_that_joins_with_an_http_url_serves_plaintext_without_a_restart` times out without the fix.

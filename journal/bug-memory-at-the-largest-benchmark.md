@@ -8,7 +8,7 @@
 
 **Fix.** If the three files exceed 1.5 GiB, the upload evicts the later round's entry, as backfill does. The peak was then 3,692 MiB. Each figure is one run's resident size, without a memory limit.
 
-**Tests.** `only_an_upload_beside_two_of_the_largest_files_evicts_an_open_round`, and the long test `stays_under_4_gib_if_fractions_fill_those_files_to_640_mib`.
+**Tests.** `only_an_upload_beside_two_of_the_largest_files_evicts_an_open_round` fails without the fix. The long test `stays_under_4_gib_if_fractions_fill_those_files_to_640_mib` was not rerun with the fix disabled.
 
 **Cost.** With files of over 512 MiB, the evicted round's first proof may wait for its tables. Validating an upload as a stream would avoid that, and was not built.
 

@@ -36,4 +36,48 @@ With 30 columns and a million distinct rows, one core still needs 24 s if only f
 
 **What remains.** Fresh frauds are refused if about half of them equal one of many unrelated profiles exactly. The earlier check accepted four of five such files, with 20 to 200 profiles and at most 5% changed cells. This one still refuses most files of three of those four kinds.
 Without changed cells they have the distribution of a file that was unevenly oversampled before its split, so no rule can separate them, and a refusal is the safer error.
-`accepts_new_frauds_that_recur_exactly_and_resemble_no_other` is the expected failure.
+`accepts_new_frauds_that_recur_exactly_and_resemble_no_other` and `accepts_fresh_frauds_of_which_half_equal_fixed_profiles` are the expected failures.
+
+## Dependent columns
+
+**Found by** an independent, model-run test of this fix, and by a larger corpus.
+
+| Symptom | Cause | Fix |
+| --- | --- | --- |
+| Fresh one-hot rows were refused. | Such columns change only in pairs, so few rows had a neighbour's shared cells. | The chance is at least the share of rows for which the same substitution of cells gives a known row. |
+| Reused frauds were accepted if each account had three. | The account's columns counted as a pattern that predicts the label. | They count only if they are at least as frequent as the shared cells. |
+| A part of those accounts was still accepted. | Their rows raise each other's chance, and fresh rows diluted their tier. | For the minority label, the rule also applies between consecutive tiers. |
+| Reused frauds with rare one-hot categories were accepted. | A rare 1 borrowed the frequency of the 0. | A smoothed count is at most 8. |
+| Fresh card frauds were refused after an oversampled benchmark. | The half row for an unseen duplicate was a share of the benchmark, although the holdout is the sample. | It is a share of the smaller file. |
+
+`accepts_fresh_rows_and_refuses_reused_ones_of_dependent_columns`, `refuses_a_part_of_the_accounts_or_rows_of_a_benchmark` and `a_small_holdout_without_duplicates_does_not_rule_out_recurring_frauds` fail without these fixes.
+The substitution reads the benchmark up to twice more for each neighbour, which was not timed.
+
+The corpus now has 27 populations. Seeds 300 to 304 each generated a fifth of them. A fresh refusal among those led to the last fix, so they are not independent of it.
+
+| 810 pairs | Pairs | Wrong with one chance for each label | Wrong now |
+| --- | --- | --- | --- |
+| fresh rows, refused | 270 | 0 | 0 |
+| a gain from 50%, accepted | 197 | 86 | 2 |
+| a gain from 20%, accepted | 157 | 105 | 62 |
+| a gain from 5%, accepted | 149 | 124 | 113 |
+
+Of 972 further fresh holdouts of rounded card columns, 5 were refused, and the rule with one chance accepted those. All had six columns in steps of 2, and about 30% of their distinct frauds matched.
+
+## Why the remaining misses stay
+
+Of the 62 misses with a gain from 20%, 57 have an oversampled benchmark, whose duplicates do not show the chance. 46 have at most 60 frauds, and in 12 others over a tenth of fresh frauds match too.
+Fresh card frauds give such counts as well: up to 9 of 60 equalled an earlier one. Oversampling cannot be a reason for refusal, because fresh holdouts follow such benchmarks too.
+
+Lower thresholds were evaluated on seeds 100 to 104, with the first two fixes of the table:
+
+| Rule | Fresh refused, of 270 | A gain from 20% accepted, of 152 |
+| --- | --- | --- |
+| a G statistic of 25 and twice the chance, as released | 0 | 55 |
+| a G statistic of 16 | 2 | 44 |
+| a G statistic of 9 | 5 | 36 |
+| the chance only once | 0 | 51 |
+
+The last gains little, and leaves no margin for an estimate that is too low, as that of one-hot rows was.
+`refuses_a_few_reused_frauds_of_a_small_holdout` and `refuses_a_part_of_the_frauds_if_fresh_ones_often_match` are the expected failures.
+An account that has most values of its one varying column was not tested again. Its reused rows look like new transactions of a known account.

@@ -8,4 +8,4 @@
 
 **Fix.** Both causes come first. The hung write is logged whenever it begins, and the stop at each start. It has no cost.
 
-**Test.** The test of a disputed proof in the node's `tests/faults.rs` now restarts the validator. Only that test's script covers the hung write.
+**Tests.** `does_not_report_a_round_whose_rewarded_proof_fails_on_dalek` now restarts the validator, and `a_validator_reports_a_hung_file_system_and_resumes_after_it` covers the hung write. Each fails without its part of the fix.

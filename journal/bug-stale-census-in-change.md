@@ -9,6 +9,8 @@
 **Fix.** A holder counts only if it is running now and [not partitioned](bug-partitioned-holder-in-change.md), and its own status overrules its peers' censuses in both directions. One that the client cannot reach counts as running if
 more than f validators reach it. A validator also takes a census as soon as its connected peers or the number of its shard files change.
 
-**Tests.** `a_holders_own_status_overrules_the_censuses_of_its_peers`, and the history test without its wait.
+**Tests.** `a_holders_own_status_overrules_the_censuses_of_its_peers` fails without that rule. The unit tests passed if stopped validators counted, and the history test passed without the early census.
+`a_removal_counts_only_running_validators_whose_metric_shows_a_complete_backfill` and `a_lost_peer_resets_the_census_interval` fail in those cases.
+The census after a change of the shard files has no test: one that added a file passed without the fix.
 
 **Cost.** The archive job lists `packs/` four times a second, and a peer that keeps reconnecting causes as many censuses.

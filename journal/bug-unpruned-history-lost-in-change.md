@@ -22,3 +22,4 @@ Members now [introduce](bug-later-validator-is-refused.md) themselves to the ret
 A retired validator thus learns the later configurations while it is needed. It must run this release. `a_retired_validator_serves_its_shards_to_a_member_that_joined_after_it_had_left` fails without the fix.
 
 **Release 0.3 counted as complete.** Its status has no `missing_round_count`, so the commands now read its metric `zkpot_backfilled_round`.
+`a_validator_of_release_0_3_is_no_holder_during_its_backfill` fails if the lag is ignored, but passed if the metric was never requested. `a_removal_counts_only_running_validators_whose_metric_shows_a_complete_backfill` fails in both cases.
