@@ -14,11 +14,18 @@ A restored or confirmed validator also acks no such transaction before it holds 
 
 A denial is an empty reply to the backfill's request, so no message is new. A reply does not name its request. A peer has therefore denied an id only once its empty replies outnumber its requests without that id.
 
+**Regressions.** An independent, model-run test of that rule lost receipts in two ways, both after the loss of a quorum's disks.
+
+| Case | Fix | Test |
+| --- | --- | --- |
+| The emptied validators were a quorum of deniers, and omitted 32 of 128 proofs that a survivor was still sending over a slow link. | Every member that the validator has heard must deny. It waits for a reachable one, and lists the id if that one becomes unreachable. | `emptied_validators_wait_for_a_slow_survivor_that_holds_the_transaction` |
+| After one more restart they were no longer restored, acked a lost transaction, and then omitted it. | An id that was acked since the last interruption is listed. | `a_receipt_from_after_the_last_interruption_is_recorded` |
+
 **Rejected.** An ack only with the transaction, in every round: a validator that was late would delay receipts without any fault. Omitting an id after a timeout: a slow network would lose receipts.
 
 **Tests.** `scenarios/lost_proofs.rs`, and `a_late_reply_to_another_request_denies_nothing`.
 
 **Cost.** After a restart of all validators, a manifest waits for the proofs that its validator lacks, which it then requests at once. A lost proof delays the record by one `retry_interval` for each peer, or a few times that.
 
-**What remains.** A survivor that had sealed the round before the loss, or a validator of an earlier release, still lists the id. No rule can take back a signed manifest, and the proof may be gone with a final record too.
+**What remains.** A survivor that had sealed the round before the loss, or a validator of an earlier release, still lists the id. So does one that acked it after a plain restart, or whose peer stops before it denies. No rule can take back a signed manifest, and the proof may be gone with a final record too.
 `a_manifest_that_precedes_the_loss_lists_no_lost_transaction` is the expected failure.

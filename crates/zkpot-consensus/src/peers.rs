@@ -62,6 +62,11 @@ impl Peer {
         self.last_heard_at.is_some() && self.heartbeat.is_some_and(|(last, _)| last.is_receiving)
     }
 
+    /// Returns whether it has sent a heartbeat since this validator started.
+    pub fn has_heartbeat(&self) -> bool {
+        self.heartbeat.is_some()
+    }
+
     pub fn get_final_round(&self) -> Round {
         self.heartbeat.map_or(0, |(last, _)| last.final_round)
     }

@@ -87,6 +87,7 @@ impl RequestRouter {
             (Request::Admission(admission), Some(rounds)) => match rounds.get_mut(round) {
                 Some(round) => match round.ack_admission(requester, admission, context) {
                     Ok(response) => {
+                        round.record_ack(header.transaction_id);
                         return context
                             .effects
                             .respond_when_durable(requester.request_id, response);

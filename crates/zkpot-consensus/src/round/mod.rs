@@ -151,6 +151,13 @@ impl OpenRound {
         Ok(admitter.ack_admission(requester, admission?, &mut round))
     }
 
+    /// Keeps the acked transaction `id` in the manifest, even if it is lost (rule S6).
+    pub fn record_ack(&mut self, id: TransactionId) {
+        if self.sealer.is_interrupted && self.store.is_admitted(&id) {
+            self.sealer.acked_ids.insert(id);
+        }
+    }
+
     pub fn handle_intent(&mut self, intent: &SignedIntent, context: &Context) {
         self.admitter.handle_intent(intent, context.clock.get_time());
     }

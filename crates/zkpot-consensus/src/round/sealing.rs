@@ -75,6 +75,8 @@ pub(super) struct Sealer {
     state: State,
     /// Whether a quorum may have lost its disks since the round opened (rule S6).
     pub is_interrupted: bool,
+    /// The ids that it has acked since that interruption. It omits none, because they may have receipts.
+    pub acked_ids: BTreeSet<TransactionId>,
     draft: Option<ManifestDraft>,
     /// The validators whose `Closed` came over their own link, and so after their announcement.
     closed_validators: BTreeSet<PublicKey>,
@@ -310,12 +312,21 @@ impl Sealer {
         let round = scope.get_round();
         while let Some(id) = draft.awaited_ids.last() {
             let is_available = store.has_transaction(id, context)
+                || self.acked_ids.contains(id)
                 || self.list_complete_manifests(store).any(|(_, ids)| ids.contains(id));
             if !is_available {
                 let is_lacking = |key: &PublicKey| {
                     *key == context.own_key || backfill.has_denied(key, round, id)
                 };
-                if !scope.is_quorum(is_lacking) {
+                // A survivor on a slow link may be the only one that holds it.
+                let possible_holders = Vec::from_iter(
+                    (scope.validators.iter().filter(|key| !is_lacking(key))).filter_map(|key| {
+                        context.peers.get(key).filter(|peer| peer.has_heartbeat())
+                    }),
+                );
+                if !scope.is_quorum(is_lacking)
+                    || possible_holders.iter().any(|peer| peer.is_reachable())
+                {
                     if !std::mem::replace(&mut draft.is_fetching, true) {
                         store.request_missing_data(backfill, scope, context);
                         backfill.expedite_round(round);
@@ -323,8 +334,10 @@ impl Sealer {
                     self.draft = Some(draft);
                     return false;
                 }
-                tracing::warn!(round, %id, "a quorum lacks an admitted transaction; omitting it");
-                draft.ids.remove(id);
+                if possible_holders.is_empty() {
+                    tracing::warn!(round, %id, "a quorum lacks an admitted transaction; omitting it");
+                    draft.ids.remove(id);
+                }
             }
             draft.awaited_ids.pop();
         }

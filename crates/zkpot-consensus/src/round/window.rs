@@ -114,6 +114,7 @@ impl OpenRounds {
         let has_quorum = self.get_next().scope.is_quorum(|key| !context.peers.is_suspected(key));
         if context.is_recovering || !has_quorum {
             self.interrupted_at_ms = self.interrupted_at_ms.max(Some(context.clock.get_wall_ms()));
+            self.iter_mut().for_each(|round| round.sealer.acked_ids.clear());
         }
         for round in &mut self.rounds {
             round.sealer.is_interrupted =

@@ -95,3 +95,35 @@ fn a_manifest_that_precedes_the_loss_lists_no_lost_transaction() {
     let record = zkpot_consensus::History::read_record(&cluster.nodes[0].disk, 1).unwrap();
     assert!(record.record.entries.is_empty(), "a lost transaction is recorded");
 }
+
+#[test]
+fn emptied_validators_wait_for_a_slow_survivor_that_holds_the_transaction() {
+    let mut cluster = Cluster::start(4);
+    let id = cluster.save(&cluster.sign_submission(0, 1));
+    cluster.run_for(seconds(1));
+    cluster.drop_messages(|from, _, message| {
+        use zkpot_consensus::RoundMessage::{Manifest, Proposal};
+        from == 0
+            && matches!(
+                message,
+                Message::Transactions(..) | Message::Round(_, Manifest(_) | Proposal(..))
+            )
+    });
+    replace_voters_disks(&mut cluster);
+    cluster.run_to(ROUND_DURATION + seconds(30));
+    cluster.heal();
+    assert_eq!(cluster.wait_for_report(1, ROUND_DURATION), [id]);
+}
+
+#[test]
+fn a_receipt_from_after_the_last_interruption_is_recorded() {
+    let (mut cluster, bank, admission) = start_with_admission();
+    replace_voters_disks(&mut cluster);
+    cluster.run_for(seconds(2));
+    start_validators(&mut cluster, 0..4, Original);
+    cluster.run_for(seconds(2));
+    assert_eq!(count_acks(&mut cluster, &admission, 0..4), 4);
+    cluster.run_until(2 * ROUND_DURATION, |cluster| cluster.get_status(0).final_round >= 1);
+    let record = zkpot_consensus::History::read_record(&cluster.nodes[0].disk, 1).unwrap();
+    assert!(record.record.find_entry_index(bank.id).is_some());
+}
