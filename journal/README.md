@@ -137,6 +137,7 @@ its writing, so [the manual](../README.md#manual) is the authority on today's be
 
 - [Removed keys kept reading the ledger](bug-access-after-removal.md)
 - [A change of all peer addresses stranded validators](bug-address-change-strands-validators.md)
+- [A record listed a proof that no validator held](bug-admission-without-proof.md)
 - [The agent missed a change that became final late](bug-agent-misses-late-change.md)
 - [The agent misjudged rounds outside its bank's membership](bug-agent-outside-membership.md)
 - [The agent missed a benchmark although it had the model](bug-agent-trusts-local-registration.md)
@@ -144,6 +145,7 @@ its writing, so [the manual](../README.md#manual) is the authority on today's be
 - [Audits ignored and erased the hashes of earlier audits](bug-audit-log-evidence.md)
 - [A pruned validator that lost its log never finished its backfill](bug-backfill-after-lost-log.md)
 - [A bank could be the curator of a scheduled holdout](bug-bank-curates-scheduled-holdout.md)
+- [Two banks in one state directory took each other's files](bug-banks-share-state-directory.md)
 - [A rolling rebuild lost released benchmarks, and their index by schema](bug-benchmarks-lost-in-rebuild.md)
 - [A blocked standard error stopped a validator](bug-blocked-standard-error.md)
 - [`bootstrap_peers` overrode later changes](bug-bootstrap-peers-override-changes.md)
@@ -154,6 +156,8 @@ its writing, so [the manual](../README.md#manual) is the authority on today's be
 - [A checkpoint erased the verified changes](bug-checkpoint-erases-changes.md)
 - [CI passed checks that did not run](bug-ci-passes-without-tests.md)
 - [An outage published a benchmark that was only for comparison](bug-comparison-benchmark-published.md)
+- [A curator reported errors while validators of release 0.2 ran beside newer ones](bug-curator-errors-beside-release-0.2.md)
+- [The curator ignored Parquet directories and symbolic links](bug-curator-ignores-inputs.md)
 - [The curator left rounds without a new holdout](bug-curator-skips-rounds.md)
 - [Damage to the oldest record stopped the backfill for good](bug-damage-during-record-backfill.md)
 - [`ZkpotDamageFound` missed some damage](bug-damage-without-alert.md)
@@ -179,24 +183,35 @@ its writing, so [the manual](../README.md#manual) is the authority on today's be
 - [A submission's time showed the size of its forest](bug-forest-size-in-submission-time.md)
 - [Bytes of a proof were replayed as log frames](bug-forged-log-frames.md)
 - [A fork that dropped a configuration change was not detected](bug-fork-across-a-change.md)
+- [The remedy for a fork destroyed the pruned proofs](bug-fork-remedy-destroys-pruned-proofs.md)
 - [The remedy for a fork stranded rounds that the survivor had not backfilled](bug-fork-remedy-during-backfill.md)
+- [The remedy for a fork left running clients failing](bug-fork-remedy-omits-restart.md)
 - [A model's columns were guessed or rebound](bug-guessed-column-order.md)
+- [A file error hid the warning about an outdated configuration](bug-hidden-outdated-warning.md)
 - [A hung file system hung the health checks](bug-hung-file-system.md)
+- [An inconsistent history let released rows score again](bug-inconsistent-curator-history.md)
 - [Some damage to the index aborted the validator](bug-index-damage-aborts.md)
+- [A damaged index hid records](bug-index-hides-values.md)
 - [`--positive-label 0` inverted the validation labels](bug-inverted-validation-labels.md)
 - [A validator that joined with an HTTP `api_url` served TLS](bug-joined-validator-serves-tls.md)
+- [New validators waited for proofs that had been pruned](bug-joiners-wait-for-pruned-proofs.md)
+- [On-time submissions went missing on loaded machines](bug-late-answers-under-load.md)
 - [A validator answered `late` before its own deadline](bug-late-before-own-deadline.md)
+- [Restarted validators reported a round 40 s late (no bug)](bug-late-report-after-restart.md)
 - [A late submission was paid after a suspension](bug-late-submission-after-suspension.md)
 - [Empty validators refused a survivor that had joined after the genesis](bug-later-validator-is-refused.md)
 - [A liar's slow pieces delayed a repair without bound](bug-liar-doubles-allowance.md)
 - [A bank over its limit was told `no_quorum`](bug-limit-reported-as-no-quorum.md)
 - [A validator with its own `heartbeat_interval` kept losing its quorum](bug-local-heartbeat-interval.md)
 - [XGBoost's number for a missing value was lost](bug-lost-missing-value.md)
+- [A lost period blocked the pruning of all later ones](bug-lost-period-blocks-pruning.md)
+- [An agent trusted a registration that a restore had lost](bug-lost-registration.md)
 - [A validator exceeded 4 GiB on the largest benchmarks](bug-memory-at-the-largest-benchmark.md)
 - [Idle connections to the metrics address stopped the agent](bug-metrics-connections.md)
 - [A threshold applied to twice an ONNX model's raw score](bug-mirrored-raw-score.md)
 - [Tables were silently misread](bug-misread-tables.md)
 - [The agent reported the wrong missed rounds, and no last result](bug-missed-round-events.md)
+- [Mistyped peer ports in a change stopped the ledger](bug-mistyped-peer-ports.md)
 - [The simulator's exemption for deferred requests was too wide](bug-monitor-exempts-deferred-requests.md)
 - [The simulator expected `refused` from a bank that could not know it](bug-monitor-expects-refusal-from-stale-bank.md)
 - [A submission kept waiting at a validator's old address](bug-moved-validator.md)
@@ -205,8 +220,12 @@ its writing, so [the manual](../README.md#manual) is the authority on today's be
 - [Removed validators counted as peers](bug-non-members-count-as-peers.md)
 - [A notice never expired](bug-notice-without-expiry.md)
 - [Release 0.3 counted provisional answers](bug-old-release-counts-early-answers.md)
+- [An outage ended Python's wait for a holdout](bug-outage-ends-holdout-wait.md)
+- [A bank over its limit let faulty validators delay the record](bug-over-limit-bank-holds-record.md)
+- [A holdout of known frauds was released if its columns had few values](bug-oversampled-rows-score-again.md)
 - [Commands panicked if standard error was on a full disk](bug-panic-on-standard-error.md)
 - [The `change` commands counted a partitioned validator as a holder](bug-partitioned-holder-in-change.md)
+- [A burst of plaintext connections evicted new ones instead of idle ones](bug-plaintext-burst-evicts-new-connections.md)
 - [Models stayed in plaintext despite a passphrase](bug-plaintext-models.md)
 - [A proof of any length was stored before it was checked](bug-proof-of-any-length-is-stored.md)
 - [Proofs stayed queued after their round](bug-proofs-queued-after-their-round.md)
@@ -217,6 +236,7 @@ its writing, so [the manual](../README.md#manual) is the authority on today's be
 - [The repair of lost packs was quadratic in the ledger's age](bug-quadratic-pack-repair.md)
 - [A `binary:logitraw` booster was divided at a margin of 0.5](bug-raw-booster-boundary.md)
 - [One member's reads starved all other reads](bug-read-queue.md)
+- [Readbacks timed out in the queue of a slow uplink](bug-readback-timeout-on-slow-uplinks.md)
 - [A balancer's `/ready` check made a restart permanent](bug-ready-health-check.md)
 - [`/ready` blamed the quorum for other causes](bug-ready-names-wrong-cause.md)
 - [A client with only the genesis accepts a receipt of retired keys (open)](bug-receipt-by-retired-keys.md)
@@ -235,7 +255,10 @@ its writing, so [the manual](../README.md#manual) is the authority on today's be
 - [A restored chain could begin in the past, or without its benchmark](bug-restore-checks.md)
 - [`genesis restore` dropped the public benchmark in force](bug-restore-drops-benchmark.md)
 - [After a restore, an agent with the next schema missed every holdout](bug-restore-during-schema-change.md)
+- [`genesis restore` accepted a rules version that no release has](bug-restore-unknown-rules.md)
+- [A restored chain used the holdouts of the previous one](bug-restored-chain-reuses-holdouts.md)
 - [A provisional validator skipped the gap check of rule R9](bug-resumed-provisional-validator.md)
+- [A rebuilding validator served holdouts to removed validators](bug-retired-peers-of-a-rebuild.md)
 - [Retired validators did not serve the public benchmarks of old rounds](bug-retired-validators-withhold-benchmark.md)
 - [A rotated key did not work until the next round](bug-rotated-key-in-a-round.md)
 - [A schema change deleted waiting holdouts](bug-schema-change-deletes-holdouts.md)
@@ -243,6 +266,7 @@ its writing, so [the manual](../README.md#manual) is the authority on today's be
 - [With rounds of 1 s, the scrub stayed paused](bug-scrub-with-short-rounds.md)
 - [Repeated and concurrent Python calls diverged](bug-second-python-run.md)
 - [A restart reset the limit of transactions per sender](bug-sender-limit-after-restart.md)
+- [The workloads with 12,000 banks were shrunk after failing runs](bug-shrunk-workloads.md)
 - [Three alerts stayed silent](bug-silent-alerts.md)
 - [Silent validators delayed a submission by 5 s each](bug-silent-validators-delay-submit.md)
 - [A benchmark never arrived over a slow link](bug-slow-benchmark-exchange.md)
@@ -251,9 +275,14 @@ its writing, so [the manual](../README.md#manual) is the authority on today's be
 - [Snapshots from a stall decided reported rounds again](bug-snapshots-from-a-stall.md)
 - [A stale address that accepted TCP hid a peer](bug-stale-address-accepts-tcp.md)
 - [The `change` commands decided on a stale census](bug-stale-census-in-change.md)
+- [An isolated validator voted again when only its inbound links returned](bug-stale-heartbeat.md)
 - [Stalled downloads hung for 300 s](bug-stalled-downloads.md)
+- [The manual told a removed validator's operator to run `zkpot status`](bug-status-after-own-removal.md)
+- [`status` gave no report on a full disk](bug-status-on-full-disk.md)
 - [One validator could write terminal escapes into `zkpot status`](bug-status-prints-escapes.md)
 - [`zkpot status` gave three wrong verdicts](bug-status-verdicts.md)
+- [`Keep running` omitted a retired validator that was stopped](bug-stopped-retired-validator-not-named.md)
+- [Strangers could have members' reads of pruned rounds refused](bug-strangers-fill-restorations.md)
 - [With a curator, a submission hung until the deadline](bug-submit-hangs-in-an-outage.md)
 - [A test sent a request before its validator had opened the round](bug-test-sends-before-round-opens.md)
 - [Rows whose value is an XGBoost threshold changed sides](bug-threshold-value-changes-sides.md)
@@ -264,6 +293,7 @@ its writing, so [the manual](../README.md#manual) is the authority on today's be
 - [Replacing all validators lost the unpruned history](bug-unpruned-history-lost-in-change.md)
 - [An unreadable sector or a missing segment made every start fail](bug-unreadable-log-blocks-start.md)
 - [One gap made the rest of a log of release 0.3 unreadable](bug-untagged-log-skipped.md)
+- [An audit passed silently although it could not store its result](bug-unwritten-audit-log.md)
 - [One bank's invalid uploads blocked the curator's holdout](bug-upload-queue.md)
 - [A TCP urgent byte delayed a record](bug-urgent-byte.md)
 - [An outage gave verdicts from an outdated configuration](bug-verdicts-in-an-outage.md)
@@ -271,3 +301,4 @@ its writing, so [the manual](../README.md#manual) is the authority on today's be
 - [Byzantine view timeouts can leave a short round empty (open)](bug-view-timeouts-empty-a-round.md)
 - [Proofs that awaited a benchmark delayed the previous round's report](bug-waiting-proofs-block-report.md)
 - [A withdrawn holdout scored rounds](bug-withdrawal-lost.md)
+- [Two more tests with their fixes disabled](tests-with-disabled-fixes.md)

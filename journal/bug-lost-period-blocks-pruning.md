@@ -9,3 +9,6 @@
 **Fix.** A period that the backfill has skipped, and of which the validator holds no proof or holdout, needs no census. Pruning it deletes nothing that a shard could be made from.
 
 **Test.** `a_rebuilt_validator_prunes_the_periods_after_one_that_is_lost`.
+
+**Open.** An independent, model-run test of the fix found that a validator which holds some proofs of a lost period still prunes nothing after it. Those proofs may be the last copies, and the log is deleted only from its start,
+so a fix must first move them elsewhere. That was not attempted. `tests/known_bugs/history/partly_held_lost_period_blocks_pruning.py` shows it.
