@@ -14,12 +14,13 @@ A restored or confirmed validator also acks no such transaction before it holds 
 
 A denial is an empty reply to the backfill's request, so no message is new. A reply does not name its request. A peer has therefore denied an id only once its empty replies outnumber its requests without that id.
 
-**Regressions.** An independent, model-run test of that rule lost receipts in two ways, both after the loss of a quorum's disks.
+**Regressions.** An independent, model-run test of that rule lost receipts in two ways, and then stalled a round, each time after the loss of a quorum's disks.
 
 | Case | Fix | Test |
 | --- | --- | --- |
 | The emptied validators were a quorum of deniers, and omitted 32 of 128 proofs that a survivor was still sending over a slow link. | Every member that the validator has heard must deny. It waits for a reachable one, and lists the id if that one becomes unreachable. | `emptied_validators_wait_for_a_slow_survivor_that_holds_the_transaction` |
 | After one more restart they were no longer restored, acked a lost transaction, and then omitted it. | An id that was acked since the last interruption is listed. | `a_receipt_from_after_the_last_interruption_is_recorded` |
+| With the first fix, a peer that sent heartbeats and no reply blocked the round. | That wait ends after S, and the id is listed. | `a_peer_that_denies_nothing_delays_a_round_with_a_lost_transaction_only_for_a_limited_time` |
 
 **Rejected.** An ack only with the transaction, in every round: a validator that was late would delay receipts without any fault. Omitting an id after a timeout: a slow network would lose receipts.
 
@@ -29,3 +30,6 @@ A denial is an empty reply to the backfill's request, so no message is new. A re
 
 **What remains.** A survivor that had sealed the round before the loss, or a validator of an earlier release, still lists the id. So does one that acked it after a plain restart, or whose peer stops before it denies. No rule can take back a signed manifest, and the proof may be gone with a final record too.
 `a_manifest_that_precedes_the_loss_lists_no_lost_transaction` is the expected failure.
+
+The same test showed two more losses of receipts whose proofs were gone, which have no expected failure. The acked ids are only in memory, so a second restart of all validators omits them.
+A validator is ready before it holds the open round's proofs, so emptying all four within 0.7 s lost 32 of 64.

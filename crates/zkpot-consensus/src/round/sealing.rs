@@ -68,6 +68,8 @@ struct ManifestDraft {
     /// Those whose transactions may be lost.
     awaited_ids: Vec<TransactionId>,
     is_fetching: bool,
+    /// The end of the wait for the members beyond a quorum.
+    wait_end: Duration,
 }
 
 #[derive(Debug, Default)]
@@ -326,11 +328,13 @@ impl Sealer {
                 );
                 if !scope.is_quorum(is_lacking)
                     || possible_holders.iter().any(|peer| peer.is_reachable())
+                        && !context.clock.is_past(draft.wait_end)
                 {
                     if !std::mem::replace(&mut draft.is_fetching, true) {
                         store.request_missing_data(backfill, scope, context);
                         backfill.expedite_round(round);
                     }
+                    context.clock.set_timer(Timer::Settlement, draft.wait_end);
                     self.draft = Some(draft);
                     return false;
                 }
@@ -428,12 +432,14 @@ impl Sealer {
 
     fn seal_round(&mut self, store: &mut RoundStore, scope: &RoundScope, context: &mut Context) {
         if self.is_interrupted {
+            let interval_ms = scope.rules.get_configuration().get_settlement_interval_ms();
             self.draft.get_or_insert_with(|| {
                 let ids = store.get_admissions().keys().copied();
                 ManifestDraft {
                     ids: ids.clone().collect(),
                     awaited_ids: ids.collect(),
                     is_fetching: false,
+                    wait_end: context.clock.get_time() + Duration::from_millis(interval_ms),
                 }
             });
         } else {

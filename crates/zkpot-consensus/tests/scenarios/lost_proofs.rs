@@ -127,3 +127,15 @@ fn a_receipt_from_after_the_last_interruption_is_recorded() {
     let record = zkpot_consensus::History::read_record(&cluster.nodes[0].disk, 1).unwrap();
     assert!(record.record.find_entry_index(bank.id).is_some());
 }
+
+#[test]
+fn a_peer_that_denies_nothing_delays_a_round_with_a_lost_transaction_only_for_a_limited_time() {
+    let (mut cluster, _, admission) = start_with_admission();
+    cluster.drop_messages(|from, _, message| {
+        from == 0 && matches!(message, Message::Transactions(..) | Message::Round(..))
+    });
+    replace_voters_disks(&mut cluster);
+    cluster.run_for(seconds(2));
+    count_acks(&mut cluster, &admission, 1..4);
+    cluster.run_until(3 * ROUND_DURATION, |cluster| cluster.get_status(1).final_round >= 1);
+}
