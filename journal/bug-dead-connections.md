@@ -60,3 +60,7 @@ Whole records, states and chunks of benchmarks are not repeated, because a valid
 **Cost.** A validator that is over 3 s slow gets one more handshake and request for each read.
 
 **Open.** `a_validator_that_ignores_the_repetition_does_not_delay_the_others` is the expected failure for a swallowed trial. A trial with f + 1 validators would fix it, but adds that many proofs to every slow upload.
+
+## A repetition is a retry
+
+An existing fault script showed that spare connections ignored `--retry-seconds 0`. None is now opened or used once that time is over, as `no_spare_connection_is_opened_after_the_retry_timeout` checks.

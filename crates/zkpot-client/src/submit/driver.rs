@@ -54,6 +54,8 @@ pub(super) struct Driver {
     /// The client's newest configuration when the machine's committee was last updated.
     newest_configuration_hash: ConfigurationHash,
     start_time: Instant,
+    /// The time since `start_time` from which nothing is repeated on a spare connection.
+    retry_end_time: Duration,
     /// It is dropped before `links`, so that the endpoints keep the primary connections.
     spares: SpareConnections,
     links: HashMap<PublicKey, Link>,
@@ -65,7 +67,12 @@ pub(super) struct Driver {
 }
 
 impl Driver {
-    pub(super) fn new(client: Client, machine: SubmissionMachine, proof_length: usize) -> Self {
+    pub(super) fn new(
+        client: Client,
+        machine: SubmissionMachine,
+        proof_length: usize,
+        retry_timeout: Option<Duration>,
+    ) -> Self {
         let (message_sender, messages) = mpsc::unbounded_channel();
         Self {
             newest_configuration_hash: machine.get_committee().get_configuration_hash(),
@@ -73,6 +80,7 @@ impl Driver {
             machine,
             is_proof_long: proof_length > MAX_SHORT_PROOF_LENGTH,
             start_time: Instant::now(),
+            retry_end_time: retry_timeout.unwrap_or(Duration::MAX),
             spares: SpareConnections::new(),
             links: HashMap::new(),
             connection_count: 0,
@@ -114,11 +122,17 @@ impl Driver {
             && self.machine.get_requests().len()
                 <= self.machine.get_committee().get_validator_count()
         {
-            self.machine
-                .extend_timeouts((self.start_time.elapsed() - now) * SIGNATURES_PER_VALIDATOR);
+            self.extend_timeouts((self.start_time.elapsed() - now) * SIGNATURES_PER_VALIDATOR);
             self.spares.postpone_trial();
         }
         action
+    }
+
+    fn extend_timeouts(&mut self, duration: Duration) {
+        self.machine.extend_timeouts(duration);
+        if !self.retry_end_time.is_zero() {
+            self.retry_end_time = self.retry_end_time.saturating_add(duration);
+        }
     }
 
     /// Repeats what silent connections have not answered, and returns when to do so again.
@@ -126,7 +140,7 @@ impl Driver {
         let committee = self.machine.get_committee();
         // Rule B4: under earlier rules, a refusal on one connection would not show the other's outcome.
         committee.get_configuration().has_version_3_rules().then_some(())?;
-        let connect_time = self.spares.poll_repetitions(|validator, notice| {
+        let open_connection = |validator, notice| {
             self.connection_count += 1;
             let (messages, connection_number) =
                 (self.message_sender.clone(), self.connection_count);
@@ -134,12 +148,15 @@ impl Driver {
                 Attachment { messages, connection_number, notice, is_notice_early: false };
             let endpoint = self.links[&validator].lease.get_endpoint();
             (endpoint.lease_new_channel(attachment), connection_number)
-        });
+        };
+        let may_retry = self.start_time.elapsed() < self.retry_end_time;
+        let connect_time =
+            may_retry.then(|| self.spares.poll_repetitions(open_connection)).flatten();
         // On a slow link, each spare connection takes at most one validator's share from the other uploads.
         let (slow_count, slow_time) = self.spares.take_slow_spares();
         let duration = REQUEST_TIMEOUT * slow_count / committee.get_validator_count() as u32;
         if slow_count > 0 {
-            self.machine.extend_timeouts(duration);
+            self.extend_timeouts(duration);
         }
         connect_time.into_iter().chain(slow_time).min().map(|time| time - self.start_time)
     }

@@ -39,7 +39,8 @@ impl Client {
         let committee = self.get_chain().get_committee(header.round)?;
         let machine =
             SubmissionMachine::new(transaction.clone(), committee, options, get_time_ms(), seed);
-        let mut driver = Driver::new(self.clone(), machine, transaction.proof.len());
+        let mut driver =
+            Driver::new(self.clone(), machine, transaction.proof.len(), options.retry_timeout);
         let Some(outcome) = driver.obtain_outcome(sender, should_stop).await else {
             return Ok(driver.build_report(SubmitOutcome::Unknown { refusal: None }));
         };

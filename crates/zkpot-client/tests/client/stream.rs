@@ -342,6 +342,20 @@ async fn a_request_on_a_dropped_connection_is_repeated_on_a_spare_one() {
     }
 }
 
+#[tokio::test(start_paused = true)]
+async fn no_spare_connection_is_opened_after_the_retry_timeout() {
+    let (network, client) = Network::connect_client().await;
+    network.lock_connections().iter_mut().for_each(|connection| connection.is_silent = true);
+    let options = SubmitOptions {
+        retry_timeout: Some(Duration::ZERO),
+        timeout: Some(Duration::from_secs(5)),
+    };
+    let transaction = network.consortium.sign_submission(0, 1, 1, vec![0; 12_500].into());
+    let report = client.submit(&network.consortium.bank_keys[0], &transaction, &options).await;
+    assert!(!matches!(report.unwrap().outcome, SubmitOutcome::Saved(_)));
+    assert_eq!(network.lock_connections().len(), VALIDATOR_COUNT);
+}
+
 /// A known issue: the other validators get a repetition only once the first one is answered.
 #[tokio::test(start_paused = true)]
 #[should_panic(expected = "the dropped connections are replaced late")]
