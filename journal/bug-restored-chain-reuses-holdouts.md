@@ -18,6 +18,10 @@ The same test found that an upgrade on a restored chain demanded exports if its 
 
 The ledger also lacks an upload to an abandoned history, so each announcement checks the marker. `a_holdout_is_not_announced_after_an_upload_that_only_the_input_directory_shows` writes one; no test forks the ledger.
 
+A further model-run test found that an export lacked an uploaded holdout whose announcement had expired, so a restored chain paid on it. Only the last record's queue was read.
+An export now requests each benchmark in the first round that no longer lists it, unless it has the file. Up to 16 rounds do so concurrently, and a quorum's denial ends the request.
+The same test found a regression: an export of no rounds failed, because it read its last record. `an_export_has_an_uploaded_holdout_whose_announcement_has_expired` and `an_export_of_no_rounds_succeeds` fail without these fixes.
+
 A list of digests in the genesis was rejected. It changes the rules, and misses the same rows under a new salt.
 
 **Tests.** `a_release_on_a_restored_chain_is_compared_with_the_exports_of_the_previous_one`, `a_backup_releases_no_holdout_of_the_previous_chain_on_a_restored_one` and `refuses_an_uploaded_file_that_returns_from_accepted_although_the_history_lacks_its_rows` fail without the fix.
@@ -26,5 +30,5 @@ A list of digests in the genesis was rejected. It changes the rules, and misses 
 
 **What remains.** If the input directory is from a backup too, nothing shows which files were released after the last export. The same holds for rows of those rounds that arrive in a new file, or in a scheduled holdout that `released/` lacks.
 No record of those rounds survives, so no fix is possible. `a_holdout_that_was_released_after_the_last_export_is_not_used_if_both_directories_are_restored` is its expected failure.
-An export lacks a holdout that was uploaded, never released and is no longer listed. Without a quorum, it can lack one that no proof is about.
+Two consecutive exports lack an unreleased holdout that is uploaded after the first is written, and that no record of the second lists. Without a quorum, an export can lack a holdout that no proof is about.
 Only the direct predecessor's exports are required, and a file that was deleted from an export is not missed.

@@ -5,7 +5,7 @@
 //! export.incomplete        written first, locked, and removed last; lets another run continue
 //! state.zks                the state before the range, unless the export starts at the genesis
 //! round-R.zkr              each later round, with its registrations; in the range, all transactions
-//! benchmark-DIGEST.zkb     each benchmark that a proof in the range is about, and the other released
+//! benchmark-DIGEST.zkb     each benchmark that a proof in the range is about, and the other uploaded
 //!                          ones of these or later rounds, which a restored chain uses or must avoid
 //! ```
 
@@ -14,10 +14,11 @@ use std::fs::{self, File, TryLockError};
 use std::io::{Read, Seek, Write};
 use std::ops::RangeInclusive;
 use std::path::{Path, PathBuf};
-use std::sync::Arc;
+use std::sync::{Arc, Mutex};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use futures::StreamExt;
+use futures::future::try_join_all;
 use zkpot_client::tasks::spawn_blocking_task;
 use zkpot_client::{Client, ReadError};
 use zkpot_files::{
@@ -194,60 +195,90 @@ impl Export {
 
     /// Writes the holdouts that banks can already download, although later rounds are to use them.
     async fn write_later_holdouts(&self, client: &Client) -> Result<(), AuditErrorKind> {
-        let header = self.read_last_header()?;
-        let queue = header.upcoming.iter().flat_map(|upcoming| &upcoming.holdouts.0);
-        let configuration = client.get_configuration(header.round + ACTIVATION_DELAY);
-        let scheduled = configuration.get_benchmarks_from(header.round).iter().copied();
-        for entry in queue.map(|holdout| holdout.to_scheduled()).chain(scheduled) {
-            if entry.get_cutoff_round().is_some_and(|round| round <= header.round) {
-                self.write_stored_benchmark(client, entry.digest).await?;
-            }
-        }
-        Ok(())
-    }
-
-    /// Writes a benchmark that no audit needs. An export must be possible without a quorum, so the
-    /// download may fail unless validators have confirmed storing it.
-    async fn write_stored_benchmark(
-        &self,
-        client: &Client,
-        digest: BenchmarkDigest,
-    ) -> Result<(), AuditErrorKind> {
-        let path = self.get_benchmark_path(digest);
-        if path.exists() {
+        if self.get_rounds().is_empty() {
             return Ok(());
         }
-        let benchmark = match client.is_benchmark_stored(digest).await {
-            Ok(true) => Some(client.fetch_whole_benchmark(digest).await?),
-            Ok(false) => None,
-            Err(_) => client.fetch_whole_benchmark(digest).await.ok(),
-        };
-        Ok(benchmark.map_or(Ok(()), |benchmark| benchmark.write_file(&path, IfExists::Fail))?)
+        let header = self.read_last_header()?;
+        let configuration = client.get_configuration(header.round + ACTIVATION_DELAY);
+        let scheduled = configuration.get_benchmarks_from(header.round).iter();
+        let is_readable = |round| round <= header.round;
+        let holdouts = scheduled.filter(|entry| entry.get_cutoff_round().is_some_and(is_readable));
+        let mut digests = list_readable_digests(&header);
+        digests.extend(holdouts.map(|entry| entry.digest));
+        self.write_stored_benchmarks(client, digests).await
     }
 
-    /// Writes the round's benchmark if it is new, and starts to write the round on another thread.
+    /// Writes the benchmarks of `digests` that any validator serves. No audit needs them, and an export
+    /// must be possible without a quorum, so a download may fail unless validators confirm storing it.
+    async fn write_stored_benchmarks(
+        &self,
+        client: &Client,
+        digests: BTreeSet<BenchmarkDigest>,
+    ) -> Result<(), AuditErrorKind> {
+        let writes = digests.into_iter().map(|digest| async move {
+            let path = self.get_benchmark_path(digest);
+            if path.exists() {
+                return Ok(());
+            }
+            let benchmark = match client.fetch_whole_benchmark(digest).await {
+                Ok(benchmark) => benchmark,
+                Err(ReadError::Absent { .. }) => return Ok(()),
+                Err(_) if client.is_benchmark_stored(digest).await.unwrap_or(false) => {
+                    client.fetch_whole_benchmark(digest).await?
+                }
+                Err(_) => return Ok(()),
+            };
+            Ok(benchmark.write_file(&path, IfExists::Replace)?)
+        });
+        try_join_all(writes).await.map(drop)
+    }
+
+    /// Returns [`list_readable_digests`] of the written `round`, or nothing if it is outside the range.
+    fn read_readable_digests(&self, round: Round) -> Result<BTreeSet<BenchmarkDigest>, FileError> {
+        if round <= self.manifest.state_round || !self.get_rounds().contains(&round) {
+            return Ok(BTreeSet::new());
+        }
+        let data = RoundData::read_file(&self.get_round_path(round))?;
+        Ok(list_readable_digests(&data.final_record.record.header))
+    }
+
+    /// Writes the benchmark of the round's proofs if it is new. The returned future writes those of
+    /// `previous_digests` that the round no longer lists, and then the round.
     async fn start_round_write(
         &self,
-        source: &Source,
+        client: &Client,
         data: RoundData,
-    ) -> Result<impl Future<Output = Result<(), FileError>> + use<>, AuditErrorKind> {
+        previous_digests: &Mutex<BTreeSet<BenchmarkDigest>>,
+    ) -> Result<impl Future<Output = Result<(), AuditErrorKind>>, AuditErrorKind> {
         if let Some(digest) = data.get_required_benchmark()
             && let path = self.get_benchmark_path(digest)
             && !path.exists()
         {
-            source.load_benchmark(digest).await?.write_file(&path, IfExists::Fail)?;
+            let source = Source::Network(client.clone());
+            source.load_benchmark(digest).await?.write_file(&path, IfExists::Replace)?;
         }
         let header = &data.final_record.record.header;
-        if let Source::Network(client) = source
-            && let Some(entry) = header.benchmark
-            && entry.first_round == header.round
-            && self.get_rounds().contains(&header.round)
-        {
-            self.write_stored_benchmark(client, entry.digest).await?;
+        let mut removed_digests = BTreeSet::new();
+        if self.get_rounds().contains(&header.round) {
+            let digests = list_readable_digests(header);
+            let mut previous = previous_digests.lock().expect("no holder of the lock panics");
+            removed_digests = &*previous - &digests;
+            *previous = digests;
         }
         let path = self.get_round_path(header.round);
-        Ok(spawn_blocking_task(move || data.write_file(&path, IfExists::Replace)))
+        Ok(async move {
+            self.write_stored_benchmarks(client, removed_digests).await?;
+            Ok(spawn_blocking_task(move || data.write_file(&path, IfExists::Replace)).await?)
+        })
     }
+}
+
+/// Returns the benchmark of `header`, and the holdouts in its queue that a curator may have uploaded.
+fn list_readable_digests(header: &RecordHeader) -> BTreeSet<BenchmarkDigest> {
+    let queue = header.upcoming.iter().flat_map(|upcoming| &upcoming.holdouts.0);
+    let holdouts = queue.filter(|holdout| holdout.cutoff_round <= header.round);
+    let current_digest = header.benchmark.map(|entry| entry.digest);
+    holdouts.map(|holdout| holdout.digest).chain(current_digest).collect()
 }
 
 /// The content of [`MARKER_FILE`].
@@ -344,12 +375,16 @@ pub async fn export_rounds(
     let kept_round = export.remove_unlinked_rounds(client).await?;
     let round_count = compute_concurrent_round_count(client.get_chain().get_newest());
     let source = Source::Network(client.clone());
+    let previous_digests = Mutex::new(export.read_readable_digests(kept_round)?);
     let writes = source
         .load_rounds(kept_round + 1..=last_round, first_round, round_count)
         .then(async |(round, data)| {
-            (round, async { export.start_round_write(&source, data?).await }.await)
+            (
+                round,
+                async { export.start_round_write(client, data?, &previous_digests).await }.await,
+            )
         })
-        .map(async |(round, write)| (round, async { Ok(write?.await?) }.await))
+        .map(async |(round, write)| (round, async { write?.await }.await))
         .buffered(CONCURRENT_WRITE_COUNT);
     let mut writes = Box::pin(writes);
     while let Some((round, result)) = writes.next().await {

@@ -78,12 +78,16 @@ impl Curator {
     ) -> Result<Self, CuratorError> {
         session.get_key()?;
         let state_directory = session.get_state_path("");
+        let is_lost = Store::is_database_lost(&state_directory)?;
+        if is_lost {
+            intake.requeue_sources(&state_directory)?;
+        }
         let (store, is_damaged) = match Store::open(&state_directory) {
             Err(CuratorError::DamagedDatabase) => {
                 intake.requeue_sources(&state_directory)?;
                 (Store::replace_database(&state_directory)?, true)
             }
-            result => (result?, false),
+            result => (result?, is_lost),
         };
         intake.create_subdirectories()?;
         intake.archive_accepted_files(&store)?;

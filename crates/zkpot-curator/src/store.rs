@@ -98,6 +98,15 @@ impl Store {
         Ok(store)
     }
 
+    /// Returns whether the database is missing or empty, although `sources/` has files of its holdouts.
+    pub fn is_database_lost(state_directory: &Path) -> Result<bool, CuratorError> {
+        let is_empty = match state_directory.join(DATABASE_FILE).metadata() {
+            Ok(metadata) => metadata.len() == 0,
+            Err(error) => error.kind() == io::ErrorKind::NotFound,
+        };
+        Ok(is_empty && !list_directory(&state_directory.join(SOURCES_DIRECTORY))?.is_empty())
+    }
+
     /// Replaces a damaged database with an empty one. That of release 0.2 also has the history, so it stays.
     pub fn replace_database(state_directory: &Path) -> Result<Self, CuratorError> {
         if !History::lock(state_directory)?.is_complete() {

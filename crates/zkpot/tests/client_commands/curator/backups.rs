@@ -1,14 +1,17 @@
 //! State directories that are inconsistent, damaged or older than a restored chain.
 
+use std::collections::BTreeSet;
+use std::ffi::OsString;
 use std::fs;
 use std::os::unix::fs::PermissionsExt;
 use std::process::Command;
 
+use zkpot_audit::Export;
 use zkpot_client::{format_time, get_time_ms};
 use zkpot_ledger::BenchmarkDigest;
 
 use super::{spawn_agent, wait_for_event};
-use crate::cluster::{AUDITOR, Cluster, PROGRAM, wait_until};
+use crate::cluster::{AUDITOR, Cluster, PROGRAM, Workspace, wait_until};
 use crate::holdout::CURATOR;
 use crate::rolling::{is_ranked, list_events, spawn_curator, start_cluster, write_files};
 
@@ -267,4 +270,51 @@ fn a_holdout_is_not_announced_after_an_upload_that_only_the_input_directory_show
     cluster
         .write_text(&format!("incoming/.uploaded/{}", accepted["file_name"].as_str().unwrap()), "");
     assert_no_announcement(&cluster, "");
+}
+
+#[test]
+fn an_empty_or_missing_database_is_rebuilt_from_the_copies_of_its_files() {
+    let cluster = start_cluster_with_backup();
+    let path = cluster.get_path("curator/state/curator.redb");
+    for is_missing in [false, true] {
+        fs::remove_dir_all(cluster.get_path("incoming/accepted")).unwrap();
+        if is_missing { fs::remove_file(&path) } else { fs::write(&path, "") }.unwrap();
+        let curator = spawn_curator(&cluster, "");
+        wait_for_event(&curator, "error", "curator.redb is damaged");
+        assert_eq!(wait_for_event(&curator, "accepted", "rows-0000.csv")["row_count"], 1000);
+    }
+}
+
+#[test]
+fn an_export_of_no_rounds_succeeds() {
+    let cluster = start_cluster(1, 3_600_000, 0);
+    let report = cluster.run_command(format!("ledger export {AUDITOR} --output export")).unwrap();
+    assert_eq!(report["last_round"], 0);
+}
+
+#[test]
+fn an_export_has_an_uploaded_holdout_whose_announcement_has_expired() {
+    let workspace = Workspace::with_generated_data();
+    fs::create_dir(workspace.get_path("incoming")).unwrap();
+    write_files(&workspace, "rows", 0..8);
+    let cluster = Cluster::start_with(workspace, 1, |consortium| {
+        consortium.appoint_curator();
+        consortium.settings.timing.round_duration_ms = 2000;
+        consortium.settings.max_benchmark_age_seconds = Some(8);
+    });
+    let (agent, curator) = (spawn_agent(&cluster), spawn_curator(&cluster, ""));
+    wait_for_event(&curator, "released", "");
+    drop(agent);
+    let export_benchmarks = |name: &str| {
+        let report = cluster.run_command(format!("ledger export {AUDITOR} --output {name}"));
+        let paths = Export::open(&cluster.get_path(name)).unwrap().list_benchmark_paths().unwrap();
+        let names = BTreeSet::from_iter(paths.iter().map(|path| path.file_name().unwrap().into()));
+        (report.unwrap()["last_round"].as_u64().unwrap(), names)
+    };
+    cluster.read_record(cluster.get_open_round() + 2);
+    drop(curator);
+    let (last_round, early_names): (_, BTreeSet<OsString>) = export_benchmarks("early");
+    cluster.read_record(last_round + 7);
+    let (_, late_names) = export_benchmarks("late");
+    assert!(early_names.is_subset(&late_names), "{early_names:?} {late_names:?}");
 }
