@@ -21,7 +21,7 @@ Those get new digests, and are compared with the ledger like any file. The same 
 `a_damaged_database_is_rebuilt_from_the_copies_of_its_files` and `a_released_holdout_is_retired_although_a_backup_lacks_its_file` show both.
 
 A further model-run test truncated or removed `curator.redb`. The curator took it for a new database, and deleted the files in `sources/` without a report. It now reads them again, as for a damaged one.
-`an_empty_or_missing_database_is_rebuilt_from_the_copies_of_its_files` shows this.
+A zeroed header, which made the curator exit, now counts as damage too. `an_empty_missing_or_zeroed_database_is_rebuilt_from_the_copies_of_its_files` shows this.
 
 **Cost.** Each start reads all hashes, which grow by 21 GB a year at 50,000 rows in each ten-minute round, and holds the history's lock meanwhile. That took 3.3 s for 288 million hashes that had just been written, in one run on a loaded machine. An upgraded state directory rewrites its shards and downloads the ledger's benchmarks once,
 because its progress cannot be verified.

@@ -26,7 +26,7 @@ A list of digests in the genesis was rejected. It changes the rules, and misses 
 
 **Tests.** `a_release_on_a_restored_chain_is_compared_with_the_exports_of_the_previous_one`, `a_backup_releases_no_holdout_of_the_previous_chain_on_a_restored_one` and `refuses_an_uploaded_file_that_returns_from_accepted_although_the_history_lacks_its_rows` fail without the fix.
 
-**Cost.** On a restored chain, a new curator needs the option once. So does one that had stopped over two rounds before the export's end, or that release 0.3 last ran. Each `benchmark release` of a holdout on a restored chain needs it. An export has more benchmarks. Each upload adds an empty file.
+**Cost.** On a restored chain, a new curator needs the option once. So does one that had stopped over two rounds before the export's end, or that release 0.3 last ran. Each `benchmark release` of a holdout on a restored chain needs it. An export has more benchmarks. With two of four validators paused, one of 11 rounds took 19 s instead of 6 s, in one run. Each upload adds an empty file.
 
 **What remains.** If the input directory is from a backup too, nothing shows which files were released after the last export. The same holds for rows of those rounds that arrive in a new file, or in a scheduled holdout that `released/` lacks.
 No record of those rounds survives, so no fix is possible. `a_holdout_that_was_released_after_the_last_export_is_not_used_if_both_directories_are_restored` is its expected failure.

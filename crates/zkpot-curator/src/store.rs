@@ -72,7 +72,12 @@ impl Store {
         let history = History::lock(state_directory)?;
         // The `redb` crate panics on some damaged pages instead of returning an error.
         let database = match catch_unwind(|| open_database(state_directory)) {
-            Ok(Err(Error::Io(error))) if error.kind() == io::ErrorKind::UnexpectedEof => {
+            Ok(Err(Error::Io(error)))
+                if matches!(
+                    error.kind(),
+                    io::ErrorKind::UnexpectedEof | io::ErrorKind::InvalidData
+                ) =>
+            {
                 return Err(CuratorError::DamagedDatabase);
             }
             Ok(Err(Error::Corrupted(_))) | Err(_) => return Err(CuratorError::DamagedDatabase),

@@ -273,12 +273,12 @@ fn a_holdout_is_not_announced_after_an_upload_that_only_the_input_directory_show
 }
 
 #[test]
-fn an_empty_or_missing_database_is_rebuilt_from_the_copies_of_its_files() {
+fn an_empty_missing_or_zeroed_database_is_rebuilt_from_the_copies_of_its_files() {
     let cluster = start_cluster_with_backup();
     let path = cluster.get_path("curator/state/curator.redb");
-    for is_missing in [false, true] {
+    for content in [Some(&[][..]), None, Some(&[0; 8192])] {
         fs::remove_dir_all(cluster.get_path("incoming/accepted")).unwrap();
-        if is_missing { fs::remove_file(&path) } else { fs::write(&path, "") }.unwrap();
+        content.map_or_else(|| fs::remove_file(&path), |bytes| fs::write(&path, bytes)).unwrap();
         let curator = spawn_curator(&cluster, "");
         wait_for_event(&curator, "error", "curator.redb is damaged");
         assert_eq!(wait_for_event(&curator, "accepted", "rows-0000.csv")["row_count"], 1000);
