@@ -72,7 +72,12 @@ impl Store {
         let history = History::lock(state_directory)?;
         // The `redb` crate panics on some damaged pages instead of returning an error.
         let database = match catch_unwind(|| open_database(state_directory)) {
-            Ok(Err(Error::Io(error))) if error.kind() == io::ErrorKind::UnexpectedEof => {
+            Ok(Err(Error::Io(error)))
+                if matches!(
+                    error.kind(),
+                    io::ErrorKind::UnexpectedEof | io::ErrorKind::InvalidData
+                ) =>
+            {
                 return Err(CuratorError::DamagedDatabase);
             }
             Ok(Err(Error::Corrupted(_))) | Err(_) => return Err(CuratorError::DamagedDatabase),
@@ -96,6 +101,15 @@ impl Store {
         }
         store.remove_obsolete_pending(&history)?;
         Ok(store)
+    }
+
+    /// Returns whether the database is missing or empty, although `sources/` has files of its holdouts.
+    pub fn is_database_lost(state_directory: &Path) -> Result<bool, CuratorError> {
+        let is_empty = match state_directory.join(DATABASE_FILE).metadata() {
+            Ok(metadata) => metadata.len() == 0,
+            Err(error) => error.kind() == io::ErrorKind::NotFound,
+        };
+        Ok(is_empty && !list_directory(&state_directory.join(SOURCES_DIRECTORY))?.is_empty())
     }
 
     /// Replaces a damaged database with an empty one. That of release 0.2 also has the history, so it stays.
