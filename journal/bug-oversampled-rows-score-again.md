@@ -81,3 +81,6 @@ Lower thresholds were evaluated on seeds 100 to 104, with the first two fixes of
 The last gains little, and leaves no margin for an estimate that is too low, as that of one-hot rows was.
 `refuses_a_few_reused_frauds_of_a_small_holdout` and `refuses_a_part_of_the_frauds_if_fresh_ones_often_match` are the expected failures.
 An account that has most values of its one varying column was not tested again. Its reused rows look like new transactions of a known account.
+
+**A regression that remains.** An independent, model-run test found that fresh frauds whose columns depend on the amount are refused in 4 of 6 seeds, which the former rule released. The former rule paid memorized models, which is worse,
+so the new one stays. No fix was tried. `tests/known_bugs/models/fresh_transfer_frauds_are_refused.py` shows it.

@@ -95,7 +95,22 @@ fn serves_a_bank_while_stalled_uploads_exceed_the_memory_budget() {
             .peek(&mut [0])
             .map_or_else(|e| e.kind() != ErrorKind::WouldBlock, |length| length == 0)
     };
-    wait_until(|| streams.iter().filter(is_evicted).count() >= 200 - (64 << 20) / MAX_LENGTH);
+    let mut last_counts = None;
+    wait_until(|| {
+        let answered_count = streams
+            .iter()
+            .filter(|stream| !is_evicted(stream) && stream.peek(&mut [0]).is_ok())
+            .count();
+        let evicted_count = streams.iter().filter(is_evicted).count();
+        if last_counts.replace((evicted_count, answered_count))
+            != Some((evicted_count, answered_count))
+        {
+            println!(
+                "{evicted_count} connections are evicted, and {answered_count} have a response"
+            );
+        }
+        evicted_count >= 200 - (64 << 20) / MAX_LENGTH
+    });
     cluster.submit_to(0, &transaction).unwrap();
 }
 
