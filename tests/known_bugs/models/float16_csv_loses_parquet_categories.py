@@ -21,12 +21,22 @@ def check_behaviour(is_control):
     stored_rows.to_parquet("public.parquet", index=False)
     stored_rows.to_csv("later.csv", index=False)
     run_command(
-        *"benchmark create public.parquet --label-column fraud --categorical-column mcc --output public.zkb".split()
+        *[
+            "benchmark",
+            "create",
+            "public.parquet",
+            "--label-column",
+            "fraud",
+            "--categorical-column",
+            "mcc",
+            "--output",
+            "public.zkb",
+        ]
     )
-    report = run_command(*"benchmark create later.csv --schema-from public.zkb --output later.zkb".split())
+    report = run_command(*["benchmark", "create", "later.csv", "--schema-from", "public.zkb", "--output", "later.zkb"])
     classifier = lightgbm.LGBMClassifier(n_jobs=1, verbose=-1).fit(rows.astype({"mcc": "category"}), labels)
     classifier.booster_.save_model("model.txt")
-    run_command(*"model import model.txt --benchmark public.zkb --output model.zkm".split())
+    run_command(*["model", "import", "model.txt", "--benchmark", "public.zkb", "--output", "model.zkm"])
     expected = classifier.predict(rows.astype({"mcc": "category"}))
     changed_count, flagged_count, has_bug = compare_predictions(read_predictions("model.zkm", "later.zkb"), expected)
     return has_bug, f"{changed_count} of {flagged_count} flagged rows differ; the CSV's report is {report}"
