@@ -45,3 +45,14 @@ unseen, and adds `--missing-value=nan`. Rows with empty cells are refused withou
 
 The tests are `test_unnamed_sentinel_category_applies_to_later_rows`, `test_sentinel_category_for_empty_cells_leaves_new_categories_unseen` and `test_imputed_sentinel_category_needs_no_statement`.
 The cost is one or two more options. Positive codes such as 9999, and CatBoost's hashes, are only listed under `unnamed_categories`, like any other category.
+
+**A stated sentinel was dropped.** An independent, model-run test found two more cases. `--missing-category COLUMN=-999` applied only if the model listed that category, which hashed and numeric
+inputs do not: CatBoost differed on 317 of 1,093 flagged rows, and LightGBM with thresholds on 407. Both now give the number to unnamed categories, and a forest's numeric input gives any other stated
+number to empty cells. A network that reads the column as a number is refused.
+
+`--missing-value=nan` limited the sentinel to empty cells even if the import had demanded it for another column: XGBoost differed on 391 of 1,754 flagged rows. For a file that may omit its missing
+value, the two options together are now refused unless the column has empty cells. With empty cells, the option keeps its documented meaning.
+
+The tests are `test_stated_sentinel_applies_to_hashes_and_thresholds`, `test_named_sentinel_applies_to_empty_cells_under_thresholds`,
+`test_stated_sentinel_is_refused_for_a_numeric_input_of_a_network` and `test_missing_value_of_xgboost_does_not_cancel_a_stated_sentinel`. The cost is that CatBoost with -999 for empty cells now
+needs `--missing-value=nan` like other models, and that some XGBoost imports need a benchmark of the user's own rows.

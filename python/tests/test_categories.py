@@ -303,6 +303,51 @@ def test_sentinel_category_for_empty_cells_leaves_new_categories_unseen(name, co
     assert (model.predict(later) == predict_codes(classifier, [-999, 1, 2, 7], code_type)).all()
 
 
+def fit_plain_classifier(name):
+    """Returns rows whose code -999 is fraud, and a classifier that lists no categories."""
+    rows = generate_coded_rows([-999, 0, 1, 2, 3]).astype({"code": int})
+    classifier = LogisticRegression() if name == "logistic" else clone(CLASSIFIERS[name])
+    return rows, classifier.fit(*split_labels(rows))
+
+
+@pytest.mark.parametrize("name", ["catboost", "lightgbm"])
+def test_stated_sentinel_applies_to_hashes_and_thresholds(name):
+    rows, classifier = fit_plain_classifier(name)
+    # The schema names 4, which the model has not seen.
+    public_rows = generate_coded_rows([0, 1, 2, 3, 4]).astype({"code": int})
+    benchmark = Benchmark.from_rows(public_rows, "fraud", categorical_columns=["code"])
+    model = Model.from_estimator(classifier, benchmark, missing_categories={"code": "-999"})
+    for table in [rows, public_rows]:
+        actual = model.predict(Benchmark.from_rows(table, schema_from=benchmark))
+        assert (actual == classifier.predict(split_labels(table)[0])).all()
+
+
+def test_named_sentinel_applies_to_empty_cells_under_thresholds():
+    rows, classifier = fit_plain_classifier("lightgbm")
+    benchmark = Benchmark.from_rows(rows, "fraud", categorical_columns=["code"])
+    model = Model.from_estimator(classifier, benchmark, missing_categories={"code": "-999"})
+    later = Benchmark.from_rows(rows.replace(-999, np.nan), schema_from=benchmark)
+    assert (model.predict(later) == rows["fraud"]).all()
+
+
+def test_stated_sentinel_is_refused_for_a_numeric_input_of_a_network():
+    rows, classifier = fit_plain_classifier("logistic")
+    benchmark = Benchmark.from_rows(rows[rows["code"] > 0], "fraud", categorical_columns=["code"])
+    with pytest.raises(InputError, match=r"as a number.*-999"):
+        Model.from_estimator(classifier, benchmark, missing_categories={"code": "-999"})
+
+
+def test_missing_value_of_xgboost_does_not_cancel_a_stated_sentinel(tmp_path):
+    rows, classifier = fit_sentinel_classifier("xgboost", int)
+    classifier.save_model(tmp_path / "model.json")
+    benchmark = Benchmark.from_rows(rows[rows["code"] != -999], "fraud")
+    options = ["--missing-category", "code=-999", "--missing-value=nan"]
+    arguments = check_refusal(tmp_path / "model.json", benchmark, "no empty cell", *options)
+    run_command(*arguments[:-1])
+    later = Benchmark.from_rows(rows, schema_from=benchmark)
+    assert (Model.load(tmp_path / "model.zkm").predict(later) == rows["fraud"]).all()
+
+
 @pytest.mark.parametrize("classifier", [LogisticRegression(), BOOSTERS["lightgbm"]])
 def test_imputed_sentinel_category_needs_no_statement(classifier):
     rows = generate_coded_rows([None, 1, 2, 3]).astype({"code": float})

@@ -6,7 +6,14 @@
 use zkpot_model::FeatureColumn;
 
 use super::SourceForest;
+use super::category_hash::find_known_hash;
 use super::input::{Cell, MISSING_ID, Operation, UNKNOWN_ID, UNNAMED_NUMBER};
+
+/// Returns the hash that `operation` gives the category `value`, if it has one.
+fn find_sentinel_hash(operation: &Operation, value: f64) -> Option<i32> {
+    let Operation::ReadHash { known_hashes, .. } = operation else { return None };
+    find_known_hash(&value.to_string(), known_hashes)
+}
 
 impl SourceForest {
     /// Returns the numbers that the forest replaces as missing values in `column`, that `column` does
@@ -58,6 +65,15 @@ impl SourceForest {
         })
     }
 
+    /// Returns whether an input reads the column at `column_index` as a number, or has a hash for
+    /// `value`. Such an input lists no categories.
+    pub(crate) fn can_read_sentinel(&self, column_index: usize, value: f64) -> bool {
+        let inputs = self.inputs.iter().filter(|input| input.column_index == column_index);
+        inputs.flat_map(|input| &input.operations).any(|operation| {
+            *operation == Operation::ReadNumber || find_sentinel_hash(operation, value).is_some()
+        })
+    }
+
     /// Gives the category `value` to a missing cell of `column`, and if `includes_unnamed`, also to
     /// each category without a known text. Among texts, it must already have the id of a missing cell.
     pub(crate) fn apply_sentinel(
@@ -80,6 +96,18 @@ impl SourceForest {
         }
         for input in self.inputs.iter_mut().filter(|input| input.column_index == column_index) {
             for operation in std::mem::take(&mut input.operations) {
+                let hash = find_sentinel_hash(&operation, value).filter(|_| includes_unnamed);
+                if let Some(hash) = hash {
+                    input.operations.extend([
+                        Operation::ReadCategory,
+                        Operation::new_constant(UNKNOWN_ID),
+                        Operation::Equal,
+                        Operation::new_constant(hash.into()),
+                        operation,
+                        Operation::Select,
+                    ]);
+                    continue;
+                }
                 let replacements = match operation {
                     Operation::ReadNumber => &number_operations[..],
                     Operation::ReadCategory => &id_operations[..],

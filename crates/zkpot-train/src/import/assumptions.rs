@@ -39,6 +39,14 @@ pub enum UnstatedFact {
     )]
     SentinelBesideEmptyCells { name: String, value: f64 },
     #[error(
+        "--missing-value=nan gives the stated category {value} only to empty cells, but column \
+         {name:?} has no empty cell in the rows. If benchmarks write {value} there, omit that \
+         option. If they have empty cells there, or if the import then asks for the option, import \
+         with a benchmark of your own rows (--schema-from) that has empty cells wherever later \
+         benchmarks or the training rows do"
+    )]
+    SentinelWithoutEmptyCells { name: String, value: f64 },
+    #[error(
         "the model was trained with missing values in column {name:?}, which has no missing cell in \
          the rows, and XGBoost's file does not say whether a number stood for them; pass its \
          `missing` parameter as --missing-value, 0 for a sparse matrix, or nan for the default"
@@ -106,11 +114,21 @@ impl ImportedModel {
         benchmark: &Benchmark,
         values: Option<&OriginalValues>,
     ) -> Result<(), UnstatedFact> {
-        for &(index, value) in &self.sentinel_columns {
+        let has_empty_cells = |index: usize| {
             let features = view_features(benchmark);
-            if features.column(index).iter().any(|&feature| to_code(feature) == MISSING_CODE) {
-                let name = benchmark.get_schema().get_columns()[index].name.clone();
+            features.column(index).iter().any(|&feature| to_code(feature) == MISSING_CODE)
+        };
+        let get_name = |index: usize| benchmark.get_schema().get_columns()[index].name.clone();
+        for &(index, value) in &self.sentinel_columns {
+            if has_empty_cells(index) {
+                let name = get_name(index);
                 return Err(UnstatedFact::SentinelBesideEmptyCells { name, value });
+            }
+        }
+        for &(index, value) in &self.limited_sentinel_columns {
+            if !has_empty_cells(index) {
+                let name = get_name(index);
+                return Err(UnstatedFact::SentinelWithoutEmptyCells { name, value });
             }
         }
         match &self.source {

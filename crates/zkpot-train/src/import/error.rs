@@ -104,6 +104,12 @@ pub enum ImportError {
          also pass --missing-value=nan. If it is an ordinary category, pass --missing-category COLUMN"
     )]
     UnnamedSentinelCategory { name: String, value: f64 },
+    #[error(
+        "the network reads the categorical column {name:?} as a number, so it cannot be given \
+         {value} for a category that the schema does not name; train with a one-hot encoder for \
+         that column, or pass --missing-category COLUMN if benchmarks do not have {value} there"
+    )]
+    SentinelInNumericInput { name: String, value: f64 },
     #[error(transparent)]
     Network(#[from] FloatModelError),
     #[error(transparent)]

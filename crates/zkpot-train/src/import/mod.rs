@@ -107,6 +107,9 @@ pub struct ImportedModel {
     pub(crate) is_class_order_assumed: bool,
     /// The index of each column whose unnamed categories are read as a sentinel, and that number.
     pub(crate) sentinel_columns: Vec<(usize, f64)>,
+    /// The same for each column in which a `missing_value` of NaN limits the sentinel to empty
+    /// cells, although the user may have passed it only because the file omits that number.
+    pub(crate) limited_sentinel_columns: Vec<(usize, f64)>,
 }
 
 impl ImportedModel {
@@ -119,6 +122,7 @@ impl ImportedModel {
             is_boundary_assumed: false,
             hashed_columns: Vec::new(),
             sentinel_columns: Vec::new(),
+            limited_sentinel_columns: Vec::new(),
             missing_value_record: MissingValueRecord::Complete,
             unstated_column_indexes: Vec::new(),
             is_class_order_assumed: false,
@@ -198,7 +202,6 @@ fn import_content(
     }?;
     model.is_column_order_assumed &= schema.get_feature_count() > 1;
     if let Some(value) = options.missing_value {
-        model.missing_value_record = MissingValueRecord::Complete;
         model.source = match model.source {
             source if value.is_nan() => source,
             SourceModel::Forest(forest) => forest.with_missing_value(value).into(),
@@ -211,6 +214,9 @@ fn import_content(
         model.source = forest.with_float16_columns(schema).into();
     }
     model.apply_sentinel_categories(schema, options, &applied_indexes)?;
+    if options.missing_value.is_some() {
+        model.missing_value_record = MissingValueRecord::Complete;
+    }
     Ok(model)
 }
 

@@ -6,10 +6,11 @@
 use zkpot_model::{FeatureColumn, FeatureSchema};
 
 use super::missing_value::USUAL_SENTINELS;
-use super::{ImportError, ImportOptions, ImportedModel};
+use super::{ImportError, ImportOptions, ImportedModel, MissingValueRecord};
 use crate::SourceModel;
 use crate::names::match_names;
 use crate::schema_fitting::list_observed_values;
+use crate::source_model::ANY_NUMBER;
 
 /// Returns the number that `text` spells, if it is a usual sentinel below all categories of `column`.
 /// A code such as 9999 is as likely to be a rare category, and so is -1 beside other negative ones.
@@ -24,8 +25,8 @@ fn parse_sentinel(text: &str, column: &FeatureColumn) -> Option<f64> {
 }
 
 impl ImportedModel {
-    /// Applies [`ImportOptions::missing_categories`] to each sentinel that the model has as a category
-    /// and that `schema` does not name. It refuses one that the user has not stated.
+    /// Applies [`ImportOptions::missing_categories`] to each sentinel that the model can read and
+    /// that `schema` does not name. It refuses a category of that kind that the user has not stated.
     pub(super) fn apply_sentinel_categories(
         &mut self,
         schema: &FeatureSchema,
@@ -52,7 +53,29 @@ impl ImportedModel {
                 values.contains(value)
                     || bound_texts.iter().any(|text| text.trim().parse() == Ok(*value))
             };
-            if let Some(value) = stated_value.filter(is_category) {
+            let applied_value = stated_value.filter(|value| match &self.source {
+                SourceModel::Forest(forest) if forest.can_read_sentinel(index, *value) => true,
+                _ => is_category(value),
+            });
+            // The model's imputer, or another stated category, accounts for the missing values.
+            let is_imputed = |value: f64| match &self.source {
+                SourceModel::Forest(forest) => forest.is_imputed_category(index, value),
+                SourceModel::Network(network) => network.is_imputed_category(index, value),
+            };
+            let has_other_text = stated_text.is_some_and(|text| bound_texts.contains(text))
+                || stated_value.as_ref().is_some_and(is_category);
+            if let Some(value) = values.iter().find(|&&value| !has_other_text && !is_imputed(value))
+            {
+                let (name, value) = (column.name.clone(), *value);
+                return Err(ImportError::UnnamedSentinelCategory { name, value });
+            }
+            if let (Some(value), SourceModel::Network(_)) = (stated_value, &self.source)
+                && texts.contains(ANY_NUMBER)
+            {
+                let name = column.name.clone();
+                return Err(ImportError::SentinelInNumericInput { name, value });
+            }
+            if let Some(value) = applied_value {
                 // With `missing_value` NaN, no number stands for a missing value in the rows.
                 let includes_unnamed = !options.missing_value.is_some_and(f64::is_nan);
                 match &mut self.source {
@@ -65,19 +88,15 @@ impl ImportedModel {
                 }
                 if includes_unnamed {
                     self.sentinel_columns.push((index, value));
+                } else if self.missing_value_record != MissingValueRecord::Complete {
+                    self.limited_sentinel_columns.push((index, value));
                 }
-                continue;
-            }
-            // The model's imputer, or another stated category, accounts for the missing values.
-            let is_imputed = |value: f64| match &self.source {
-                SourceModel::Forest(forest) => forest.is_imputed_category(index, value),
-                SourceModel::Network(network) => network.is_imputed_category(index, value),
-            };
-            let has_other_text = stated_text.is_some_and(|text| bound_texts.contains(text));
-            if let Some(value) = values.iter().find(|&&value| !has_other_text && !is_imputed(value))
+            } else if let SourceModel::Forest(forest) = &mut self.source
+                && let Some(value) = stated_text.and_then(|text| text.trim().parse::<f64>().ok())
+                && value.is_finite()
             {
-                let (name, value) = (column.name.clone(), *value);
-                return Err(ImportError::UnnamedSentinelCategory { name, value });
+                // Any other stated number applies to the missing cells of a numeric input.
+                forest.apply_sentinel(index, column, value, false);
             }
         }
         Ok(())
