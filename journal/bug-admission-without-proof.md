@@ -22,6 +22,8 @@ A denial is an empty reply to the backfill's request, so no message is new. A re
 | After one more restart they were no longer restored, acked a lost transaction, and then omitted it. | An id that was acked since the last interruption is listed. | `a_receipt_from_after_the_last_interruption_is_recorded` |
 | With the first fix, a peer that sent heartbeats and no reply blocked the round. | That wait ends after S, and the id is listed. | `a_peer_that_denies_nothing_delays_a_round_with_a_lost_transaction_only_for_a_limited_time` |
 
+The simulator's seed 7000359, with seven validators, then showed a cost within the fault model: a manifest waited for proofs until after T + S. The whole wait now ends S after the validator began to drain, which is T + S unless it started later.
+
 **Rejected.** An ack only with the transaction, in every round: a validator that was late would delay receipts without any fault. Omitting an id after a timeout: a slow network would lose receipts.
 
 **Tests.** `scenarios/lost_proofs.rs`, and `a_late_reply_to_another_request_denies_nothing`.

@@ -95,3 +95,6 @@ The tests are `test_float16_integer_categories_match_their_exact_values`, `test_
 
 The cost is that such categories give a new schema another digest from Parquet than from CSV, which has lost the value. With a given schema from the CSV file, both agree.
 A model with a real 5912 is refused beside a schema with a real 5910, if neither has the other and every other category also fits float16.
+
+**Open.** A schema from float16 Parquet names the category 5912, and the same rows as CSV have 5910, which counts as unnamed. An independent, model-run test found it, and no fix was tried.
+`tests/known_bugs/models/float16_csv_loses_parquet_categories.py` shows it.

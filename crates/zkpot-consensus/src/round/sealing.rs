@@ -68,7 +68,7 @@ struct ManifestDraft {
     /// Those whose transactions may be lost.
     awaited_ids: Vec<TransactionId>,
     is_fetching: bool,
-    /// The end of the wait for the members beyond a quorum.
+    /// S after this validator began to drain. The manifest then lists every id that is still awaited.
     wait_end: Duration,
 }
 
@@ -290,7 +290,7 @@ impl Sealer {
                         || context.clock.is_past(wait_end)
                         || self.have_all_closed(store, scope, context);
                     if self.certificate.is_some() && is_due {
-                        return self.seal_round(store, scope, context);
+                        return self.seal_round(since, store, scope, context);
                     }
                     context.clock.set_timer(Timer::Straggler, wait_end);
                     return context.clock.set_timer(Timer::Settlement, bound);
@@ -326,9 +326,9 @@ impl Sealer {
                         context.peers.get(key).filter(|peer| peer.has_heartbeat())
                     }),
                 );
-                if !scope.is_quorum(is_lacking)
-                    || possible_holders.iter().any(|peer| peer.is_reachable())
-                        && !context.clock.is_past(draft.wait_end)
+                let is_denied = scope.is_quorum(is_lacking);
+                if (!is_denied || possible_holders.iter().any(|peer| peer.is_reachable()))
+                    && !context.clock.is_past(draft.wait_end)
                 {
                     if !std::mem::replace(&mut draft.is_fetching, true) {
                         store.request_missing_data(backfill, scope, context);
@@ -338,7 +338,7 @@ impl Sealer {
                     self.draft = Some(draft);
                     return false;
                 }
-                if possible_holders.is_empty() {
+                if is_denied && possible_holders.is_empty() {
                     tracing::warn!(round, %id, "a quorum lacks an admitted transaction; omitting it");
                     draft.ids.remove(id);
                 }
@@ -430,7 +430,13 @@ impl Sealer {
         })
     }
 
-    fn seal_round(&mut self, store: &mut RoundStore, scope: &RoundScope, context: &mut Context) {
+    fn seal_round(
+        &mut self,
+        since: Duration,
+        store: &mut RoundStore,
+        scope: &RoundScope,
+        context: &mut Context,
+    ) {
         if self.is_interrupted {
             let interval_ms = scope.rules.get_configuration().get_settlement_interval_ms();
             self.draft.get_or_insert_with(|| {
@@ -439,7 +445,7 @@ impl Sealer {
                     ids: ids.clone().collect(),
                     awaited_ids: ids.collect(),
                     is_fetching: false,
-                    wait_end: context.clock.get_time() + Duration::from_millis(interval_ms),
+                    wait_end: since + Duration::from_millis(interval_ms),
                 }
             });
         } else {
