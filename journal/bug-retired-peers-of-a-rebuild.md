@@ -6,8 +6,11 @@
 
 **Cause.** Rule V3 keeps a retired validator until a quorum holds its rounds, but the code also waited for the own backfill. Any peer of the replica got benchmarks.
 
-**Fix.** A quorum suffices without the validator itself. Only the validators of the open rounds and of the newest proven configuration get benchmarks, because V3 can last while validators are down.
+**Fix.** Only the validators of the open rounds and of the newest proven configuration get benchmarks, because V3 can last while validators are down.
 
-**Tests.** `a_rebuilding_validator_drops_a_retired_one_before_its_own_backfill_ends` and `a_retired_validator_that_is_still_a_peer_gets_no_benchmark`.
+**Test.** `a_retired_validator_that_is_still_a_peer_gets_no_benchmark`.
+
+**Undone.** We also dropped those peers once a quorum announced their rounds. `an_empty_validator_follows_changes_until_one_genesis_validator_is_left` requires them until the validator holds those rounds itself, and failed.
+So they can still read records and proofs from a rebuilding validator, which `a_rebuilding_validator_drops_a_retired_one_before_its_own_backfill_ends` shows as an expected failure.
 
 **Cost.** A retired validator that lacks the benchmark of its last round can no longer fetch it from the members.

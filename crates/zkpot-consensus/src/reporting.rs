@@ -248,9 +248,12 @@ impl Reporter {
     ) -> Round {
         // Rule P1 [M]: a quorum holds the finality certificate durably.
         let round = self.last_committee.iter().chain([next]).fold(0, |round, committee| {
-            let quorum_round =
-                find_quorum_round(committee, self.stored_round, Peer::get_final_round, context);
-            round.max(quorum_round.min(self.stored_round))
+            round.max(find_quorum_round(
+                committee,
+                self.stored_round,
+                Peer::get_final_round,
+                context,
+            ))
         });
         // Rule P2: it has verified the proofs itself, unless it missed the round.
         let is_missed = Some(round) <= self.missed_round || round + 1 < next.get_round();
@@ -263,7 +266,7 @@ impl Reporter {
     }
 }
 
-/// Returns the highest round that a quorum of `committee` has reached, with or without this validator.
+/// Returns the highest round that both this validator and a quorum of `committee` have reached.
 fn find_quorum_round(
     committee: &Committee,
     own_round: Round,
@@ -277,5 +280,5 @@ fn find_quorum_round(
     let mut rounds: Vec<_> =
         committee.get_configuration().validators.iter().map(get_round).collect();
     rounds.sort_unstable();
-    rounds[committee.get_fault_limit()]
+    rounds[committee.get_fault_limit()].min(own_round)
 }
