@@ -56,3 +56,27 @@ value, the two options together are now refused unless the column has empty cell
 The tests are `test_stated_sentinel_applies_to_hashes_and_thresholds`, `test_named_sentinel_applies_to_empty_cells_under_thresholds`,
 `test_stated_sentinel_is_refused_for_a_numeric_input_of_a_network` and `test_missing_value_of_xgboost_does_not_cancel_a_stated_sentinel`. The cost is that CatBoost with -999 for empty cells now
 needs `--missing-value=nan` like other models, and that some XGBoost imports need a benchmark of the user's own rows.
+
+**The options suppressed other questions.** An independent, model-run test found that `--missing-category` cancelled the questions about XGBoost's `missing` parameter and about an ONNX forest's category codes,
+and that `--missing-value` cancelled the latter. Those checks examine only splits without preprocessing, and the options add a replacement. They now examine the forest as the file has it.
+The tests are `test_missing_category_does_not_state_the_missing_parameter_of_xgboost` and `test_option_for_missing_values_does_not_state_the_categories_of_onnx`.
+
+The same test found that a stated `-999` missed CatBoost's hash of `-999.0`. Its spellings are now tried like those of the schema's categories (`test_hash_of_another_spelling_of_the_stated_category_is_found`).
+
+**A stated category had no effect.** The README listed three cases.
+
+| Case | Cause | Fix | Test |
+| --- | --- | --- | --- |
+| A numeric column; a network that reads a named or unusual number | Only unnamed sentinels of categorical columns were examined. | After all options, the import is refused if a numeric input separates a missing cell from the stated text. | `test_missing_category_of_a_numeric_input_is_refused` |
+| A literal -999 beside empty cells | `--missing-value=nan` left it unseen in the source model too, so no changed row was counted. The import was refused without that option. | Rows that show both are refused with the option, and accepted without it. | `test_literal_sentinel_beside_empty_cells_is_applied_or_refused` |
+
+A fetched benchmark has no texts for its unnamed cells, so the import relies on the statement there.
+
+**Positive codes and hashes.** The import now also asks about 999, 9999 and so on, and tries the hash of each usual sentinel (`test_unnamed_code_of_either_sign_is_requested`). It does not ask about 999 beside 995, or in a column
+with more categories than a schema names. The cost is one more option for such imports, and `--missing-value=nan` for those that state 9999 for empty cells.
+
+No fix is possible for a code such as 99. A model in which it means a missing value has the same file as one in which it is a rare category, and the schema has one code for all unnamed categories.
+Asking about each of them would stop every model with a rare category. `test_unusual_code_for_a_missing_category_is_requested_or_applied` is the expected failure.
+
+**A second reading of the XGBoost test.** A model-run review found `test_missing_value_of_xgboost_does_not_cancel_a_stated_sentinel` weaker than the script that found the bug: its import never demands
+`--missing-value`, so it can drop the option. `test_missing_value_for_another_column_does_not_cancel_a_stated_sentinel` has the demand, the refusal and the remedy, and compares every prediction.

@@ -51,12 +51,28 @@ A generated comparison wrote seven sets of numbers in four styles, with both mar
 | One mark, stated | 1,120 | 50, 0 | 0, 0 |
 | A column with the other mark | 672 | 182, 56 | 250, 364 |
 
-What remains needs a column that is valid with the file's own mark and means the other, such as `1.085` for 1085 in a file with decimal points, and no schema that contradicts it. Such a file equals a clean one.
+What remained needs a column that is valid with the file's own mark and means the other, such as `1.085` for 1085 in a file with decimal points, and no schema that contradicts it.
+[Padded fractions](#padded-fractions-beside-integers) expose some of those.
 
 **Tests.** In `python/tests/test_table_formats.py`, those that use `read_with_stated_mark`, `test_reading_that_the_schema_contradicts_is_refused`, `test_schema_of_ambiguous_texts_matches_later_numbers`
 and the three tests of a model's marks.
 
 **Cost.** Files with grouped integers and Parquet text such as `1,205` need `--decimal-mark` more often. A new schema from such Parquet text has its CSV file's digest, and not the earlier one.
+
+### Padded fractions beside integers
+
+The comparison above found that a new schema read the amounts `75` and `12.500` as 75 and 12.5 in a file with decimal points. This entry had claimed that every such file equals a clean one.
+But a format that pads fractions writes `75.000`, and one that does not writes `12.5`.
+
+**Fix.** If the first 200 records of a column have integers of two or three digits and nothing that shows the mark, a cell such as `12.500` anywhere in it needs `--decimal-mark`.
+One in ten grouped integers ends with a zero. Sentinels and single digits are no evidence, because `0`, `1` and `-999` often stand beside padded rates.
+
+**Tests.** `test_padded_fraction_beside_integers_is_refused` and `test_ordinary_fractions_of_three_digits_need_no_stated_mark`. The generator of the comparison was not kept, so its counts were not measured again.
+
+**Cost.** A column that really mixes `75` and `12.500` needs the option.
+
+**No fix is possible** without such evidence. The amounts `48.137` and `52.520` have the bytes of two latitudes, and `150` and `1.085` those of two rates. Any rule refuses the clean file or misreads the other.
+`test_column_of_only_grouped_integers_with_the_other_mark_is_read_or_refused` is the expected failure.
 
 ## float16
 
@@ -96,5 +112,14 @@ The tests are `test_float16_integer_categories_match_their_exact_values`, `test_
 The cost is that such categories give a new schema another digest from Parquet than from CSV, which has lost the value. With a given schema from the CSV file, both agree.
 A model with a real 5912 is refused beside a schema with a real 5910, if neither has the other and every other category also fits float16.
 
-**Open.** A schema from float16 Parquet names the category 5912, and the same rows as CSV have 5910, which counts as unnamed. An independent, model-run test found it, and no fix was tried.
-`tests/known_bugs/models/float16_csv_loses_parquet_categories.py` shows it.
+### CSV under a schema from Parquet
+
+An independent, model-run test found that a schema from float16 Parquet names the category 5912, while the same rows as CSV have 5910, which counted as unnamed: 371 of 1,093 flagged rows changed.
+Only the Parquet reader tried both readings.
+
+**Fix.** The CSV reader matches an unnamed 5910 to 5912 if the cell is written as a float, every category of the schema fits float16, and every cell of the column is the shortest decimal of a float16.
+So one `5912.0` in the file rules it out. The first 200 records decide, and a later cell that contradicts a match stops the command.
+
+**Tests.** `test_float16_categories_of_a_csv_file_match_a_schema_from_parquet`, `test_new_category_of_a_csv_file_is_not_read_as_float16` and `test_late_cell_that_contradicts_float16_is_refused`.
+
+**Cost.** Such a CSV file gives another digest than before. A real new `5910.0` is read as 5912 if all those conditions hold by chance; that file equals the float16 one, and the report lists the merged spelling.

@@ -83,3 +83,6 @@ On the card data, the bound of five forests was 0 to 3 of about 74 flagged rows.
 instead of 7 to 11, in one run of each. An accepted import can still exceed the limit if a value that the forest does not show shares a code with one that it does; the bound then includes those rows.
 
 **Tests.** `test_import_is_refused_if_one_value_of_a_code_can_exceed_the_limit` and `test_changed_row_count_of_a_fetched_benchmark_is_an_upper_bound`.
+
+**No exact count is possible** on a fetched benchmark. Moving a value across a threshold within its code changes the source model's prediction, and no byte of the benchmark.
+`test_changed_row_count_of_a_fetched_benchmark_is_exact` is the expected failure.

@@ -2,6 +2,7 @@
 
 import json
 import subprocess
+from contextlib import suppress
 from decimal import Decimal
 
 import numpy as np
@@ -346,6 +347,147 @@ def test_missing_value_of_xgboost_does_not_cancel_a_stated_sentinel(tmp_path):
     run_command(*arguments[:-1])
     later = Benchmark.from_rows(rows, schema_from=benchmark)
     assert (Model.load(tmp_path / "model.zkm").predict(later) == rows["fraud"]).all()
+
+
+def test_missing_value_for_another_column_does_not_cancel_a_stated_sentinel(tmp_path):
+    rng, risks = np.random.default_rng(0), {-999: -4, 1: 1, 2: 0, 3: 1, 4: 0}
+    rows = pd.DataFrame(rng.normal(size=(4000, 2)).round(2), columns=["amount", "distance"])
+    rows["distance"] = rows["distance"].mask(rng.random(4000) < 0.2)
+    rows["code"] = rng.choice(list(risks), 4000)
+    scores = 2 * rows["amount"] + rows["distance"].fillna(0) + rows["code"].map(risks)
+    rows = rows.astype({"code": "category"}).assign(fraud=(scores > 1).astype(int))
+    classifier = clone(CLASSIFIERS["xgboost"]).fit(*split_labels(rows))
+    path, options = tmp_path / "model.json", ["--missing-category", "code=-999"]
+    classifier.save_model(path)
+    own_rows = rows[rows["code"] != -999]
+    benchmark = Benchmark.from_rows(own_rows.dropna(), "fraud")
+    check_refusal(path, benchmark, 'missing values in column "distance"', *options)
+    arguments = check_refusal(path, benchmark, "--schema-from", *options, "--missing-value=nan")
+    assert not path.with_suffix(".zkm").exists()
+    # The remedy that the second refusal names.
+    Benchmark.from_rows(own_rows, schema_from=benchmark).save(tmp_path / "own.zkb")
+    arguments[arguments.index("--benchmark") + 1] = tmp_path / "own.zkb"
+    run_command(*arguments[:-1])
+    actual = Model.load(path.with_suffix(".zkm")).predict(
+        Benchmark.from_rows(rows, schema_from=benchmark)
+    )
+    assert (actual == classifier.predict(split_labels(rows)[0])).all()
+
+
+def test_missing_category_does_not_state_the_missing_parameter_of_xgboost(tmp_path):
+    rows = generate_coded_rows([-999, 1, 2, 3]).astype({"code": int})
+    rows["fraud"] |= rows["code"] == 3
+    classifier = clone(BOOSTERS["xgboost"]).set_params(missing=-999).fit(*split_labels(rows))
+    classifier.save_model(tmp_path / "model.json")
+    benchmark = Benchmark.from_rows(rows, "fraud", categorical_columns=["code"])
+    arguments = check_refusal(
+        tmp_path / "model.json", benchmark, "--missing-value=-999", "--missing-category=code=-999"
+    )
+    run_command(*arguments, "--missing-value=-999")
+    assert (Model.load(tmp_path / "model.zkm").predict(benchmark) == rows["fraud"]).all()
+
+
+@pytest.mark.parametrize("option", ["--missing-category=code=-999", "--missing-value=-7"])
+def test_option_for_missing_values_does_not_state_the_categories_of_onnx(option, tmp_path):
+    rows = generate_coded_rows([30, -999, 10, 20])
+    classifier = clone(BOOSTERS["lightgbm"]).fit(*split_labels(rows))
+    graph = onnxmltools.convert_lightgbm(
+        classifier, initial_types=[("rows", FloatTensorType([None, 2]))]
+    )
+    path, benchmark = tmp_path / "model.onnx", Benchmark.from_rows(rows, "fraud")
+    path.write_bytes(graph.SerializeToString())
+    arguments = check_refusal(path, benchmark, "--categories", "--benchmark-column-order", option)
+    (tmp_path / "categories.json").write_text(json.dumps({"code": [-999, 10, 20, 30]}))
+    run_command(*arguments, "--categories", tmp_path / "categories.json")
+    assert (Model.load(tmp_path / "model.zkm").predict(benchmark) == rows["fraud"]).all()
+
+
+@pytest.mark.parametrize(("spelling", "text"), [("-999.0", "-999"), (" ?", "?")])
+def test_hash_of_another_spelling_of_the_stated_category_is_found(spelling, text):
+    rows = generate_coded_rows([spelling, "1.0", "2.0", "3.0"])
+    classifier = clone(CLASSIFIERS["catboost"]).fit(*split_labels(rows))
+    benchmark = Benchmark.from_rows(generate_coded_rows([None, 1, 2, 3]), "fraud")
+    options = {"missing_categories": {"code": text}, "missing_value": np.nan}
+    actual = Model.from_estimator(classifier, benchmark, **options).predict(benchmark)
+    assert (actual == rows["fraud"]).all()
+
+
+@pytest.mark.parametrize(
+    ("name", "categorical_columns", "text"),
+    [
+        ("lightgbm", [], "-999"),
+        ("logistic", [], "-999"),
+        ("logistic", ["code"], "-999"),
+        ("logistic", ["code"], "0"),
+    ],
+)
+def test_missing_category_of_a_numeric_input_is_refused(name, categorical_columns, text):
+    rows, classifier = fit_plain_classifier(name)
+    benchmark = Benchmark.from_rows(rows, "fraud", categorical_columns=categorical_columns)
+    with pytest.raises(InputError, match=f'"code" as a number.*"{text}".*imputer'):
+        Model.from_estimator(classifier, benchmark, missing_categories={"code": text})
+
+
+@pytest.mark.parametrize("classifier", [LogisticRegression(), BOOSTERS["lightgbm"]])
+def test_missing_category_of_a_numeric_input_may_equal_its_imputed_value(classifier):
+    rows = generate_coded_rows([None, 1, 2, 3]).astype({"code": float})
+    pipeline = make_pipeline(SimpleImputer(strategy="constant", fill_value=-1), clone(classifier))
+    pipeline.fit(*split_labels(rows))
+    benchmark = Benchmark.from_rows(rows, "fraud")
+    options = {"missing_categories": {"code": "-1"}, "weight_bits": 16}
+    actual = Model.from_estimator(pipeline, benchmark, **options).predict(benchmark)
+    assert (actual == pipeline.predict(split_labels(rows)[0])).all()
+
+
+@pytest.mark.parametrize("name", CLASSIFIERS)
+@pytest.mark.parametrize("code_type", [int, str])
+def test_literal_sentinel_beside_empty_cells_is_applied_or_refused(name, code_type):
+    rows, classifier = fit_sentinel_classifier(name, code_type)
+    first_benchmark = Benchmark.from_rows(generate_coded_rows([1, 2, 3]), "fraud")
+    codes = rows["code"].mask((rows["code"] == code_type(-999)) & (rows.index % 2 == 0))
+    benchmark = Benchmark.from_rows(rows.assign(code=codes), schema_from=first_benchmark)
+    options = {"missing_categories": {"code": "-999"}, "weight_bits": 16}
+    expected = r'cells with the stated category "-999"|"code": the model separates'
+    with pytest.raises((InputError, FidelityError), match=expected):
+        Model.from_estimator(classifier, benchmark, missing_value=np.nan, **options)
+    actual = Model.from_estimator(classifier, benchmark, **options).predict(benchmark)
+    assert (actual == classifier.predict(split_labels(rows)[0])).all()
+
+
+@pytest.mark.parametrize("name", ["lightgbm", "catboost", "logistic", "encoded lightgbm"])
+@pytest.mark.parametrize("code", [-999, 9999])
+def test_unnamed_code_of_either_sign_is_requested(name, code):
+    rows = generate_coded_rows([code, 1, 2, 3])
+    classifier = clone(CLASSIFIERS[name]).fit(*split_labels(rows))
+    benchmark = Benchmark.from_rows(rows[rows["code"] != code], "fraud")
+    with pytest.raises(InputError, match=f"category {code} .*missing_categories"):
+        Model.from_estimator(classifier, benchmark)
+    later = Benchmark.from_rows(rows, schema_from=benchmark)
+    for table in [benchmark, later]:
+        options = {"missing_categories": {"code": str(code)}, "weight_bits": 16}
+        actual = Model.from_estimator(classifier, table, **options).predict(later)
+        assert (actual == classifier.predict(split_labels(rows)[0])).all()
+    Model.from_estimator(classifier, benchmark, missing_categories={"code": None})
+
+
+@pytest.mark.parametrize("codes", [[1, 2, 995], list(range(511))])
+def test_positive_code_among_ordinary_ones_is_not_requested(codes):
+    classifier = clone(CLASSIFIERS["lightgbm"])
+    classifier.fit(*split_labels(generate_coded_rows([999, 1, 2])))
+    benchmark = Benchmark.from_rows(generate_coded_rows(codes, 10_000), "fraud")
+    assert Model.from_estimator(classifier, benchmark).report["unnamed_categories"]["code"]
+
+
+@pytest.mark.xfail(raises=AssertionError, strict=True, reason="99 may be any rare category")
+@pytest.mark.parametrize("name", ["catboost", "lightgbm"])
+def test_unusual_code_for_a_missing_category_is_requested_or_applied(name):
+    rows = generate_coded_rows([99, 1, 2, 3])
+    classifier = clone(CLASSIFIERS[name]).fit(*split_labels(rows))
+    benchmark = Benchmark.from_rows(generate_coded_rows([1, 2, 3]), "fraud")
+    with suppress(InputError):
+        model = Model.from_estimator(classifier, benchmark)
+        actual = model.predict(Benchmark.from_rows(rows, schema_from=benchmark))
+        assert (actual == classifier.predict(split_labels(rows)[0])).all()
 
 
 @pytest.mark.parametrize("classifier", [LogisticRegression(), BOOSTERS["lightgbm"]])

@@ -353,6 +353,14 @@ def test_changed_row_count_of_a_fetched_benchmark_is_an_upper_bound(name, tmp_pa
     assert max(counts) <= report["changed_row_count"] < report["flagged_row_count"] / 5
 
 
+@pytest.mark.xfail(raises=AssertionError, strict=True, reason="codes do not determine the values")
+def test_changed_row_count_of_a_fetched_benchmark_is_exact(tmp_path):
+    classifier, rows = fit_identifier_runs(0, 60, 10, 0)
+    model = Model.from_estimator(classifier, Benchmark.from_rows(rows, "fraud"))
+    report = model.evaluate(create_fetched_benchmark(rows, tmp_path))
+    assert report["changed_row_count"] == model.report["changed_row_count"]
+
+
 def test_rare_sentinel_requires_the_missing_value_of_an_onnx_booster(tmp_path):
     ages = np.append(np.arange(1000) % 60 + 18.0, [-999] * 100)
     rows = pd.DataFrame({"age": ages, "fraud": ((ages > 70) | (ages < 0)).astype(int)})

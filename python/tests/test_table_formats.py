@@ -1,6 +1,7 @@
 """A file's number format and the names of its parts change neither a benchmark nor a model."""
 
 import filecmp
+from contextlib import suppress
 
 import numpy as np
 import pandas as pd
@@ -257,6 +258,49 @@ def test_reading_that_the_schema_contradicts_is_refused(
         Benchmark.from_rows(tmp_path / "rows.csv", schema_from=benchmark)
 
 
+def write_amount_rows(cells, decimal_mark, directory):
+    """Returns the path of a CSV file with `cells` as amounts, beside fees with `decimal_mark`."""
+    rows = pd.DataFrame({"fee": 0.5, "amount": cells, "fraud": np.arange(len(cells)) % 2})
+    options = {"sep": ";", "decimal": ","} if decimal_mark == "comma" else {}
+    rows.to_csv(directory / "rows.csv", index=False, **options)
+    return directory / "rows.csv"
+
+
+@pytest.mark.parametrize("categorical_columns", [[], ["amount"]])
+@pytest.mark.parametrize(("decimal_mark", "character"), [("point", "."), ("comma", ",")])
+@pytest.mark.parametrize("integer_count", [1, 300])
+def test_padded_fraction_beside_integers_is_refused(
+    integer_count, decimal_mark, character, categorical_columns, tmp_path
+):
+    cells = ["75"] * integer_count + [f"1{character}085", f"12{character}500"]
+    path = write_amount_rows(cells, decimal_mark, tmp_path)
+    read_with_stated_mark(path, decimal_mark, "fraud", categorical_columns=categorical_columns)
+
+
+@pytest.mark.parametrize(
+    "cells",
+    [
+        ["48.137", "52.520"],
+        ["150", "1.085"],
+        ["0", "1", "-999", "9999", "1.080"],
+        ["150", "1.500", "0.250"],
+        ["150", "1500", "1.500"],
+    ],
+)
+def test_ordinary_fractions_of_three_digits_need_no_stated_mark(cells, tmp_path):
+    rows = pd.read_csv(write_amount_rows(cells, "point", tmp_path))
+    expected = Benchmark.from_rows(rows, "fraud")
+    assert Benchmark.from_rows(tmp_path / "rows.csv", "fraud").digest == expected.digest
+
+
+@pytest.mark.xfail(raises=AssertionError, strict=True, reason="the file equals one of latitudes")
+def test_column_of_only_grouped_integers_with_the_other_mark_is_read_or_refused(tmp_path):
+    path = write_amount_rows(["48.137", "52.520"], "point", tmp_path)
+    expected = Benchmark.from_rows(pd.read_csv(path).assign(amount=[48137, 52520]), "fraud")
+    with suppress(InputError):
+        assert Benchmark.from_rows(path, "fraud").digest == expected.digest
+
+
 def test_every_float16_has_the_value_of_its_csv_file(tmp_path):
     values = np.arange(1 << 16, dtype=np.uint16).view(np.float16)
     rows = pd.DataFrame({"amount": values[np.isfinite(values)]})
@@ -337,3 +381,43 @@ def test_category_is_not_bound_to_its_float16_decimal(codes):
     benchmark = Benchmark.from_rows(rows, "fraud")
     actual = Model.from_estimator(classifier, benchmark, weight_bits=16).predict(benchmark)
     assert (actual == classifier.predict(split_labels(rows)[0])).all()
+
+
+def write_code_cells(cells, directory):
+    """Returns the path of a CSV file whose column `code` has `cells`."""
+    rows = pd.DataFrame({"amount": 1, "code": cells, "fraud": np.arange(len(cells)) % 2})
+    rows.to_csv(directory / "rows.csv", index=False)
+    return directory / "rows.csv"
+
+
+@pytest.mark.parametrize("options", [{}, {"sep": ";", "decimal": ","}])
+def test_float16_categories_of_a_csv_file_match_a_schema_from_parquet(options, tmp_path):
+    rows = generate_coded_rows([5912, 742, 4512, 5812, 0.1, None]).astype({"code": np.float16})
+    expected = Benchmark.from_rows(rows, "fraud", categorical_columns=["code"])
+    rows.to_csv(tmp_path / "rows.csv", index=False, **options)
+    actual = Benchmark.from_rows(tmp_path / "rows.csv", schema_from=expected)
+    assert actual.digest == expected.digest
+
+
+@pytest.mark.parametrize(
+    ("codes", "cells"),
+    [
+        ([5912, 742], ["5910", "742"]),
+        ([5912, 742], ["5910.0", "5912.0"]),
+        ([5912, 742], ["5910.0", "5411.0"]),
+        ([5912, 742], ["742.0"] * 300 + ["5912.0", "5910.0"]),
+        ([5912, 742, 5411], ["5910.0", "742.0"]),
+    ],
+)
+def test_new_category_of_a_csv_file_is_not_read_as_float16(codes, cells, tmp_path):
+    benchmark = Benchmark.from_rows(generate_coded_rows(codes), "fraud")
+    path = write_code_cells(cells, tmp_path)
+    expected = Benchmark.from_rows(pd.read_csv(path).astype(int), schema_from=benchmark)
+    assert Benchmark.from_rows(path, schema_from=benchmark).digest == expected.digest
+
+
+def test_late_cell_that_contradicts_float16_is_refused(tmp_path):
+    benchmark = Benchmark.from_rows(generate_coded_rows([5912, 742]), "fraud")
+    path = write_code_cells(["5910.0"] * 300 + ["5912.0"], tmp_path)
+    with pytest.raises(InputError, match=r"line 302.*float16"):
+        Benchmark.from_rows(path, schema_from=benchmark)

@@ -128,7 +128,9 @@ class Model:
         report = json.loads(report_text)
         # The import may read the unnamed categories of these columns as the stated number.
         sentinel_columns = [
-            name for name, text in report.get("missing_categories", {}).items() if text[:1] == "-"
+            name
+            for name, text in report.get("missing_categories", {}).items()
+            if text.startswith(("-", "999"))
         ]
         feature_format = FeatureFormat(
             exported.estimator_columns,

@@ -48,6 +48,21 @@ pub(crate) fn classify_number(number: f64) -> (bool, bool) {
     (f32::from(value) == number as f32, to_shortest_decimal(value) as f32 == number as f32)
 }
 
+/// Returns the float16 whose shortest decimal is `numeral`, if there is one.
+pub(crate) fn parse_shortest_decimal(numeral: &str) -> Option<f16> {
+    numeral.parse().ok().filter(|&number| classify_number(number).1).map(f16::from_f64)
+}
+
+/// Returns whether a float16 column of Parquet can have given `column` all its categories.
+pub(crate) fn has_only_float16_categories(column: &FeatureColumn) -> bool {
+    let is_float16 = |number: f64| {
+        let (is_exact, is_decimal) = classify_number(number);
+        is_exact || is_decimal && number.fract() != 0.0
+    };
+    (column.get_categories())
+        .is_some_and(|names| names.iter().all(|name| name.parse().is_ok_and(is_float16)))
+}
+
 /// Returns whether `column` publishes more exact float16 values than shortest decimals. Release 0.3
 /// read Parquet in that way, and the column's codes are for those values.
 pub(crate) fn has_exact_values(column: &FeatureColumn) -> bool {

@@ -208,8 +208,7 @@ impl<'a> CategoryBinder<'a> {
         state.numerals.extend(numerals.into_iter().map(|(text, numeral)| (text.clone(), numeral)));
         // The user may state -999 for the model's `-999.0`.
         if let Some(stated) = state.missing_text.as_mut().filter(|stated| !texts.contains(stated))
-            && let Some(numeral) = format_numeral(stated)
-            && let Some(text) = texts.iter().find(|text| to_canonical(text) == numeral)
+            && let Some(text) = texts.iter().find(|text| to_canonical(text) == to_canonical(stated))
         {
             stated.clone_from(text);
         }

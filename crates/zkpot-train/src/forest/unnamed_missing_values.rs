@@ -65,6 +65,36 @@ impl SourceForest {
         })
     }
 
+    /// Returns whether a split that reads the column at `column_index` as a number separates a
+    /// missing cell from one with `text`.
+    pub(crate) fn has_number_split_between(&self, column_index: usize, text: &str) -> bool {
+        let mut stack = Vec::new();
+        self.iter_splits().any(|split| {
+            let input = &self.inputs[split.input_index];
+            let mut is_left =
+                |cell| split.is_left(input.compute_value(cell, &self.category_ids, &mut stack));
+            input.column_index == column_index
+                && input.operations.contains(&Operation::ReadNumber)
+                && is_left(Cell::Category(text)) != is_left(Cell::Number(f64::NAN))
+        })
+    }
+
+    /// Returns whether an input reads the ids of the categories in the column at `column_index`.
+    pub(crate) fn has_category_id_input(&self, column_index: usize) -> bool {
+        (self.inputs.iter()).any(|input| {
+            input.column_index == column_index
+                && input.operations.contains(&Operation::ReadCategory)
+        })
+    }
+
+    /// Returns whether a split tests the hash of the category `value` in the column at `column_index`.
+    pub(crate) fn has_hash_split(&self, column_index: usize, value: f64) -> bool {
+        let mut inputs = self.inputs.iter().filter(|input| input.column_index == column_index);
+        inputs.any(|input| {
+            input.operations.iter().any(|operation| find_sentinel_hash(operation, value).is_some())
+        })
+    }
+
     /// Returns whether an input reads the column at `column_index` as a number, or has a hash for
     /// `value`. Such an input lists no categories.
     pub(crate) fn can_read_sentinel(&self, column_index: usize, value: f64) -> bool {

@@ -5,6 +5,8 @@ use zkpot_model::{Benchmark, ConfusionMatrix, MISSING_CODE, to_code};
 
 use super::ImportedModel;
 use super::column_order::{OrderEvidence, check_predictions, check_thresholds, sample_classes};
+use crate::categories::CategoryMatcher;
+use crate::fidelity::TOLERATED_CHANGE_COUNT;
 use crate::forest::{Cell, SourceTest};
 use crate::original_values::OriginalRows;
 use crate::{OriginalValues, SourceForest, SourceModel, view_features};
@@ -35,15 +37,24 @@ pub enum UnstatedFact {
     Sentinel { name: String, value: f64 },
     #[error(
         "column {name:?} has empty cells, so its unnamed categories may be new ones and not the \
-         missing value {value}; pass --missing-value=nan to give only the empty cells that category"
+         missing value {value}; pass --missing-value=nan to give only the empty cells that category. \
+         If benchmarks write both there, import with a benchmark of your own rows (--schema-from) \
+         that has both"
     )]
     SentinelBesideEmptyCells { name: String, value: f64 },
+    #[error(
+        "column {name:?} has {cell_count} cells with the stated category {text:?}. The schema does \
+         not name it, and only empty cells are given it, so those cells would be read as a new \
+         category; write them as empty cells. For a number such as -999, you can instead omit \
+         --missing-value=nan, which gives it to every unnamed category"
+    )]
+    LiteralMissingCategory { name: String, text: String, cell_count: usize },
     #[error(
         "--missing-value=nan gives the stated category {value} only to empty cells, but column \
          {name:?} has no empty cell in the rows. If benchmarks write {value} there, omit that \
          option. If they have empty cells there, or if the import then asks for the option, import \
          with a benchmark of your own rows (--schema-from) that has empty cells wherever later \
-         benchmarks or the training rows do"
+         benchmarks or the training rows do, and no {value}"
     )]
     SentinelWithoutEmptyCells { name: String, value: f64 },
     #[error(
@@ -120,7 +131,9 @@ impl ImportedModel {
         };
         let get_name = |index: usize| benchmark.get_schema().get_columns()[index].name.clone();
         for &(index, value) in &self.sentinel_columns {
-            if has_empty_cells(index) {
+            if has_empty_cells(index)
+                && count_unnamed_cells(benchmark, values, index, &value.to_string()) == 0
+            {
                 let name = get_name(index);
                 return Err(UnstatedFact::SentinelBesideEmptyCells { name, value });
             }
@@ -129,6 +142,13 @@ impl ImportedModel {
             if !has_empty_cells(index) {
                 let name = get_name(index);
                 return Err(UnstatedFact::SentinelWithoutEmptyCells { name, value });
+            }
+        }
+        for (index, text) in &self.empty_cell_categories {
+            let cell_count = count_unnamed_cells(benchmark, values, *index, text);
+            if cell_count > TOLERATED_CHANGE_COUNT {
+                let (name, text) = (get_name(*index), text.clone());
+                return Err(UnstatedFact::LiteralMissingCategory { name, text, cell_count });
             }
         }
         match &self.source {
@@ -177,12 +197,13 @@ impl ImportedModel {
         values: Option<&OriginalValues>,
     ) -> Result<(), UnstatedFact> {
         let columns = sample_columns(benchmark, values);
+        let file_forest = self.file_forest.as_ref().unwrap_or(forest);
         for &index in &self.unstated_column_indexes {
             let name = &benchmark.get_schema().get_columns()[index].name;
-            check_plain_numbers(forest, index, &columns[index], name.clone())?;
+            check_plain_numbers(file_forest, index, &columns[index], name.clone())?;
         }
         if self.is_column_order_assumed {
-            check_thresholds(forest, benchmark, &columns)?;
+            check_thresholds(file_forest, benchmark, &columns)?;
         }
         let predictions = forest.predict_labels(benchmark, values);
         if self.is_class_order_assumed {
@@ -191,8 +212,33 @@ impl ImportedModel {
         for column in &self.hashed_columns {
             column.check_hashes(forest, benchmark, values, &predictions)?;
         }
-        self.missing_value_record.check_forest(forest, benchmark, values, &columns, &predictions)
+        self.missing_value_record.check_forest(
+            forest,
+            file_forest,
+            benchmark,
+            values,
+            &columns,
+            &predictions,
+        )
     }
+}
+
+/// Returns how many cells of the column at `column_index` are known to have the category `text`,
+/// or 0 if the schema names it.
+fn count_unnamed_cells(
+    benchmark: &Benchmark,
+    values: Option<&OriginalValues>,
+    column_index: usize,
+    text: &str,
+) -> usize {
+    let rows = OriginalRows::new(benchmark, values, None);
+    let names = benchmark.get_schema().get_columns()[column_index].get_categories();
+    let matcher = CategoryMatcher::new(rows.get_categories(column_index).unwrap_or_default());
+    let index = matcher.find_index(text).filter(|&index| index >= names.unwrap_or_default().len());
+    index.map_or(0, |index| {
+        let has_text = |&row: &usize| rows.select_rows(&[row])[(0, column_index)] == index as f64;
+        (0..benchmark.get_row_count()).filter(has_text).count()
+    })
 }
 
 pub(super) fn count_outcomes(benchmark: &Benchmark, predictions: &[bool]) -> ConfusionMatrix {

@@ -462,7 +462,9 @@ fn read_hash(
         let value = knots.interpolate_value(code, 0);
         knots.has_value(value).then(|| value.to_string())
     }));
-    let spellings = categories.iter().chain(&knot_texts).flat_map(|name| list_spellings(name));
+    let stated_text = builder.binder.get_missing_text(column_index).map(str::to_owned);
+    let names = categories.iter().chain(&knot_texts).chain(&stated_text);
+    let spellings = names.flat_map(|name| list_spellings(name));
     let texts =
         BTreeSet::from_iter(spellings.chain(placeholders).chain(["NaN".into()]).filter(is_known));
     let texts = Vec::from_iter(texts);

@@ -110,6 +110,12 @@ pub enum ImportError {
          that column, or pass --missing-category COLUMN if benchmarks do not have {value} there"
     )]
     SentinelInNumericInput { name: String, value: f64 },
+    #[error(
+        "the model reads column {name:?} as a number, so its empty cells cannot be given the stated \
+         category {text:?}; omit --missing-category COLUMN=TEXT for that column. If training filled \
+         them with a number, make that an imputer step of the model, or train on the empty cells"
+    )]
+    MissingCategoryInNumericInput { name: String, text: String },
     #[error(transparent)]
     Network(#[from] FloatModelError),
     #[error(transparent)]

@@ -17,7 +17,7 @@ const SENTINEL_DISTANCE_RATIO: f64 = 10.0;
 /// The number of sentinels that are tried, most frequent first.
 const MAX_SENTINEL_COUNT: usize = 8;
 /// The numbers that tables commonly have for a missing value.
-pub(super) const USUAL_SENTINELS: [f64; 17] = [
+pub(crate) const USUAL_SENTINELS: [f64; 17] = [
     -1.0,
     -9.0,
     -99.0,
@@ -51,9 +51,11 @@ pub(crate) enum MissingValueRecord {
 impl MissingValueRecord {
     /// Refuses a forest that predicts otherwise on `benchmark` if a number stood for a missing value,
     /// unless the labels rule that out. For zero, which is in most tables, it needs evidence.
+    /// `file_forest` is `forest` before any option was applied.
     pub(super) fn check_forest(
         self,
         forest: &SourceForest,
+        file_forest: &SourceForest,
         benchmark: &Benchmark,
         values: Option<&OriginalValues>,
         columns: &[ColumnSample],
@@ -62,7 +64,7 @@ impl MissingValueRecord {
         if self == Self::Complete {
             return Ok(());
         }
-        for (value, is_plausible) in list_candidates(forest, columns) {
+        for (value, is_plausible) in list_candidates(file_forest, columns) {
             let alternatives =
                 forest.clone().with_missing_value(value).predict_labels(benchmark, values);
             let changed_row_count = predictions
@@ -84,7 +86,7 @@ impl MissingValueRecord {
             }
         }
         if self == Self::Omitted {
-            check_omitted_value(forest, benchmark, columns, values.is_none())?;
+            check_omitted_value(file_forest, benchmark, columns, values.is_none())?;
         }
         Ok(())
     }

@@ -29,7 +29,7 @@ pub use self::decision::find_positive_class;
 pub use self::error::ImportError;
 use self::error::unsupported;
 pub use self::json::parse_category_lists;
-pub(crate) use self::missing_value::MissingValueRecord;
+pub(crate) use self::missing_value::{MissingValueRecord, USUAL_SENTINELS};
 use crate::names::match_names;
 use crate::{CategoryBindings, SourceForest, SourceModel, Threshold, onnx};
 
@@ -99,6 +99,9 @@ pub struct ImportedModel {
     pub is_column_order_assumed: bool,
     /// Whether neither the file nor the user says at which score the classes divide.
     pub is_boundary_assumed: bool,
+    /// The forest without the replacements that the options for missing values add, if any is stated.
+    /// It shows which splits take a column's own numbers.
+    pub(crate) file_forest: Option<SourceForest>,
     pub(crate) hashed_columns: Vec<unmatched_hash::HashedColumn>,
     pub(crate) missing_value_record: MissingValueRecord,
     /// The columns whose categories the file may have lost.
@@ -110,6 +113,9 @@ pub struct ImportedModel {
     /// The same for each column in which a `missing_value` of NaN limits the sentinel to empty
     /// cells, although the user may have passed it only because the file omits that number.
     pub(crate) limited_sentinel_columns: Vec<(usize, f64)>,
+    /// The index of each column whose stated category only empty cells get, and its text. A cell with
+    /// that text is unseen in the source model too, so no comparison would count it.
+    pub(crate) empty_cell_categories: Vec<(usize, String)>,
 }
 
 impl ImportedModel {
@@ -120,9 +126,11 @@ impl ImportedModel {
             categories,
             is_column_order_assumed: false,
             is_boundary_assumed: false,
+            file_forest: None,
             hashed_columns: Vec::new(),
             sentinel_columns: Vec::new(),
             limited_sentinel_columns: Vec::new(),
+            empty_cell_categories: Vec::new(),
             missing_value_record: MissingValueRecord::Complete,
             unstated_column_indexes: Vec::new(),
             is_class_order_assumed: false,
@@ -201,6 +209,11 @@ fn import_content(
         }
     }?;
     model.is_column_order_assumed &= schema.get_feature_count() > 1;
+    if let SourceModel::Forest(forest) = &model.source
+        && (options.missing_value.is_some() || !options.missing_categories.is_empty())
+    {
+        model.file_forest = Some(forest.clone());
+    }
     if let Some(value) = options.missing_value {
         model.source = match model.source {
             source if value.is_nan() => source,
@@ -214,6 +227,7 @@ fn import_content(
         model.source = forest.with_float16_columns(schema).into();
     }
     model.apply_sentinel_categories(schema, options, &applied_indexes)?;
+    model.check_missing_categories(schema, options)?;
     if options.missing_value.is_some() {
         model.missing_value_record = MissingValueRecord::Complete;
     }

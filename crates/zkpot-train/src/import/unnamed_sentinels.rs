@@ -3,23 +3,31 @@
 //! The category then has the one code of all new categories. The user states whether benchmarks write
 //! a missing value as that number, as an empty cell, or not at all.
 
-use zkpot_model::{FeatureColumn, FeatureSchema};
+use zkpot_model::{FeatureColumn, FeatureSchema, MAX_CATEGORY_COUNT};
 
 use super::missing_value::USUAL_SENTINELS;
 use super::{ImportError, ImportOptions, ImportedModel, MissingValueRecord};
 use crate::SourceModel;
+use crate::categories::{is_marker, to_canonical};
 use crate::names::match_names;
 use crate::schema_fitting::list_observed_values;
 use crate::source_model::ANY_NUMBER;
 
-/// Returns the number that `text` spells, if it is a usual sentinel below all categories of `column`.
-/// A code such as 9999 is as likely to be a rare category, and so is -1 beside other negative ones.
+/// Returns the number that `text` spells, if it is a usual sentinel apart from all categories of `column`.
+/// -1 is ordinary beside other negative ones, and so is 999 beside 995, or if `column` has too many
+/// categories to name them all.
 fn parse_sentinel(text: &str, column: &FeatureColumn) -> Option<f64> {
     let is_sentinel = |value: &f64| {
         let min_category = if *value <= -99.0 { value.next_up() } else { 0.0 };
-        *value < 0.0
-            && USUAL_SENTINELS.contains(value)
-            && list_observed_values(column).iter().all(|&number| number >= min_category)
+        let is_apart = |number: f64| match *value < 0.0 {
+            true => number >= min_category,
+            false => number < 0.99 * value,
+        };
+        let is_full =
+            column.get_categories().is_some_and(|names| names.len() >= MAX_CATEGORY_COUNT);
+        USUAL_SENTINELS.contains(value)
+            && (*value < 0.0 || !is_full)
+            && list_observed_values(column).into_iter().all(is_apart)
     };
     text.trim().parse().ok().filter(is_sentinel)
 }
@@ -46,8 +54,14 @@ impl ImportedModel {
             };
             let stated_value = stated_text.and_then(|text| parse_sentinel(text, column));
             let texts = self.source.list_unnamed_categories(schema, index);
-            let values =
+            let mut values =
                 Vec::from_iter(texts.iter().filter_map(|text| parse_sentinel(text, column)));
+            if let (None, SourceModel::Forest(forest)) = (stated_text, &self.source) {
+                values.extend(USUAL_SENTINELS.into_iter().filter(|&value| {
+                    forest.has_hash_split(index, value)
+                        && parse_sentinel(&value.to_string(), column).is_some()
+                }));
+            }
             let bound_texts = self.categories.texts.get(index).map_or(&[][..], Vec::as_slice);
             let is_category = |value: &f64| {
                 values.contains(value)
@@ -97,6 +111,47 @@ impl ImportedModel {
             {
                 // Any other stated number applies to the missing cells of a numeric input.
                 forest.apply_sentinel(index, column, value, false);
+            }
+        }
+        Ok(())
+    }
+
+    /// Refuses each of [`ImportOptions::missing_categories`] that has not reached an input that reads
+    /// its column as a number, and lists those that only empty cells get.
+    pub(super) fn check_missing_categories(
+        &mut self,
+        schema: &FeatureSchema,
+        options: &ImportOptions,
+    ) -> Result<(), ImportError> {
+        let columns = schema.get_columns();
+        let names = Vec::from_iter(columns.iter().map(|column| column.name.as_str()));
+        for (name, text) in &options.missing_categories {
+            let text = text.as_deref().map(str::trim).filter(|text| !is_marker(text));
+            let (Some(text), &[index]) = (text, &match_names(&names, name)[..]) else { continue };
+            let (is_ignored, is_compared) = match &self.source {
+                SourceModel::Forest(forest) => (
+                    forest.has_number_split_between(index, text),
+                    !forest.has_category_id_input(index),
+                ),
+                SourceModel::Network(network) => {
+                    let texts = network.list_unnamed_categories(index, &columns[index]);
+                    let value = text.parse().unwrap_or(f64::NAN);
+                    let imputed_value = network.get_imputed_value(index);
+                    let is_imputed =
+                        imputed_value.is_some_and(|other| other as f32 == value as f32);
+                    (texts.contains(ANY_NUMBER) && !is_imputed, false)
+                }
+            };
+            if is_ignored {
+                let (name, text) = (columns[index].name.clone(), text.into());
+                return Err(ImportError::MissingCategoryInNumericInput { name, text });
+            }
+            let mut bound_texts = self.categories.texts.get(index).into_iter().flatten();
+            if !is_compared
+                && bound_texts.any(|other| to_canonical(other) == to_canonical(text))
+                && self.sentinel_columns.iter().all(|entry| entry.0 != index)
+            {
+                self.empty_cell_categories.push((index, text.into()));
             }
         }
         Ok(())

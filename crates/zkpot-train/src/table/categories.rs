@@ -11,6 +11,7 @@ use super::{CellError, DecimalMark};
 use crate::categories::{
     AMBIGUOUS_MARKERS, CategoryMatcher, MISSING_MARKERS, format_numeral, is_marker, to_canonical,
 };
+use crate::float16::parse_shortest_decimal;
 
 #[derive(Clone)]
 struct Category {
@@ -32,6 +33,10 @@ pub(super) struct CategoryIndex {
     merged_spellings: Option<[String; 2]>,
     /// The format of the column's numbers, if it may have any.
     pub format: Option<NumberFormat>,
+    /// Whether the schema's categories fit float16, and the cells so far are shortest decimals of it.
+    pub has_float16_decimals: bool,
+    /// Whether such a decimal has been read as the schema's exact value.
+    has_float16_match: bool,
 }
 
 /// The result of a [`CategoryIndex`].
@@ -58,6 +63,8 @@ impl CategoryIndex {
                 .map(|names| (CategoryMatcher::new_for_cells(names), names.len())),
             merged_spellings: None,
             format: None,
+            has_float16_decimals: false,
+            has_float16_match: false,
         };
         for name in named_categories.unwrap_or_default() {
             index.insert_category(name.clone());
@@ -79,6 +86,8 @@ impl CategoryIndex {
     fn insert_text(&mut self, cell: &str) -> Result<Option<usize>, CellError> {
         let text = self.find_numeral(cell)?.map_or_else(|| normalize_category(cell), Into::into);
         let named_index = self.schema.as_ref().and_then(|(matcher, _)| matcher.find_index(&text));
+        self.check_float16_decimal(&text)?;
+        let named_index = named_index.or_else(|| self.match_float16_decimal(cell, &text));
         let index = match &self.schema {
             _ if named_index.is_some() => named_index,
             Some(_) if is_marker(&text) => None,
@@ -97,6 +106,27 @@ impl CategoryIndex {
         }
         self.indexes_by_text.insert(cell.into(), index);
         Ok(index)
+    }
+
+    /// Ends the reading as float16 if `text` contradicts it, or fails if an earlier cell depended on it.
+    fn check_float16_decimal(&mut self, text: &str) -> Result<(), CellError> {
+        self.has_float16_decimals &= is_marker(text) || parse_shortest_decimal(text).is_some();
+        if self.has_float16_match && !self.has_float16_decimals {
+            return Err(CellError::NotFloat16);
+        }
+        Ok(())
+    }
+
+    /// Returns the index of the schema's integer, such as 5912, whose float16 has the shortest decimal
+    /// `text`, such as 5910. The `cell` must be written as a float: `5910.0` or `5.91e+03`.
+    fn match_float16_decimal(&mut self, cell: &str, text: &str) -> Option<usize> {
+        let is_float = cell.ends_with(".0") || cell.ends_with(",0") || cell.contains("e+");
+        let (matcher, _) =
+            self.schema.as_ref().filter(|_| self.has_float16_decimals && is_float)?;
+        let index = matcher.find_index(&f64::from(parse_shortest_decimal(text)?).to_string())?;
+        self.has_float16_match = true;
+        self.merged_spellings = Some([self.categories[index].name.clone(), cell.into()]);
+        Some(index)
     }
 
     /// Returns the schema's form of `cell`, if that is a number in the file's format.

@@ -38,18 +38,29 @@ pub(super) struct NumberFormat {
     pub is_grouping_known: bool,
     /// Whether `decimal_mark` before three digits starts a fraction, or may separate the column's thousands.
     pub is_fraction_known: bool,
+    /// Whether the column has integers without a mark. A format that pads fractions with zeros writes
+    /// none, so `1.500` may then be 1500.
+    pub has_bare_integers: bool,
 }
 
 impl NumberFormat {
     pub fn new_known(decimal_mark: DecimalMark) -> Self {
-        Self { decimal_mark: Some(decimal_mark), is_grouping_known: true, is_fraction_known: true }
+        Self {
+            decimal_mark: Some(decimal_mark),
+            is_grouping_known: true,
+            is_fraction_known: true,
+            has_bare_integers: false,
+        }
     }
 
     /// Returns whether the format leaves both readings of a `cell` such as `1.085` possible.
     pub fn is_ambiguous(self, cell: &str) -> bool {
         let is_open = |mark: DecimalMark| match cell.contains(mark.get_group_separator()) {
             true => !self.is_grouping_known,
-            false => !self.is_fraction_known,
+            false => {
+                !self.is_fraction_known
+                    || self.has_bare_integers && split_sign(cell).1.ends_with('0')
+            }
         };
         self.decimal_mark.is_none_or(is_open)
             && parse_feature(cell, None) == Err(CellError::AmbiguousNumber)

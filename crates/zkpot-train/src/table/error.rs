@@ -144,6 +144,11 @@ pub enum CellError {
     AmbiguousNumber,
     #[error("does not use the file's decimal mark; correct the cell or pass --decimal-mark")]
     OtherDecimalMark,
+    #[error(
+        "is not the shortest decimal of a float16, but an earlier cell was read as one to match a \
+         category of the schema; write the column's exact values as integers, or use Parquet"
+    )]
+    NotFloat16,
     #[error("is a missing label; label or remove the row")]
     MissingLabel,
     #[error(

@@ -87,6 +87,12 @@ impl<T: Clone + Default> Rows<T> {
         self.categories[index].as_mut().expect("the feature is categorical").format = Some(format);
     }
 
+    /// Reads the categorical feature at `index` as the shortest decimals of a float16 column.
+    pub fn enable_float16_decimals(&mut self, index: usize) {
+        let categories = self.categories[index].as_mut().expect("the feature is categorical");
+        categories.has_float16_decimals = true;
+    }
+
     /// Returns the value of `cell` in the categorical feature at `index`.
     pub fn index_category(&mut self, index: usize, cell: &str) -> Result<f64, CellError> {
         let categories = self.categories[index].as_mut().expect("the feature is categorical");

@@ -6,6 +6,8 @@ use std::io::Read;
 
 use zkpot_model::FeatureSchema;
 
+use crate::float16::parse_shortest_decimal;
+use crate::import::USUAL_SENTINELS;
 use crate::names::match_names;
 use crate::schema_fitting::list_observed_values;
 use crate::table::TableErrorKind;
@@ -134,6 +136,25 @@ impl Sample {
         self.iter_cells(column).all(|cell| !list_numerals(cell, &DecimalMark::ALL).is_empty())
     }
 
+    /// Returns whether every cell of `column` is missing or the shortest decimal of a float16.
+    pub fn has_only_float16_decimals(&self, column: usize, format: NumberFormat) -> bool {
+        self.iter_cells(column).all(|cell| {
+            format
+                .list_numerals(cell)
+                .iter()
+                .any(|numeral| parse_shortest_decimal(numeral).is_some())
+        })
+    }
+
+    /// Returns whether `column` has an integer of two or three digits, and none of more. Sentinels
+    /// and single digits do not count, because they often stand beside padded fractions.
+    fn has_bare_integers(&self, column: usize) -> bool {
+        let integers = self.iter_cells(column).filter_map(|cell| cell.parse::<i64>().ok());
+        let integers = integers.map(|integer| integer as f64);
+        let magnitudes = integers.filter(|value| !USUAL_SENTINELS.contains(value)).map(f64::abs);
+        (10.0..MIN_GROUPED_NUMBER).contains(&magnitudes.fold(0.0, f64::max))
+    }
+
     /// Iterates over the cells of `column` below the header that are not missing.
     fn iter_cells(&self, column: usize) -> impl Iterator<Item = &String> {
         let cells =
@@ -159,6 +180,7 @@ impl Sample {
                     decimal_mark,
                     is_grouping_known: false,
                     is_fraction_known: false,
+                    has_bare_integers: false,
                 };
             };
             if self.iter_cells(column).any(|cell| infer_decimal_mark(cell) == Some(mark)) {
@@ -168,6 +190,7 @@ impl Sample {
             let Some(feature) = schema.map(|schema| &schema.get_columns()[index]) else {
                 return NumberFormat {
                     is_grouping_known: is_delimiter,
+                    has_bare_integers: self.has_bare_integers(column),
                     ..NumberFormat::new_known(mark)
                 };
             };
@@ -185,7 +208,12 @@ impl Sample {
                 ),
             };
             let is_grouping_known = is_grouped || is_delimiter && (has_thousands || !has_fractions);
-            NumberFormat { decimal_mark, is_grouping_known, is_fraction_known }
+            NumberFormat {
+                decimal_mark,
+                is_grouping_known,
+                is_fraction_known,
+                has_bare_integers: false,
+            }
         });
         formats.collect()
     }

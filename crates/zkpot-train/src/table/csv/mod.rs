@@ -16,6 +16,7 @@ use super::cell::NumberFormat;
 use super::columns::{ColumnSelection, Columns};
 use super::rows::Rows;
 use super::{TableErrorKind, TableOptions};
+use crate::float16::has_only_float16_categories;
 
 /// The number of bytes in which the header and the decimal mark are searched: enough for a title, a
 /// header and a row of the greatest length.
@@ -44,6 +45,12 @@ pub(super) fn read_rows<T: Clone + Default + Send>(
     for (index, column) in columns.iter_features(true) {
         if selection.schema.is_some() || sample.has_only_numbers(column) {
             rows.set_category_format(index, formats[index]);
+        }
+        if let Some(schema) = selection.schema
+            && has_only_float16_categories(&schema.get_columns()[index])
+            && sample.has_only_float16_decimals(column, formats[index])
+        {
+            rows.enable_float16_decimals(index);
         }
     }
     let cell_count = header.iter().rposition(|name| !name.is_empty()).map_or(0, |index| index + 1);

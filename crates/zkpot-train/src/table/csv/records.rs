@@ -39,7 +39,8 @@ impl Record {
         if self.cells[index].is_empty() {
             return Err(CellError::Missing);
         } else if format.decimal_mark == Some(DecimalMark::Point)
-            && (format.is_fraction_known || !self.cells[index].contains(&b'.'))
+            && (format.is_fraction_known && !format.has_bare_integers
+                || !self.cells[index].contains(&b'.'))
             && let Some(value) = parse_plain_feature(&self.cells[index])
         {
             return Ok(value);

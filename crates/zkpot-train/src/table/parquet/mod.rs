@@ -220,6 +220,7 @@ impl<T: Clone + Default, F: Fn(usize, f64) -> T> RowConverter<'_, T, F> {
                     decimal_mark: Some(DecimalMark::Point),
                     is_grouping_known: false,
                     is_fraction_known: column.is_none(),
+                    has_bare_integers: false,
                 };
                 let format =
                     self.options.decimal_mark.map_or(default_format, NumberFormat::new_known);
