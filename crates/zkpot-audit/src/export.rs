@@ -101,8 +101,12 @@ impl Export {
 
     /// Returns the header of its last record, without verifying it.
     pub fn read_last_header(&self) -> Result<RecordHeader, FileError> {
-        let data = RoundData::read_file(&self.get_round_path(self.manifest.last_round))?;
-        Ok(data.final_record.record.header)
+        self.read_header(self.manifest.last_round)
+    }
+
+    /// Returns the header of `round`, without verifying it.
+    pub fn read_header(&self, round: Round) -> Result<RecordHeader, FileError> {
+        Ok(RoundData::read_file(&self.get_round_path(round))?.final_record.record.header)
     }
 
     /// Returns the paths of its benchmarks.
@@ -238,8 +242,7 @@ impl Export {
         if round <= self.manifest.state_round || !self.get_rounds().contains(&round) {
             return Ok(BTreeSet::new());
         }
-        let data = RoundData::read_file(&self.get_round_path(round))?;
-        Ok(list_readable_digests(&data.final_record.record.header))
+        Ok(list_readable_digests(&self.read_header(round)?))
     }
 
     /// Writes the benchmark of the round's proofs if it is new. The returned future writes those of

@@ -41,6 +41,8 @@ pub struct Curator {
     /// Benchmarks that only earlier rounds name are not downloaded.
     first_compared_round: Round,
     previous_exports: Vec<PreviousExport>,
+    /// Whether rounds of the previous chain may be missing from `previous_exports`.
+    ignores_missing_exports: bool,
     /// Whether the history has the benchmarks of `previous_exports`.
     has_read_exports: bool,
     next_verification_time: Instant,
@@ -75,6 +77,7 @@ impl Curator {
         intake: Intake,
         first_compared_round: Round,
         previous_exports: Vec<PreviousExport>,
+        ignores_missing_exports: bool,
     ) -> Result<Self, CuratorError> {
         session.get_key()?;
         let state_directory = session.get_state_path("");
@@ -101,6 +104,7 @@ impl Curator {
             final_header: None,
             first_compared_round,
             previous_exports,
+            ignores_missing_exports,
             has_read_exports: false,
             next_verification_time: Instant::now(),
             scanned_round: None,
@@ -139,7 +143,11 @@ impl Curator {
     fn verify_hashes(&mut self) -> Result<Integrity, CuratorError> {
         let (history, start_time) = (self.store.lock_history()?, Instant::now());
         let integrity = history.verify_rows()?;
-        self.has_read_exports &= integrity == Integrity::Intact;
+        if integrity != Integrity::Intact {
+            // The next scan adds the missing rows.
+            (self.has_read_exports, self.scanned_round) = (false, None);
+            self.next_verification_time = start_time;
+        }
         if integrity == Integrity::Damaged {
             self.report_failure(self.session.get_next_round(), Err(CuratorError::DamagedHistory))?;
         }
@@ -163,25 +171,32 @@ impl Curator {
     /// Returns whether the history has the previous chain's benchmarks, which only the operator can waive.
     fn read_previous_exports(&mut self) -> Result<bool, CuratorError> {
         let history = self.store.lock_history()?;
+        let trusted = self.session.get_client().get_chain().get_trusted().clone();
+        let covered_round = history.read_covered_round()?;
         if !self.has_read_exports {
             self.previous_exports
                 .iter()
                 .try_for_each(|export| export.exclude_benchmarks(&history))?;
-            for holdout in self.store.list_holdouts()? {
-                let mut exports = self.previous_exports.iter();
-                if exports.any(|export| export.released_digests.contains(&holdout.digest)) {
-                    self.store.expose_holdout(&history, &holdout)?;
+            let mut holdouts = self.store.list_holdouts()?;
+            holdouts.retain(|holdout| !holdout.is_exposed);
+            for export in &self.previous_exports {
+                let digests = holdouts.iter().map(|holdout| holdout.digest).collect();
+                let digests =
+                    export.find_exposed_digests(&digests, covered_round, trusted.chain_id)?;
+                // `is_exposed` stays unset, or one that this chain lists would be released unchecked.
+                for holdout in holdouts.extract_if(.., |holdout| digests.contains(&holdout.digest))
+                {
+                    let benchmark = self.store.load_benchmark(&holdout)?;
+                    history.insert_benchmark(holdout.file_name, &benchmark)?;
                 }
             }
             self.has_read_exports = true;
         }
-        let trusted = self.session.get_client().get_chain().get_trusted().clone();
-        let covered_round = history.read_covered_round()?;
         check_previous_chain(
             &trusted,
             covered_round,
             &self.previous_exports,
-            self.first_compared_round,
+            self.ignores_missing_exports,
         )
     }
 
@@ -396,6 +411,10 @@ impl Curator {
                 }
                 if self.remove_if_known(holdout, round)? {
                     continue;
+                }
+                // A damaged history misses known rows, and an upload cannot be undone.
+                if self.verify_hashes()? != Integrity::Intact {
+                    break;
                 }
             }
             has_predecessor = true;

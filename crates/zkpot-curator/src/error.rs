@@ -33,7 +33,7 @@ pub enum CuratorError {
     #[error(
         "cannot compare new holdouts with the benchmarks of the previous chain \
          from round {first_round} to {last_round}; pass its exports with --previous-export. If \
-         they are lost, --compare-from-round 2 skips them"
+         they are lost, --ignore-missing-exports skips them"
     )]
     MissingPreviousRounds { first_round: Round, last_round: Round },
     #[error("--drifting-column {0:?} is not a feature of any --schema-from benchmark")]

@@ -1,10 +1,13 @@
 //! Adds the benchmarks of the chain that a restored genesis continues, which no validator stores.
 
+use std::collections::BTreeSet;
 use std::ops::RangeInclusive;
 use std::path::PathBuf;
 
 use zkpot_files::{FileError, FileFormat};
-use zkpot_ledger::{ACTIVATION_DELAY, BenchmarkDigest, ChainId, Configuration, Round};
+use zkpot_ledger::{
+    ACTIVATION_DELAY, BenchmarkDigest, ChainId, Configuration, RecordHeader, Round,
+};
 use zkpot_model::Benchmark;
 
 use crate::{CuratorError, History};
@@ -19,6 +22,8 @@ pub struct PreviousExport {
     pub benchmark_paths: Vec<PathBuf>,
     /// The released holdouts of its last record, whose files an export of release 0.3 can lack.
     pub released_digests: Vec<BenchmarkDigest>,
+    /// Reads the header of one of `rounds`.
+    pub read_header: Box<dyn Fn(Round) -> Result<RecordHeader, FileError> + Send + Sync>,
 }
 
 impl PreviousExport {
@@ -26,18 +31,45 @@ impl PreviousExport {
         let mut paths = self.benchmark_paths.iter();
         paths.try_for_each(|path| history.exclude_benchmarks(&[Benchmark::read_file(path)?]))
     }
+
+    /// Returns those of `digests` that a state directory with `covered_round` may have uploaded after
+    /// it was backed up. An export lacks the rows if it preceded the upload or reached no validator
+    /// that stored them, so each holdout that a later record lists counts.
+    pub(crate) fn find_exposed_digests(
+        &self,
+        digests: &BTreeSet<BenchmarkDigest>,
+        covered_round: Option<(ChainId, Round)>,
+        current_chain_id: ChainId,
+    ) -> Result<BTreeSet<BenchmarkDigest>, FileError> {
+        let released = self.released_digests.iter().filter(|digest| digests.contains(digest));
+        let mut exposed_digests = BTreeSet::from_iter(released.copied());
+        let first_round = match covered_round {
+            Some((chain_id, _)) if chain_id == current_chain_id => return Ok(exposed_digests),
+            Some((chain_id, round)) if chain_id == self.chain_id => round + 1,
+            _ => 1,
+        };
+        for round in first_round.max(*self.rounds.start())..=*self.rounds.end() {
+            if exposed_digests.len() == digests.len() {
+                break;
+            }
+            let upcoming = (self.read_header)(round)?.upcoming;
+            let listed = upcoming.iter().flat_map(|upcoming| &upcoming.holdouts.0);
+            exposed_digests.extend(listed.filter_map(|holdout| digests.get(&holdout.digest)));
+        }
+        Ok(exposed_digests)
+    }
 }
 
 /// Returns whether `covered_round` and `exports` cover the predecessor of `configuration`, if it has one.
-/// A gap is an error unless `first_compared_round` skips earlier rounds.
+/// A gap is an error unless `ignores_missing_exports` is set.
 pub(crate) fn check_previous_chain(
     configuration: &Configuration,
     covered_round: Option<(ChainId, Round)>,
     exports: &[PreviousExport],
-    first_compared_round: Round,
+    ignores_missing_exports: bool,
 ) -> Result<bool, CuratorError> {
     match find_missing_rounds(configuration, covered_round, exports) {
-        Some(rounds) if first_compared_round == 1 => {
+        Some(rounds) if !ignores_missing_exports => {
             let (first_round, last_round) = rounds.into_inner();
             Err(CuratorError::MissingPreviousRounds { first_round, last_round })
         }

@@ -24,6 +24,7 @@ pub struct ReleaseCheck<'a> {
     holdout: &'a Benchmark,
     first_compared_round: Round,
     previous_exports: Vec<PreviousExport>,
+    ignores_missing_exports: bool,
     compared_digests: BTreeSet<BenchmarkDigest>,
     known_rows: KnownRows<'a>,
 }
@@ -35,6 +36,7 @@ impl<'a> ReleaseCheck<'a> {
         holdout: &'a Benchmark,
         first_compared_round: Round,
         previous_exports: Vec<PreviousExport>,
+        ignores_missing_exports: bool,
     ) -> Self {
         let compared_digests = BTreeSet::new();
         Self {
@@ -42,6 +44,7 @@ impl<'a> ReleaseCheck<'a> {
             holdout,
             first_compared_round,
             previous_exports,
+            ignores_missing_exports,
             compared_digests,
             known_rows: KnownRows::new(holdout),
         }
@@ -64,7 +67,7 @@ impl<'a> ReleaseCheck<'a> {
             }
         }
         let trusted = client.get_chain().get_trusted().clone();
-        check_previous_chain(&trusted, None, &self.previous_exports, self.first_compared_round)?;
+        check_previous_chain(&trusted, None, &self.previous_exports, self.ignores_missing_exports)?;
         for path in self.previous_exports.iter().flat_map(|export| &export.benchmark_paths) {
             let benchmark = Benchmark::read_file(path)?;
             let digest = benchmark.get_digest().into();

@@ -1,5 +1,7 @@
 //! How a benchmark reaches a quorum.
 
+use std::time::{Duration, Instant};
+
 use zkpot_train::SyntheticPopulation;
 
 use crate::mock::{Behaviour, MockCluster};
@@ -51,4 +53,16 @@ async fn a_stalling_validator_gets_no_slot_for_answering_first() {
         }
     }
     panic!("the stalling validator got an upload in each release");
+}
+
+/// A known issue: three stalling validators can take all slots, until their uploads time out after 2 s.
+#[tokio::test]
+#[should_panic(expected = "the release waited for a timeout")]
+async fn stalling_validators_do_not_delay_a_release() {
+    // Five of seven take all three slots with a probability of 2/7.
+    for _ in 0..80 {
+        let start_time = Instant::now();
+        upload_benchmark(&[Behaviour::Swallowing; 5], true).await;
+        assert!(start_time.elapsed() < Duration::from_secs(2), "the release waited for a timeout");
+    }
 }

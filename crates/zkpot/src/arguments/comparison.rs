@@ -19,9 +19,17 @@ pub struct ComparisonArgument {
     /// stores. Repeat it for several exports.
     #[arg(long, value_name = "DIR")]
     previous_export: Vec<PathBuf>,
+    /// Continue although exports of the chain before `genesis restore` are lost. Their rows can then
+    /// score again. `--compare-from-round 2` implies this option, but no later round does.
+    #[arg(long)]
+    ignore_missing_exports: bool,
 }
 
 impl ComparisonArgument {
+    pub fn ignores_missing_exports(&self) -> bool {
+        self.ignore_missing_exports || self.compare_from_round == 2
+    }
+
     pub fn open_exports(&self) -> Result<Vec<PreviousExport>, FileError> {
         let open_export = |directory: &PathBuf| {
             let export = Export::open(directory)?;
@@ -33,6 +41,7 @@ impl ComparisonArgument {
                 released_digests: released.map(|holdout| holdout.digest).collect(),
                 rounds: export.get_rounds(),
                 benchmark_paths: export.list_benchmark_paths()?,
+                read_header: Box::new(move |round| export.read_header(round)),
             })
         };
         self.previous_export.iter().map(open_export).collect()

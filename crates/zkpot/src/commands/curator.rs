@@ -114,7 +114,9 @@ impl Arguments {
         let intake = Intake { input_directory: directory.clone(), inspector };
         let exports = self.comparison.open_exports()?;
         let first_round = self.comparison.compare_from_round;
-        let curator = Curator::open(config.open_session()?, intake, first_round, exports)?;
+        let (session, ignores_missing) =
+            (config.open_session()?, self.comparison.ignores_missing_exports());
+        let curator = Curator::open(session, intake, first_round, exports, ignores_missing)?;
         let (errors, refused_files, failing): (Counter, Gauge, Gauge) = Default::default();
         if let Some(address) = self.metrics_address {
             let mut registry = Registry::with_prefix("zkpot_curator");

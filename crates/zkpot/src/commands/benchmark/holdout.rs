@@ -39,7 +39,9 @@ impl ReleaseArguments {
             let (client, key) = (session.get_client(), session.get_key()?);
             let (first_round, exports) =
                 (self.comparison.compare_from_round, self.comparison.open_exports()?);
-            let mut check = ReleaseCheck::new(&session, &benchmark, first_round, exports);
+            let ignores_missing = self.comparison.ignores_missing_exports();
+            let mut check =
+                ReleaseCheck::new(&session, &benchmark, first_round, exports, ignores_missing);
             loop {
                 match client.check_release(key, &benchmark).await {
                     Ok(entry) => {

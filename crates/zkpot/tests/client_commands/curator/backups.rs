@@ -5,10 +5,14 @@ use std::ffi::OsString;
 use std::fs;
 use std::os::unix::fs::PermissionsExt;
 use std::process::Command;
+use std::thread;
+use std::time::{Duration, SystemTime};
 
+use serde_json::Value;
 use zkpot_audit::Export;
 use zkpot_client::{format_time, get_time_ms};
 use zkpot_ledger::BenchmarkDigest;
+use zkpot_train::SyntheticPopulation;
 
 use super::{spawn_agent, wait_for_event};
 use crate::cluster::{AUDITOR, Cluster, PROGRAM, Workspace, wait_until};
@@ -127,8 +131,10 @@ fn a_release_on_a_restored_chain_is_compared_with_the_exports_of_the_previous_on
     cluster.write_text("change.toml", entries.concat());
     restore_chain(&mut cluster, "--change change.toml");
     let release = |arguments: &str| format!("benchmark release {arguments} {CURATOR} --wait");
-    let failure = cluster.get_failure(release("known"));
-    assert!(failure.contains("pass its exports with --previous-export"), "{failure}");
+    for arguments in ["known", "known --compare-from-round 3"] {
+        let failure = cluster.get_failure(release(arguments));
+        assert!(failure.contains("pass its exports with --previous-export"), "{failure}");
+    }
     let failure = cluster.get_failure(release("known --previous-export export"));
     assert!(failure.contains("banks know this holdout"), "{failure}");
     cluster.run_command(release("holdout --previous-export export")).unwrap();
@@ -163,7 +169,7 @@ fn assert_no_announcement(cluster: &Cluster, options: &str) {
     assert!(list_events(&curator, "announced").is_empty(), "the file was announced again");
 }
 
-fn release_first_file(cluster: &Cluster) -> serde_json::Value {
+fn release_first_file(cluster: &Cluster) -> Value {
     let (_agent, curator) = (spawn_agent(cluster), spawn_curator(cluster, ""));
     wait_for_event(&curator, "released", "")
 }
@@ -317,4 +323,113 @@ fn an_export_has_an_uploaded_holdout_whose_announcement_has_expired() {
     cluster.read_record(last_round + 7);
     let (_, late_names) = export_benchmarks("late");
     assert!(early_names.is_subset(&late_names), "{early_names:?} {late_names:?}");
+}
+
+#[test]
+fn skipping_rounds_of_a_restored_chain_does_not_skip_the_previous_chain() {
+    let mut cluster = start_cluster(1, 2000, 1);
+    cluster.read_record(1);
+    cluster.run_command(format!("ledger export {AUDITOR} --output export")).unwrap();
+    restore_chain(&mut cluster, "");
+    let (_agent, curator) =
+        (spawn_agent(&cluster), spawn_curator(&cluster, "--compare-from-round 3"));
+    wait_until("the curator announces the file or demands the exports", || {
+        list_events(&curator, "error").iter().any(|event| event.to_string().contains("its exports"))
+            || !list_events(&curator, "announced").is_empty()
+    });
+    assert!(list_events(&curator, "announced").is_empty(), "no export was demanded");
+    drop(curator);
+    let curator = spawn_curator(&cluster, "--compare-from-round 3 --ignore-missing-exports");
+    wait_for_event(&curator, "announced", "rows-0000.csv");
+    drop(curator);
+    write_files(&cluster, "rows", 1..2);
+    let curator = spawn_curator(&cluster, "--compare-from-round 2");
+    wait_for_event(&curator, "announced", "rows-0001.csv");
+}
+
+/// Restores an export up to `last_round` that lacks the rows of the `released` holdout, as it does
+/// if no reachable validator stored them when it was written.
+fn restore_export_without_holdout(cluster: &mut Cluster, released: &Value, last_round: &Value) {
+    cluster.read_record(last_round);
+    let command = format!("ledger export {AUDITOR} --last-round {last_round} --output export");
+    cluster.run_command(command).unwrap();
+    restore_chain(cluster, "");
+    let path = format!("export/benchmark-{}.zkb", released["digest"].as_str().unwrap());
+    fs::remove_file(cluster.get_path(&path)).unwrap();
+}
+
+#[test]
+fn a_backup_does_not_use_a_holdout_that_an_export_shows_only_as_announced() {
+    let mut cluster = start_cluster_with_backup();
+    let released = release_first_file(&cluster);
+    restore_export_without_holdout(&mut cluster, &released, &released["cutoff_round"]);
+    restore_backup(&cluster);
+    assert_no_announcement(&cluster, "--previous-export export");
+}
+
+#[test]
+fn a_backup_does_not_use_a_holdout_that_only_earlier_records_of_an_export_list() {
+    let mut cluster = start_cluster_with_backup();
+    write_files(&cluster, "rows", 1..2);
+    let (agent, curator) = (spawn_agent(&cluster), spawn_curator(&cluster, ""));
+    let [first, second] =
+        ["rows-0000.csv", "rows-0001.csv"].map(|name| wait_for_event(&curator, "released", name));
+    drop((agent, curator));
+    restore_export_without_holdout(&mut cluster, &first, &second["first_round"]);
+    restore_backup(&cluster);
+    assert_no_announcement(&cluster, "--previous-export export");
+}
+
+/// A known issue: only the holdout's digest survives, and its salt is lost with the state directory.
+#[test]
+#[should_panic(expected = "the file was announced again")]
+fn a_holdout_that_an_export_lacks_is_not_used_if_the_backup_precedes_its_intake() {
+    let mut cluster = start_cluster(1, 2000, 1);
+    replace_with_copy(&cluster, "incoming", "old-incoming");
+    let released = release_first_file(&cluster);
+    restore_export_without_holdout(&mut cluster, &released, &released["cutoff_round"]);
+    fs::remove_dir_all(cluster.get_path("curator/state")).unwrap();
+    replace_with_copy(&cluster, "old-incoming", "incoming");
+    assert_no_announcement(&cluster, "--previous-export export");
+}
+
+#[test]
+fn damage_between_periodic_verifications_does_not_release_known_rows() {
+    let cluster = start_cluster(1, 2000, 0);
+    wait_for_event(&spawn_curator(&cluster, ""), "waiting", "");
+    // A FIFO makes the verification at the start take 1 s, as a large history does. The next
+    // periodic one is then due after 100 s.
+    let row_hashes = cluster.get_path("curator/state/history/row-hashes");
+    let run_path = row_hashes.join(format!("runs/{:032x}", 1));
+    assert!(Command::new("mkfifo").arg(&run_path).status().unwrap().success());
+    let curator = spawn_curator(&cluster, "");
+    let writer = fs::File::options().write(true).open(&run_path).unwrap();
+    fs::remove_file(&run_path).unwrap();
+    fs::write(&run_path, "").unwrap();
+    thread::sleep(Duration::from_secs(1));
+    drop(writer);
+    wait_for_event(&curator, "waiting", "");
+
+    let lock = fs::File::open(cluster.get_path("curator/state/history.lock")).unwrap();
+    lock.lock().unwrap();
+    for name in ["runs", "shards"] {
+        for entry in fs::read_dir(row_hashes.join(name)).unwrap() {
+            fs::write(entry.unwrap().path(), "").unwrap();
+        }
+    }
+    drop(lock);
+    let public_rows = SyntheticPopulation::new(3, 8).unwrap().generate_benchmark_rows(0, 1000);
+    let file = fs::File::create(cluster.get_path("public.csv")).unwrap();
+    public_rows.write_csv(&file).unwrap();
+    file.set_modified(SystemTime::UNIX_EPOCH).unwrap();
+    let input_path = cluster.get_path("incoming/approved/public.csv");
+    fs::rename(cluster.get_path("public.csv"), input_path).unwrap();
+    let _agent = spawn_agent(&cluster);
+    wait_until("the file is refused or released", || {
+        ["refused", "released"].iter().any(|name| !list_events(&curator, name).is_empty())
+    });
+    assert!(list_events(&curator, "released").is_empty(), "the public rows were released");
+    wait_for_event(&curator, "error", "history/ is damaged or inconsistent");
+    write_files(&cluster, "rows", 0..1);
+    wait_for_event(&curator, "released", "rows-0000.csv");
 }
