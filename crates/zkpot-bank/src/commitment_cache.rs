@@ -42,7 +42,7 @@ impl CommitmentCache {
 #[cfg(test)]
 #[allow(dead_code, reason = "the client's tests use the other behaviours")]
 #[path = "../../zkpot-client/tests/client/mock.rs"]
-mod mock;
+pub(crate) mod mock;
 
 #[cfg(test)]
 mod tests {

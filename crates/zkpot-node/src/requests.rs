@@ -117,6 +117,7 @@ mod tests {
     fn a_preempted_background_thread_blocks_neither_the_replica_nor_the_foreground() {
         let (backlog, watermark) = (RequestBacklog::default(), create_time(9));
         let arrival = backlog.insert_background_arrival(create_time(2));
+        assert!(backlog.0.foreground.lock().0.is_empty());
         assert_eq!(backlog.get_oldest_arrival(watermark), create_time(2));
         let guard = backlog.0.background.lock();
         let earlier = backlog.insert_arrival(create_time(1));

@@ -498,3 +498,47 @@ impl StepContext {
         Ok(())
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use zkpot_train::SyntheticPopulation;
+
+    use super::*;
+    use crate::commitment_cache::mock::MockCluster;
+    use crate::next_step::Situation;
+
+    #[tokio::test]
+    async fn selects_a_known_registered_model_without_decoding_its_copy() {
+        let population = SyntheticPopulation::new(1, 4).unwrap();
+        let [old, new] = [0, 1].map(|index| population.train_bank_model(index, &[], 0).unwrap());
+        let (cluster, directory) = (MockCluster::start(1).await, tempfile::tempdir().unwrap());
+        cluster.open_session(&directory);
+        let bank = Bank::open(&directory.path().join("bank.toml")).unwrap();
+        // The state directory has no copy, so only the cache can supply the registered model.
+        let [commitment, new_commitment] =
+            [&old, &new].map(|file| bank.compute_commitment(1, file.get_private_model()).unwrap());
+        let context = StepContext {
+            bank,
+            model_file: Arc::new(new),
+            schema_models: Arc::default(),
+            preparation_lock: Arc::default(),
+            start_round: 0,
+            refused_cutoff_round: None,
+            checked_registration_round: Arc::default(),
+            lost_registration_round: Arc::default(),
+        };
+        let situation = Situation {
+            goal: Goal::EnterRound,
+            round: 3,
+            commitment: new_commitment,
+            refused_cutoff_round: None,
+            admitted_model: Some(AdmittedModel::Registered { cutoff_round: 1, commitment }),
+            registration: None,
+        };
+        let scheduled = cluster.genesis.schedule[0];
+        let benchmark = Some(RoundBenchmark { scheduled, cutoff_record_hash: None });
+        let plan = Plan { step: NextStep::Submit(commitment), situation, benchmark };
+        let (_, model) = context.select_model(&plan).unwrap().unwrap();
+        assert!(model == *old.get_private_model());
+    }
+}

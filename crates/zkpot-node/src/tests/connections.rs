@@ -3,6 +3,7 @@
 use std::io::{Read, Write};
 use std::net::{Ipv4Addr, TcpStream};
 use std::sync::Arc;
+use std::time::{Duration, Instant};
 
 use zkpot_ledger::SecretKey;
 use zkpot_tls::Identity;
@@ -124,7 +125,7 @@ fn a_round_does_not_wait_for_the_handshakes_of_strangers() {
     receiver.recv().unwrap();
     let _stream = cluster.send_raw(b"\x16");
     cluster.pass_deadline(1);
-    let timeout = std::time::Duration::from_secs(5);
+    let timeout = Duration::from_secs(5);
     let record = endpoint.fetch_record(zkpot_client::RoundSelector::Number(1), timeout);
     let result = cluster.runtime.block_on(record);
     drop(receiver);
@@ -159,9 +160,17 @@ fn a_member_that_exceeds_the_connection_limit_causes_few_handshakes_and_evicts_n
     let cluster = start_with_tls();
     let [first_key, second_key] = [1, 2].map(|index| Some(&cluster.consortium.bank_keys[index]));
     let mut other_stream = cluster.open_served_stream(first_key).unwrap();
-    let start_time = std::time::Instant::now();
-    let streams: Vec<_> =
-        (0..4_000).filter_map(|_| cluster.open_served_stream(second_key)).collect();
+    let start_time = Instant::now();
+    let (mut streams, mut last_request_time) = (Vec::new(), start_time);
+    for _ in 0..4_000 {
+        // The validator closes a connection after 120 idle seconds. A request also postpones its
+        // eviction, so the interval lets the quota of `second_key` replace every foreground slot.
+        if last_request_time.elapsed() > Duration::from_secs(40) {
+            other_stream = request_health(other_stream).unwrap();
+            last_request_time = Instant::now();
+        }
+        streams.extend(cluster.open_served_stream(second_key));
+    }
     // Beyond the 1,024 background connections, the key and the replacements each have a quota.
     let max_count = 1_024 + 2 * (128 + 32 * (start_time.elapsed().as_secs() as usize + 1)) * 2;
     assert!((1_024..max_count).contains(&streams.len()), "{} of {max_count}", streams.len());

@@ -1,5 +1,9 @@
 //! Direct admission over HTTP: the test collects the votes and acks as a bank does.
 
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::{Duration, SystemTime};
+
 use zkpot_api::{AdmissionProof, CONFIGURATION_HEADER, ErrorCode};
 use zkpot_client::{RequestError, verify_admission};
 use zkpot_ledger::claims::Ack;
@@ -14,7 +18,7 @@ use super::cluster::{TestCluster, assert_recorded};
 use super::faults::start_on_disk;
 use crate::ApiAccess;
 use crate::storage::tests::simulated_disk::{EIO, ENOSPC, SimulatedDisk};
-use crate::{NodeError, StorageError};
+use crate::{Environment, Node, NodeError, StorageError, WallClock};
 
 impl TestCluster {
     /// Signs a request for the vote of validator `index`, with the key of the transaction's sender.
@@ -236,14 +240,32 @@ fn an_invalid_certificate_moves_only_its_client_to_the_background() {
     assert_eq!(background_request_counts, [0, 1]);
 }
 
+/// A clock that is `offset_ms` ahead of `base`.
+struct OffsetClock {
+    base: Arc<dyn WallClock>,
+    offset_ms: AtomicU64,
+}
+
+impl WallClock for OffsetClock {
+    fn get_time(&self) -> SystemTime {
+        self.base.get_time() + Duration::from_millis(self.offset_ms.load(Ordering::SeqCst))
+    }
+}
+
 #[test]
 fn does_not_close_a_round_while_an_earlier_request_is_queued() {
-    // The deadline passes in real time, because a jump of the clock would also move the arrival.
     let mut cluster = TestCluster::new(1, ApiAccess::Plaintext);
-    cluster.consortium.settings.timing.round_duration_ms = 5_000;
-    cluster.start_node(0);
+    // This exceeds every wait below, so only the end of the arrival can close the round.
+    cluster.consortium.settings.settlement_interval_seconds = Some(600);
+    let clock = Arc::new(OffsetClock { base: cluster.prepare_start().clock, offset_ms: 0.into() });
+    let environment = Environment { clock: clock.clone(), ..Environment::default() };
+    cluster.nodes[0] = Some(Node::start(&cluster.configs[0], environment).unwrap());
+    cluster.start_nodes([0]);
     let node = cluster.nodes[0].as_ref().unwrap();
     let arrival = node.requests.insert_arrival(node.inbox.get_clock().get_timestamp());
+    // The jump also moves the arrival, to 1 s before the deadline, which then passes in real time.
+    let deadline_ms = cluster.consortium.settings.timing.get_deadline_ms(1);
+    clock.offset_ms.store(deadline_ms - 1_000 - arrival.time.wall_ms, Ordering::SeqCst);
     let expected = "round 1: waiting for on-time attempts to end";
     super::wait_until(|| cluster.fetch_json("/v1/status").1["stall_reason"] == expected);
     assert_eq!(cluster.fetch_json("/v1/records/1?wait_ms=600").1["code"], "not_final");

@@ -168,11 +168,12 @@ fn stalled_handshakes_from_a_members_address_do_not_evict_its_connections() {
     let mut cluster = TestCluster::new(1, ApiAccess::Members);
     cluster.set_bank_count(BANK_COUNT);
     cluster.start_nodes([0]);
-    let (mut stream, keys) = (cluster.connect_bank(1), &cluster.consortium.bank_keys);
-    let mut http_stream = cluster.open_served_stream(Some(&keys[1])).unwrap();
+    let keys = &cluster.consortium.bank_keys;
     assert!(
         keys.iter().cycle().take(1_200).all(|key| cluster.open_served_stream(Some(key)).is_some())
     );
+    let mut stream = cluster.connect_bank(1);
+    let mut http_stream = cluster.open_served_stream(Some(&keys[1])).unwrap();
     let _stalled_streams: Vec<_> = (0..1_200).map(|_| cluster.send_raw(&[])).collect();
     // The validator accepts connections in order.
     cluster.connect_bank(2);
