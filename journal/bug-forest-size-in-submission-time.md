@@ -10,7 +10,8 @@ likewise.
 **Fix.** Commitments and decoded models are cached, and a call fills the cache before its first request. The agent decodes its file only
 after a change.
 
-**Tests.** `a_known_model_is_not_committed_again`. The time itself has no test, because CI shares its cores.
+**Tests.** `a_known_model_is_not_committed_again`, `a_submission_fills_the_cache_before_any_validator_answers` and
+`selects_a_known_registered_model_without_decoding_its_copy`. The time itself has no test, because CI shares its cores.
 
 **Cost.** Up to four more copies of models in memory. Comparing and copying a model still takes time in proportion to its size.
 
