@@ -93,6 +93,7 @@ impl Curator {
             result => (result?, is_lost),
         };
         intake.create_subdirectories()?;
+        intake.requeue_unlisted_sources(&store, &state_directory)?;
         intake.archive_accepted_files(&store)?;
         store.lock_history()?.write_input_directory(&intake.input_directory)?;
         let mut curator = Self {

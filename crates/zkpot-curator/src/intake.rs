@@ -135,13 +135,37 @@ impl Intake {
         let directory = state_directory.join(SOURCES_DIRECTORY);
         create_private_directory(&directory)?;
         self.create_subdirectories()?;
+        list_names(&directory)?.iter().try_for_each(|name| self.requeue_source(&directory, name))
+    }
+
+    /// Removes the files that `store` lacks from `sources/`. Each is read again unless it was uploaded or
+    /// withdrawn, because the database may be older than that directory.
+    pub(crate) fn requeue_unlisted_sources(
+        &self,
+        store: &Store,
+        state_directory: &Path,
+    ) -> Result<(), CuratorError> {
+        let (directory, holdouts) =
+            (state_directory.join(SOURCES_DIRECTORY), store.list_holdouts()?);
         for file_name in list_names(&directory)? {
-            self.move_if_present(&file_name, ACCEPTED_DIRECTORY, PROCESSING_DIRECTORY)?;
-            let path = self.get_path(PROCESSING_DIRECTORY, &file_name);
-            if path.is_symlink() || !path.exists() {
-                remove_input(&path)?;
-                copy_file(&directory.join(file_name), &path)?;
+            if holdouts.iter().any(|holdout| holdout.file_name == file_name) {
+                continue;
             }
+            let has_marker = |marker: Marker| marker.has_file(&self.input_directory, &file_name);
+            if !has_marker(Marker::Uploaded) && !has_marker(Marker::Withdrawn) {
+                self.requeue_source(&directory, &file_name)?;
+            }
+            remove_input(&directory.join(file_name))?;
+        }
+        Ok(())
+    }
+
+    fn requeue_source(&self, sources_directory: &Path, file_name: &str) -> Result<(), FileError> {
+        self.move_if_present(file_name, ACCEPTED_DIRECTORY, PROCESSING_DIRECTORY)?;
+        let path = self.get_path(PROCESSING_DIRECTORY, file_name);
+        if path.is_symlink() || !path.exists() {
+            remove_input(&path)?;
+            copy_file(&sources_directory.join(file_name), &path)?;
         }
         Ok(())
     }

@@ -99,7 +99,8 @@ impl Store {
                 history.insert_pending(&holdout.file_name, &store.load_benchmark(&holdout)?)?;
             }
         }
-        store.remove_obsolete_pending(&history)?;
+        // `sources/` is kept, because it can have the only copy of a file that such a database lacks.
+        history.retain_pending(store.list_holdouts()?.iter().map(|h| h.digest).collect())?;
         Ok(store)
     }
 

@@ -399,6 +399,19 @@ fn accepts_fresh_frauds_of_which_half_equal_fixed_profiles() {
     assert!(result.is_ok(), "the fresh frauds are refused");
 }
 
+/// A known issue: with six columns of four values, 5 of the first 60 seeds give a refusal.
+#[test]
+#[should_panic(expected = "the fresh frauds are refused")]
+fn accepts_fresh_frauds_of_very_coarse_columns() {
+    let population = Population::Profiles { column_count: 6, profile_count: 100, noise: 0.05 };
+    let case = Case::new(population, Oversampling::None, Origin::Fresh, [500, 240]);
+    for seed in 0..60 {
+        let (refusal, _) = Case { holdout_fraction: 1.0, ..case }
+            .run_check(&Table::default(), &mut StdRng::seed_from_u64(seed));
+        assert!(refusal.is_none(), "the fresh frauds are refused");
+    }
+}
+
 #[test]
 fn accepts_fresh_frauds_that_vary_around_profiles() {
     let mut rng = StdRng::seed_from_u64(0);

@@ -433,3 +433,21 @@ fn damage_between_periodic_verifications_does_not_release_known_rows() {
     write_files(&cluster, "rows", 0..1);
     wait_for_event(&curator, "released", "rows-0000.csv");
 }
+
+#[test]
+fn a_file_that_an_older_database_lacks_is_read_again_unless_it_was_withdrawn() {
+    const DATABASE: &str = "curator/state/curator.redb";
+    let cluster = start_cluster_with_backup();
+    write_files(&cluster, "rows", 1..3);
+    let curator = spawn_curator(&cluster, "");
+    wait_for_event(&curator, "accepted", "rows-0002.csv");
+    drop(curator);
+    cluster.run_command(format!("curator withdraw rows-0001.csv {CURATOR}")).unwrap();
+    fs::remove_dir_all(cluster.get_path("incoming/accepted")).unwrap();
+    fs::copy(cluster.get_path("old-state/curator.redb"), cluster.get_path(DATABASE)).unwrap();
+    write_files(&cluster, "rows", 3..4);
+    let curator = spawn_curator(&cluster, "");
+    wait_for_event(&curator, "accepted", "rows-0003.csv");
+    let events = list_events(&curator, "accepted");
+    assert!(events.len() == 2 && events[0].to_string().contains("rows-0002.csv"), "{events:?}");
+}
