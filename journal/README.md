@@ -132,6 +132,7 @@ its writing, so [the manual](../README.md#manual) is the authority on today's be
 - [Promise checks of release 0.2](promise-check.md)
 - [Release check of 0.3: formats, old commands and the manual](release-check-0.3.md)
 - [Promise check of release 0.3](promise-check-0.3.md)
+- [Leads in the models and the bank's clients that were no bugs](leads-in-models-and-clients.md)
 
 ## Bugs
 

@@ -6,4 +6,4 @@
 
 **Cause.** The manual allowed that check for the peer port. A validator receives only on connections that its peers dial, so it needs that port to become ready.
 
-**Fix.** The manual requires a TCP check, and the changelog has the step. The code is unchanged, so a balancer that keeps the old check still has the problem. that test's script passes with the new rule; the project has no test of it.
+**Fix.** The manual requires a TCP check, and the changelog has the step. The code is unchanged, so a balancer that keeps the old check still has the problem. That test's script passes with the new rule; the project has no test of it.

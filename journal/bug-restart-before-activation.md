@@ -12,5 +12,5 @@ Answers that arrive later are not adopted for a round in which it already signs,
 **Cost.** None.
 
 **Test.** `a_restart_before_a_change_takes_effect_needs_only_the_quorum_of_each_round`, which also checks that it does not sign for the second round early.
-that test's script pauses the added validator before the change is submitted, which `change submit` now refuses. With the pause moved after the submission, it fails on release 0.3 and passes with the fix, as does its control.
+That test's script pauses the added validator before the change is submitted, which `change submit` now refuses. With the pause moved after the submission, it fails on release 0.3 and passes with the fix, as does its control.
 `governance::a_restart_before_a_change_takes_effect_does_not_wait_for_the_added_validator` does that with real processes.

@@ -35,7 +35,7 @@ The first plan took the highest certified round as the anchor. Going through the
   round, so the old keys stay valid for that client. All correct validators then give answers that it rejects. Hence: if at most f
   validators answer validly and at least as many contradict (an invalid answer, or another TLS key), the read fails.
 - If the others are merely silent, a partition and that attack look the same. Refusing would end reads on the minority side, which
-  the brief allows to be stale. So such a record is provisional: it is never stored, and nothing that moves money or releases rows
+  the promises allow to be stale. So such a record is provisional: it is never stored, and nothing that moves money or releases rows
   accepts it.
 - Two holes were left in the first version, and found by going through the commands again. Stale correct validators made a read count
   as confirmed while a faulty one supplied a later round by retired keys; such a record now needs f + 1 identical answers. And an

@@ -10,7 +10,7 @@ figures. "Missing" counts submissions that were first sent at least 1 s before t
 
 ## Promises and evidence
 
-The list was written from the brief, the README and `docs/`, before reading the table in `docs/security.md`. The evidence is the 22 runs on
+The list was written from the requirements, the README and `docs/`, before reading the table in `docs/security.md`. The evidence is the 22 runs on
 0674a16, with 154 rounds. The [9 runs on 546e201](#third-pass), with 88 rounds, had no violation.
 
 | Promise | Check | Evidence |

@@ -5,7 +5,7 @@ BASE_PORT is the first of 8 ports.
 
 A bank sends one invalid proof of 1 MiB whose bytes parse as log items. The validator refuses it,
 but has stored it. The validator is killed, and one bit of that proof is flipped in its log.
-Expected (ST-3): it is ready again within 60 s. With --control the proof has random bytes.
+Expected: it is ready again within 60 s. With --control the proof has random bytes.
 """
 
 import os

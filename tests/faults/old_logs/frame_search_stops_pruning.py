@@ -4,7 +4,7 @@ Usage: python3 frame_search_stops_pruning.py ZKPOT_BINARY [--control]
 BASE_PORT is the first of 8 ports.
 
 A bank sends one invalid proof of 1 MiB whose bytes parse as log items. One bit of it is flipped in the
-log of the running validator 0. Expected (ST-3, OP-10): the validators prune 12 rounds within 60 s, and
+log of the running validator 0. Expected: the validators prune 12 rounds within 60 s, and
 SIGTERM stops validator 0 within 20 s. With --control the proof has random bytes.
 """
 

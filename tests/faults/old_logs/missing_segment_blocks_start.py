@@ -5,7 +5,7 @@ BASE_PORT is the first of 8 ports. The temporary directory needs 1.2 GiB.
 
 200 banks send invalid proofs of 1 MiB until the log of validator 0 has two segments. It is stopped,
 and `log/000000.log`, `index.redb` and `watermark` are deleted.
-Expected (ST-3): it starts, and repairs them. With --control the watermark stays.
+Expected: it starts, and repairs them. With --control the watermark stays.
 """
 
 import copy

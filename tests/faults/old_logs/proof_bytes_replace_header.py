@@ -6,7 +6,7 @@ BASE_PORT is the first of 8 ports.
 The proof consists of log frames with an altered header of round 1, each for one guess of the offset in
 validator 0's log. The guesses are around the log length of validator 1, as its operator could read it.
 Validator 0 is killed, and one bit of that proof is flipped in its log.
-Expected (BR-3, BR-5, ST-3): it serves the same header as before. With --control no bit is flipped.
+Expected: it serves the same header as before. With --control no bit is flipped.
 """
 
 import os

@@ -6,7 +6,7 @@ BASE_PORT is the first of 8 ports.
 A bank sends one invalid proof of 1 MiB that consists of 58,253 frames. Each has the checksum for one
 guess of the proof's offset in the log, and an undecodable `ReportingState`. The bank reads no file of
 the validator. The validator is killed, and one bit of that proof is flipped in its log.
-Expected (ST-3): it starts again. With --control the frames have wrong checksums.
+Expected: it starts again. With --control the frames have wrong checksums.
 """
 
 import os

@@ -45,7 +45,7 @@ pub enum Command {
     Agent(agent::Arguments),
     /// Turn each labelled file of a directory into a rolling holdout, unattended.
     Curator(curator::Arguments),
-    /// Check a submission's signature and proof; offline unless the consortium has curators.
+    /// Check a submission's signature and proof, with a warning if no quorum confirms the configuration.
     Verify(verify::Arguments),
     /// Explain a receipt.
     #[command(subcommand)]
@@ -66,7 +66,7 @@ pub enum Command {
     Encrypt(encryption::EncryptArguments),
     /// Remove the passphrase of a key or model file.
     Decrypt(encryption::DecryptArguments),
-    /// Create or show a consortium's first configuration.
+    /// Create, restore or show a consortium's first configuration.
     #[command(subcommand)]
     Genesis(genesis::Arguments),
     /// Propose, approve and submit a configuration change.
