@@ -26,4 +26,33 @@ A zeroed header, which made the curator exit, now counts as damage too. `an_empt
 **Cost.** Each start reads all hashes, which grow by 21 GB a year at 50,000 rows in each ten-minute round, and holds the history's lock meanwhile. That took 3.3 s for 288 million hashes that had just been written, in one run on a loaded machine. An upgraded state directory rewrites its shards and downloads the ledger's benchmarks once,
 because its progress cannot be verified.
 
-**What remains.** Damage while the curator runs is unnoticed until the next verification. `curator check` does not verify. The sampled rows have no such binding, so a backup can lack a file's sample, and then misses an edited copy of it.
+**What remains.** `curator check` does not verify. The sampled rows have no such binding, so a backup can lack a file's sample, and then misses an edited copy of it.
+
+## Damage between two verifications
+
+**Found by** reading the code. **How it showed.** With a verification of 1 s, the next one was due after 100 s. The hashes were emptied meanwhile, and the curator released the public benchmark's rows as a holdout.
+
+**Cause.** The comparison before an upload trusted the last periodic verification. **Fix.** A verification follows that comparison, and damage postpones the upload until the ledger is read again.
+
+**Test.** `damage_between_periodic_verifications_does_not_release_known_rows` fails without the fix.
+**Cost.** Each holdout's upload waits for one read of all hashes, which grow by 21 GB a year at the rate above. It was not timed again.
+
+## An older database deleted waiting files
+
+**Found by** an independent, model-run test of the operator's tools. **How it showed.** `curator.redb` opened at an earlier commit, and the start deleted the only copies of four files in `sources/`.
+
+**Cause.** Each file that the database lacked counted as the remainder of a kill. **Fix.** The start returns it to `processing/`, unless the input directory marks it as uploaded or withdrawn.
+
+**Test.** `a_file_that_an_older_database_lacks_is_read_again_unless_it_was_withdrawn` fails without the fix.
+
+## Other files of the history stopped the curator
+
+**Found by** the same test. **How it showed.** After one inverted bit in `samples/`, or a backup without empty directories, no start accepted a file.
+
+**Cause.** Only the row hashes were repaired. **Fix.** A start creates the directories and rewrites a damaged fingerprint. Each verification renames a damaged file of samples, and reports it.
+
+**Test.** `damaged_samples_or_fingerprints_and_missing_directories_do_not_stop_the_curator` fails without the fix.
+
+**Cost.** Edited copies of the up to 32 files that it sampled are no longer recognized. Their exact rows still are. A new download would not restore the samples, because known rows get none.
+
+**What remains.** A damaged `history/schemas` stops the start. The hashes depend on those schemas, so an empty list would hide known rows. `a_curator_starts_although_the_schemas_of_its_history_are_damaged` is the expected failure.

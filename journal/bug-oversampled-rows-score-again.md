@@ -83,4 +83,18 @@ The last gains little, and leaves no margin for an estimate that is too low, as 
 An account that has most values of its one varying column was not tested again. Its reused rows look like new transactions of a known account.
 
 **A regression that remains.** An independent, model-run test found that fresh frauds whose columns depend on the amount are refused in 4 of 6 seeds, which the former rule released. The former rule paid memorized models, which is worse,
-so the new one stays. No fix was tried. `tests/known_bugs/models/fresh_transfer_frauds_are_refused.py` shows it.
+so the new one stays. `tests/known_bugs/models/fresh_transfer_frauds_are_refused.py` shows it.
+
+Its cause is the band of chances above a half. A fraud whose twin of the other `kind` is known gets a chance of 0.53, because distinct rows cannot count a popular amount twice. That allows 78%, and 82% to 84% matched.
+Two changes were tried: no check of that band, and a limit of three tables instead of two in it. The first released the fresh holdout for all of the new seeds 11 to 16, of which the present rule refuses three.
+Both miss reused accounts that the present rule finds, so neither was kept. The table counts refusals of 600 frauds, for seeds 900 to 905.
+
+| Rows of each account | Values of its varying column | Reused | Present rule | No band | Three tables |
+| --- | --- | --- | --- | --- | --- |
+| 2 | 2 | 30% | 6 | 5 | 6 |
+| 4 | 2 | 60% | 0 | 0 | 0 |
+| 4 | 3 | 60% | 6 | 0 | 3 |
+| 5 | 7 | 10% | 6 | 3 | 6 |
+| 10 | 7 | 60% | 6 | 0 | 0 |
+
+`accepts_fresh_frauds_of_very_coarse_columns` is the expected failure for coarse columns. It uses generated profiles instead of the card data.

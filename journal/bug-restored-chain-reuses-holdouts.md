@@ -30,5 +30,39 @@ A list of digests in the genesis was rejected. It changes the rules, and misses 
 
 **What remains.** If the input directory is from a backup too, nothing shows which files were released after the last export. The same holds for rows of those rounds that arrive in a new file, or in a scheduled holdout that `released/` lacks.
 No record of those rounds survives, so no fix is possible. `a_holdout_that_was_released_after_the_last_export_is_not_used_if_both_directories_are_restored` is its expected failure.
-Two consecutive exports lack an unreleased holdout that is uploaded after the first is written, and that no record of the second lists. Without a quorum, an export can lack a holdout that no proof is about.
+Two consecutive exports lack an unreleased holdout that is uploaded after the first is written, and that no record of the second lists. An export also lacks a holdout without a proof that no reachable validator stores.
 Only the direct predecessor's exports are required, and a file that was deleted from an export is not missed.
+
+## Skipped rounds skipped the previous chain
+
+**Found by** reading the code. **How it showed.** With `--compare-from-round 3`, meant for a lost benchmark of the current chain, a curator announced without any export, and `benchmark release` sent rows of the previous chain.
+
+**Cause.** Every value above 1 also waived the exports. **Fix.** `--ignore-missing-exports` is that waiver. The value 2 still implies it, because the manual and the error named it for that purpose.
+
+**Tests.** `skipping_rounds_of_a_restored_chain_does_not_skip_the_previous_chain` and `a_release_on_a_restored_chain_is_compared_with_the_exports_of_the_previous_one` fail without the fix.
+**Cost.** Whoever waived lost exports with a later round must add the option.
+
+## A holdout whose rows an export lacks
+
+**Found by** an independent, model-run test of the curator. **How it showed.** A curator on a backup of both directories announced a holdout again that the export listed, but had no file of.
+
+**Cause.** Only the released holdouts of the export's last record counted. **Fix.** The curator reads each exported record after its own last round. It adds the rows of each waiting holdout that one lists to the history,
+so the file is refused. It no longer marks such a holdout as exposed, because one that the new chain already listed would then be released without a comparison.
+
+**Tests.** `a_backup_does_not_use_a_holdout_that_an_export_shows_only_as_announced` and `a_backup_does_not_use_a_holdout_that_only_earlier_records_of_an_export_list` fail without the fix.
+
+**Cost.** Up to eight holdouts that were announced and never uploaded are refused too. The first start reads those rounds' files with their proofs, which was not timed on a large export.
+
+**What remains.** If the backup precedes the file's intake, only a digest with a lost salt survives, so nothing can recognize the rows. `a_holdout_that_an_export_lacks_is_not_used_if_the_backup_precedes_its_intake` is the expected failure.
+A withdrawal leaves traces only in the curator's two directories, so a backup of both equals a curator that was never asked. Only a new kind of transaction could record it.
+
+## An outage left holdouts out of an export
+
+**Found by** an independent, model-run test of the operator's tools. **How it showed.** The auditor's link failed for 3 s. The export succeeded without some released holdouts, and passed its audit.
+
+**Cause.** A failed download counted as an absence unless a quorum then confirmed the file, which the same outage prevented.
+
+**Fix.** A failed download is repeated once. The holdout is left out only if a validator then denies having it, and none supplies it. Otherwise the export fails, and the next run continues it.
+
+**Test.** `an_export_fails_and_resumes_if_the_download_of_a_holdout_without_a_proof_fails` fails without the fix. **Cost.** Each holdout that was never uploaded is requested twice.
+A denial by a faulty validator still hides two consecutive failures of all others.

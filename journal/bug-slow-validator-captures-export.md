@@ -17,3 +17,4 @@ every step would then take four times as long, and a holdout could miss its roun
 
 The client now waits up to 2 s for a quorum's answers, and those validators queue in random order. With 10 faulty ones among 21, the first three all stall with a probability of 9%, and the first six with 0.4%.
 The script's release took 3.2 s. `a_stalling_validator_gets_no_slot_for_answering_first` fails without the fix. It costs the round trip of the slowest validator of a quorum, and up to 50 ms.
+`stalling_validators_do_not_delay_a_release` is the expected failure for the remaining 9%. More slots would divide a slow uplink further, and were not tried.

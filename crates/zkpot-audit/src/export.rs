@@ -212,8 +212,8 @@ impl Export {
         self.write_stored_benchmarks(client, digests).await
     }
 
-    /// Writes the benchmarks of `digests` that any validator serves. No audit needs them, and an export
-    /// must be possible without a quorum, so a download may fail unless validators confirm storing it.
+    /// Writes the benchmarks of `digests` that any validator serves. An export must be possible
+    /// without a quorum, so one is left out if a validator denies having it, and none supplies it.
     async fn write_stored_benchmarks(
         &self,
         client: &Client,
@@ -226,11 +226,11 @@ impl Export {
             }
             let benchmark = match client.fetch_whole_benchmark(digest).await {
                 Ok(benchmark) => benchmark,
-                Err(ReadError::Absent { .. }) => return Ok(()),
-                Err(_) if client.is_benchmark_stored(digest).await.unwrap_or(false) => {
-                    client.fetch_whole_benchmark(digest).await?
-                }
-                Err(_) => return Ok(()),
+                // One validator's denial also hides an outage that began after it.
+                Err(_) => match client.fetch_whole_benchmark(digest).await {
+                    Err(ReadError::Absent { .. }) => return Ok(()),
+                    result => result?,
+                },
             };
             Ok(benchmark.write_file(&path, IfExists::Replace)?)
         });

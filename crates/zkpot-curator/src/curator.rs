@@ -152,6 +152,10 @@ impl Curator {
         if integrity == Integrity::Damaged {
             self.report_failure(self.session.get_next_round(), Err(CuratorError::DamagedHistory))?;
         }
+        if let damaged_count @ 1.. = history.hide_damaged_samples()? {
+            let error = CuratorError::DamagedSamples(damaged_count);
+            self.report_failure(self.session.get_next_round(), Err(error))?;
+        }
         if integrity == Integrity::Intact {
             let interval = start_time.elapsed() * VERIFICATION_INTERVAL_FACTOR;
             self.next_verification_time = start_time + interval;

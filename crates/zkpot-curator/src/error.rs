@@ -31,6 +31,11 @@ pub enum CuratorError {
     )]
     DamagedHistory,
     #[error(
+        "history/samples/ had {0} damaged files, which were renamed. The rows that they sampled are \
+         still left out, but an edited copy of those rows is no longer recognized"
+    )]
+    DamagedSamples(usize),
+    #[error(
         "cannot compare new holdouts with the benchmarks of the previous chain \
          from round {first_round} to {last_round}; pass its exports with --previous-export. If \
          they are lost, --ignore-missing-exports skips them"

@@ -92,6 +92,7 @@ impl Store {
         } else if !history.is_complete() {
             return Err(CuratorError::MissingHistory);
         }
+        history.create_subdirectories()?;
         create_private_directory(&state_directory.join(SOURCES_DIRECTORY))?;
         // A backup of a running curator can have a database that is older than its history.
         for holdout in store.list_holdouts()? {

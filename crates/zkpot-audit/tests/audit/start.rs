@@ -14,7 +14,11 @@ use zkpot_audit::{
     TrustedRecord, export_rounds,
 };
 use zkpot_client::RecordReference;
-use zkpot_ledger::{Edit, InclusionProof, LedgerState, Round};
+use zkpot_ledger::testing::derive_key;
+use zkpot_ledger::{
+    Edit, Evaluation, InclusionProof, LedgerState, Round, ScheduledBenchmark, Signer,
+};
+use zkpot_train::SyntheticPopulation;
 
 use crate::forged_history::sign_registration;
 use crate::mock::Behaviour::{Failing, Forging, Substituting};
@@ -323,6 +327,36 @@ async fn an_interrupted_export_downloads_only_the_remaining_rounds() {
     let source = Source::Export(export.await.unwrap());
     assert!(first_written.get() > Some(&12), "{first_written:?}");
     run_audit(Audit::new(Arc::clone(&cluster.genesis), source, rounds)).await.unwrap();
+}
+
+#[tokio::test]
+async fn an_export_fails_and_resumes_if_the_download_of_a_holdout_without_a_proof_fails() {
+    let holdout =
+        SyntheticPopulation::new(1, 4).unwrap().generate_benchmark(0, 200, [7; 32]).unwrap();
+    let (digest, curator) = (holdout.get_digest().into(), derive_key(1, "curator", 0));
+    let evaluation = Evaluation::Holdout { cutoff_round: 1, curator: curator.get_public_key() };
+    let cluster = MockCluster::start_with(5, |consortium| {
+        consortium.settings.schedule.push(ScheduledBenchmark {
+            first_round: 3,
+            digest,
+            evaluation,
+        });
+    })
+    .await;
+    (1..=4).for_each(|_| cluster.lock_ledger().append_round(&[]));
+    cluster.lock_ledger().benchmark = Some(Arc::new(holdout));
+    let (client, directory) = (cluster.create_client(), tempfile::tempdir().unwrap());
+    let stop_validators = |round| {
+        if round == 4 {
+            cluster.set_behaviours(&[Failing; 7]);
+        }
+    };
+    let result =
+        export_rounds(&client, directory.path(), 3..=4, StartPoint::Genesis, stop_validators);
+    assert!(result.await.is_err(), "the export succeeded without the holdout");
+    cluster.set_behaviours(&[]);
+    let export = export_rounds(&client, directory.path(), 3..=4, StartPoint::Genesis, drop);
+    assert!(export.await.unwrap().get_benchmark_path(digest).exists());
 }
 
 #[tokio::test]

@@ -18,7 +18,8 @@ use std::path::{Path, PathBuf};
 use borsh::{BorshDeserialize, BorshSerialize};
 use sha2::{Digest as _, Sha256};
 use zkpot_files::{
-    Access, FileError, FileFormat, IfExists, attach_path, create_directory, write_atomically,
+    Access, FileError, FileErrorKind, FileFormat, IfExists, attach_path, create_directory,
+    write_atomically,
 };
 use zkpot_ledger::BenchmarkDigest;
 use zkpot_model::{Benchmark, FeatureSchema};
@@ -29,6 +30,7 @@ pub(crate) use self::projection::project_schema;
 use self::projection::{get_hash_prefix, hash_projected_rows, hash_recombined_rows};
 pub use self::samples::describe_copied_rows;
 use self::samples::{Sample, SampleMatcher};
+use crate::input_files::move_file;
 use crate::intake::iterate_earlier_names;
 use crate::{CuratorError, Event};
 
@@ -105,6 +107,11 @@ impl History {
     /// Removes what an interrupted import has left.
     pub(crate) fn clear_directory(&self) -> Result<(), FileError> {
         attach_path(&self.directory, || Ok(fs::remove_dir_all(&self.directory)?))?;
+        self.create_subdirectories()
+    }
+
+    /// A backup can lack the empty ones.
+    pub(crate) fn create_subdirectories(&self) -> Result<(), FileError> {
         let names =
             [PENDING_DIRECTORY, WITHDRAWN_DIRECTORY, RELEASING_DIRECTORY, SAMPLES_DIRECTORY];
         names.iter().try_for_each(|name| create_private_directory(&self.directory.join(name)))
@@ -221,8 +228,26 @@ impl History {
         write_value(&path, Fingerprint::new(name.to_owned(), benchmark))
     }
 
+    /// Returns whether the fingerprint of the pending `digest` exists and is intact.
     pub(crate) fn is_pending(&self, digest: BenchmarkDigest) -> bool {
-        self.get_path(PENDING_DIRECTORY, digest).exists()
+        read_value::<Fingerprint>(&self.get_path(PENDING_DIRECTORY, digest)).is_ok()
+    }
+
+    /// Hides each damaged file of samples, which would fail every intake, and returns their number.
+    pub(crate) fn hide_damaged_samples(&self) -> Result<usize, FileError> {
+        let (directory, mut damaged_count) = (self.directory.join(SAMPLES_DIRECTORY), 0);
+        for name in list_names(&directory)? {
+            let path = directory.join(&name);
+            match read_value::<Vec<Sample>>(&path).map_err(|error| error.kind) {
+                // The intake reports these errors, which say nothing about the content.
+                Ok(_) | Err(FileErrorKind::Io(_) | FileErrorKind::WorldAccessible { .. }) => {}
+                Err(_) => {
+                    move_file(&path, &directory.join(format!(".{name}.damaged")))?;
+                    damaged_count += 1;
+                }
+            }
+        }
+        Ok(damaged_count)
     }
 
     /// Returns the file name of each withdrawn holdout whose withdrawal is not completed.

@@ -4,6 +4,7 @@ use std::collections::BTreeSet;
 use std::ffi::OsString;
 use std::fs;
 use std::os::unix::fs::PermissionsExt;
+use std::path::Path;
 use std::process::Command;
 use std::thread;
 use std::time::{Duration, SystemTime};
@@ -450,4 +451,40 @@ fn a_file_that_an_older_database_lacks_is_read_again_unless_it_was_withdrawn() {
     wait_for_event(&curator, "accepted", "rows-0003.csv");
     let events = list_events(&curator, "accepted");
     assert!(events.len() == 2 && events[0].to_string().contains("rows-0002.csv"), "{events:?}");
+}
+
+fn invert_middle_bit(path: &Path) {
+    let mut bytes = fs::read(path).unwrap();
+    let index = bytes.len() / 2;
+    bytes[index] ^= 1;
+    fs::write(path, bytes).unwrap();
+}
+
+#[test]
+fn damaged_samples_or_fingerprints_and_missing_directories_do_not_stop_the_curator() {
+    let cluster = start_cluster_with_backup();
+    let history = cluster.get_path("curator/state/history");
+    for name in ["samples", "pending"] {
+        invert_middle_bit(
+            &fs::read_dir(history.join(name)).unwrap().next().unwrap().unwrap().path(),
+        );
+    }
+    for name in ["withdrawn", "releasing"] {
+        fs::remove_dir(history.join(name)).unwrap();
+    }
+    write_files(&cluster, "rows", 1..2);
+    let curator = spawn_curator(&cluster, "");
+    wait_for_event(&curator, "error", "history/samples/ had 1 damaged");
+    wait_for_event(&curator, "accepted", "rows-0001.csv");
+    let _agent = spawn_agent(&cluster);
+    wait_for_event(&curator, "released", "rows-0000.csv");
+}
+
+/// A known issue: the row hashes cannot be interpreted without their schemas.
+#[test]
+#[should_panic(expected = "checksum mismatch")]
+fn a_curator_starts_although_the_schemas_of_its_history_are_damaged() {
+    let cluster = start_cluster_with_backup();
+    invert_middle_bit(&cluster.get_path("curator/state/history/schemas"));
+    spawn_curator(&cluster, "--last-round 1").wait_for_result().unwrap();
 }
