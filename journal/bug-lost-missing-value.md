@@ -61,6 +61,9 @@ needs `--missing-value=nan` like other models, and that some XGBoost imports nee
 and that `--missing-value` cancelled the latter. Those checks examine only splits without preprocessing, and the options add a replacement. They now examine the forest as the file has it.
 The tests are `test_missing_category_does_not_state_the_missing_parameter_of_xgboost` and `test_option_for_missing_values_does_not_state_the_categories_of_onnx`.
 
+Rows with an unnamed -999 were then asked for `--missing-value=nan`, and refused with it. If they have that number and no empty cell, the sentinel now applies to every unnamed category
+(`test_missing_value_of_xgboost_keeps_a_sentinel_that_the_rows_have`).
+
 The same test found that a stated `-999` missed CatBoost's hash of `-999.0`. Its spellings are now tried like those of the schema's categories (`test_hash_of_another_spelling_of_the_stated_category_is_found`).
 
 **A stated category had no effect.** The README listed three cases.
@@ -74,6 +77,9 @@ A fetched benchmark has no texts for its unnamed cells, so the import relies on 
 
 **Positive codes and hashes.** The import now also asks about 999, 9999 and so on, and tries the hash of each usual sentinel (`test_unnamed_code_of_either_sign_is_requested`). It does not ask about 999 beside 995, or in a column
 with more categories than a schema names. The cost is one more option for such imports, and `--missing-value=nan` for those that state 9999 for empty cells.
+
+An independent, model-run test found that the new question also stopped a model with the text `nan` beside a rare 9999, and that its answer `--missing-category COLUMN` discarded `nan`: 389 of 979
+flagged rows changed. Such a model is not asked (`test_rare_code_beside_a_placeholder_is_not_requested`), and the message for -999 names the model's own text as an answer.
 
 No fix is possible for a code such as 99. A model in which it means a missing value has the same file as one in which it is a rare category, and the schema has one code for all unnamed categories.
 Asking about each of them would stop every model with a rare category. `test_unusual_code_for_a_missing_category_is_requested_or_applied` is the expected failure.

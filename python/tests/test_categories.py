@@ -374,6 +374,22 @@ def test_missing_value_for_another_column_does_not_cancel_a_stated_sentinel(tmp_
     assert (actual == classifier.predict(split_labels(rows)[0])).all()
 
 
+@pytest.mark.parametrize("code_type", ["category", "int"])
+def test_missing_value_of_xgboost_keeps_a_sentinel_that_the_rows_have(code_type, tmp_path):
+    rows = generate_coded_rows([-999, 1, 2, 3]).astype({"code": code_type})
+    rows["fraud"] |= (rows["code"] == 2) & (rows["amount"] > 5)
+    classifier = clone(CLASSIFIERS["xgboost"]).fit(*split_labels(rows))
+    path = tmp_path / "model.json"
+    classifier.save_model(path)
+    named_rows = rows[rows["code"] != -999]
+    first_benchmark = Benchmark.from_rows(named_rows, "fraud", categorical_columns=["code"])
+    benchmark = Benchmark.from_rows(rows, schema_from=first_benchmark)
+    arguments = check_refusal(path, benchmark, "--missing-")
+    run_command(*arguments, "--missing-category=code=-999", "--missing-value=nan")
+    actual = Model.load(path.with_suffix(".zkm")).predict(benchmark)
+    assert (actual == classifier.predict(split_labels(rows)[0])).all()
+
+
 def test_missing_category_does_not_state_the_missing_parameter_of_xgboost(tmp_path):
     rows = generate_coded_rows([-999, 1, 2, 3]).astype({"code": int})
     rows["fraud"] |= rows["code"] == 3
@@ -476,6 +492,17 @@ def test_positive_code_among_ordinary_ones_is_not_requested(codes):
     classifier.fit(*split_labels(generate_coded_rows([999, 1, 2])))
     benchmark = Benchmark.from_rows(generate_coded_rows(codes, 10_000), "fraud")
     assert Model.from_estimator(classifier, benchmark).report["unnamed_categories"]["code"]
+
+
+@pytest.mark.parametrize(("name", "code"), [("lightgbm", "9999"), ("catboost", "-1")])
+def test_rare_code_beside_a_placeholder_is_not_requested(name, code):
+    rows = generate_coded_rows(["nan", "1", "2", code])
+    rows["fraud"] |= (rows["code"] == code) & (rows["amount"] > 4)
+    classifier = clone(CLASSIFIERS[name]).fit(*split_labels(rows))
+    rows = rows[rows["code"] != code]
+    benchmark = Benchmark.from_rows(rows, "fraud")
+    actual = Model.from_estimator(classifier, benchmark).predict(benchmark)
+    assert (actual == classifier.predict(split_labels(rows)[0])).all()
 
 
 @pytest.mark.xfail(raises=AssertionError, strict=True, reason="99 may be any rare category")

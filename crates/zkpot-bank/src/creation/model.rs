@@ -131,14 +131,18 @@ impl ModelInputs {
             matches!(&model, NewModel::Imported(model) if model.is_column_order_assumed);
         let (candidate, missing_categories) = match model {
             NewModel::Trained(source) => (self.choose_precision(source)?, Default::default()),
-            NewModel::Imported(model) => {
+            NewModel::Imported(mut model) => {
                 if is_column_order_assumed && !self.has_benchmark_column_order {
                     return Err(UnstatedFact::UnnamedColumns.into());
                 } else if model.is_boundary_assumed && self.metric.is_none() {
                     return Err(UnstatedFact::Boundary.into());
                 }
                 let validation_rows = self.validation.iter().map(|(rows, _)| rows);
-                for rows in validation_rows.chain([&self.benchmark_rows]) {
+                let row_sets = validation_rows.chain([&self.benchmark_rows]);
+                for rows in row_sets.clone() {
+                    model.apply_literal_sentinels(&rows.benchmark, rows.original_values.as_ref());
+                }
+                for rows in row_sets {
                     model.check_assumptions(&rows.benchmark, rows.original_values.as_ref())?;
                 }
                 let candidate = self.choose_precision(model.source)?;

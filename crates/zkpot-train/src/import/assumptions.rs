@@ -54,7 +54,7 @@ pub enum UnstatedFact {
          {name:?} has no empty cell in the rows. If benchmarks write {value} there, omit that \
          option. If they have empty cells there, or if the import then asks for the option, import \
          with a benchmark of your own rows (--schema-from) that has empty cells wherever later \
-         benchmarks or the training rows do, and no {value}"
+         benchmarks or the training rows do"
     )]
     SentinelWithoutEmptyCells { name: String, value: f64 },
     #[error(
@@ -119,19 +119,34 @@ pub enum UnstatedFact {
 }
 
 impl ImportedModel {
+    /// Gives a stated sentinel to all unnamed categories of each column in which `benchmark` has that
+    /// number and no empty cell. A `missing_value` of NaN then states only what the file omits.
+    pub fn apply_literal_sentinels(
+        &mut self,
+        benchmark: &Benchmark,
+        values: Option<&OriginalValues>,
+    ) {
+        let SourceModel::Forest(forest) = &mut self.source else { return };
+        let entries = self.limited_sentinel_columns.extract_if(.., |&mut (index, value)| {
+            !has_empty_cells(benchmark, index)
+                && count_unnamed_cells(benchmark, values, index, &value.to_string()) > 0
+        });
+        for (index, value) in entries {
+            forest.apply_sentinel(index, &benchmark.get_schema().get_columns()[index], value, true);
+            self.sentinel_columns.push((index, value));
+            self.empty_cell_categories.retain(|entry| entry.0 != index);
+        }
+    }
+
     /// Refuses the model if the rows of `benchmark` contradict what the importer has assumed.
     pub fn check_assumptions(
         &self,
         benchmark: &Benchmark,
         values: Option<&OriginalValues>,
     ) -> Result<(), UnstatedFact> {
-        let has_empty_cells = |index: usize| {
-            let features = view_features(benchmark);
-            features.column(index).iter().any(|&feature| to_code(feature) == MISSING_CODE)
-        };
         let get_name = |index: usize| benchmark.get_schema().get_columns()[index].name.clone();
         for &(index, value) in &self.sentinel_columns {
-            if has_empty_cells(index)
+            if has_empty_cells(benchmark, index)
                 && count_unnamed_cells(benchmark, values, index, &value.to_string()) == 0
             {
                 let name = get_name(index);
@@ -139,7 +154,7 @@ impl ImportedModel {
             }
         }
         for &(index, value) in &self.limited_sentinel_columns {
-            if !has_empty_cells(index) {
+            if !has_empty_cells(benchmark, index) {
                 let name = get_name(index);
                 return Err(UnstatedFact::SentinelWithoutEmptyCells { name, value });
             }
@@ -221,6 +236,11 @@ impl ImportedModel {
             &predictions,
         )
     }
+}
+
+fn has_empty_cells(benchmark: &Benchmark, column_index: usize) -> bool {
+    let features = view_features(benchmark);
+    features.column(column_index).iter().any(|&feature| to_code(feature) == MISSING_CODE)
 }
 
 /// Returns how many cells of the column at `column_index` are known to have the category `text`,

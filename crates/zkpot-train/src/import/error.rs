@@ -101,7 +101,8 @@ pub enum ImportError {
          The schema does not name it, and so cannot distinguish it from a new category. If \
          benchmarks write a missing value as {value} there, pass --missing-category COLUMN=TEXT with \
          that number, which makes every unnamed category {value}. If they have empty cells instead, \
-         also pass --missing-value=nan. If it is an ordinary category, pass --missing-category COLUMN"
+         also pass --missing-value=nan. If it is an ordinary category, state the model's own text for a \
+         missing cell, such as nan, or if it has none, pass --missing-category COLUMN"
     )]
     UnnamedSentinelCategory { name: String, value: f64 },
     #[error(

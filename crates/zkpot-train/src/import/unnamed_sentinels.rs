@@ -56,7 +56,10 @@ impl ImportedModel {
             let texts = self.source.list_unnamed_categories(schema, index);
             let mut values =
                 Vec::from_iter(texts.iter().filter_map(|text| parse_sentinel(text, column)));
-            if let (None, SourceModel::Forest(forest)) = (stated_text, &self.source) {
+            // Beside a recognized text for a missing cell, a positive code or a hash is ordinary.
+            if stated_text.is_none() && self.categories.missing_texts.contains_key(&column.name) {
+                values.retain(|&value| value < 0.0);
+            } else if let (None, SourceModel::Forest(forest)) = (stated_text, &self.source) {
                 values.extend(USUAL_SENTINELS.into_iter().filter(|&value| {
                     forest.has_hash_split(index, value)
                         && parse_sentinel(&value.to_string(), column).is_some()
