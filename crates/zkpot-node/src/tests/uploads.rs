@@ -2,6 +2,8 @@
 
 use std::io::{Read, Write};
 use std::net::TcpStream;
+use std::sync::Arc;
+use std::time::Duration;
 
 use zkpot_api::{Availability, BenchmarkRelease, ErrorCode};
 use zkpot_files::FileFormat;
@@ -9,7 +11,9 @@ use zkpot_ledger::{BenchmarkDigest, Digest};
 use zkpot_model::Benchmark;
 
 use super::cluster::{TestCluster, read_response};
-use crate::ApiAccess;
+use super::limits::BlockingClock;
+use super::{TIMEOUT, wait_until};
+use crate::{ApiAccess, Environment, Node};
 
 /// Sends the header of an upload of the cluster's benchmark.
 fn start_upload(cluster: &TestCluster, length: u64) -> TcpStream {
@@ -53,6 +57,29 @@ fn concurrent_uploads_of_the_largest_length_all_succeed_once_one_is_complete() {
     uploads[0].write_all(&file).unwrap();
     let statuses: Vec<_> = uploads.into_iter().map(|upload| read_response(upload).0).collect();
     assert_eq!(statuses, [204; 9]);
+}
+
+/// Otherwise a release that follows the response could reach the replica before that event.
+#[test]
+fn answers_an_upload_only_after_the_replica_has_handled_its_event() {
+    let mut cluster = TestCluster::new(1, ApiAccess::Plaintext);
+    cluster.configs[0].benchmarks.clear();
+    let clock = Arc::new(BlockingClock(cluster.prepare_start().clock, Default::default()));
+    let environment = Environment { clock: clock.clone(), ..Environment::default() };
+    cluster.nodes[0] = Some(Node::start(&cluster.configs[0], environment).unwrap());
+    cluster.wait_for_availability(0, Availability::NoBenchmark);
+    let (file, endpoint) = (cluster.benchmark.encode_file(), cluster.connect_to(0));
+    let digest = BenchmarkDigest(cluster.benchmark.get_digest());
+
+    let guard = clock.1.lock();
+    let mut upload = start_upload(&cluster, file.len() as u64);
+    upload.write_all(&file).unwrap();
+    wait_until(|| cluster.runtime.block_on(endpoint.fetch_benchmark(digest)).is_ok());
+    upload.set_read_timeout(Some(Duration::from_secs(2))).unwrap();
+    assert!(upload.peek(&mut [0]).is_err(), "the response precedes the replica's event");
+    drop(guard);
+    upload.set_read_timeout(Some(TIMEOUT)).unwrap();
+    assert_eq!(read_response(upload).0, 204);
 }
 
 #[test]

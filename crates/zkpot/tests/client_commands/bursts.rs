@@ -73,9 +73,11 @@ async fn fill_round(cluster: &Cluster, keys: Vec<SecretKey>) {
 #[test]
 fn results_cost_an_agent_a_few_kilobytes_and_a_burst_of_readers_the_record_about_once() {
     let mut keys = Vec::new();
+    // Round 1 must admit 2,400 registrations, which takes about 50 s on 2 shared cores.
+    let core_count = std::thread::available_parallelism().unwrap().get();
+    let duration = std::time::Duration::from_secs(if core_count < 8 { 90 } else { 30 });
     let cluster = Cluster::start_with(Workspace::with_generated_data(), 4, |consortium| {
-        let (benchmark, duration) =
-            (consortium.public_benchmark.take().unwrap(), std::time::Duration::from_secs(30));
+        let benchmark = consortium.public_benchmark.take().unwrap();
         *consortium = Consortium::generate(KeySource::Random, 4, 301, duration, benchmark);
         keys = consortium.bank_keys[1..].to_vec();
     });
