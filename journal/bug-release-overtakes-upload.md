@@ -11,3 +11,5 @@
 **Test.** `votes_for_the_release_of_a_rolling_holdout_only_once_it_holds_the_rows`, without its retry. The race is rare, so that test seldom fails without the fix.
 
 Later, 60 runs passed with twelve at a time on three loaded cores. So did 48 without the fix, so stress neither shows another cause nor confirms this one.
+
+`answers_an_upload_only_after_the_replica_has_handled_its_event` blocks the consensus thread during an upload. It failed in 3 of 3 runs without the wait.

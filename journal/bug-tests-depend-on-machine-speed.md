@@ -10,6 +10,9 @@
 
 `stalled_handshakes_from_a_members_address_do_not_evict_its_connections` had the second mistake too. It now opens its two connections after the 1,200 that earn the credits.
 
-**Not established.** The log of the third failure has no counts. Its order of lines suggests that the client had sent all uploads promptly, so the delay would have been in the validator's threads. We found no cause for that in the code.
+**A fourth test, on 2 cores.** `results_cost_an_agent_a_few_kilobytes_and_a_burst_of_readers_the_record_about_once` failed twice beside other work. Its round of 30 s ended before the 2,400 registrations,
+so one record had 178 KB instead of the required 256 KB. With fewer than 8 cores the round now lasts 90 s, and the record had 286 KB. The workload and the bounds are the same.
+
+**Not established.** The log of the third failure has no counts. Its order of lines suggests that the client had sent all uploads promptly, so the delay would have been in the validator's threads. We found no cause for that in the code, and the old test passed 348 of 348 runs on 2 loaded cores. The new test tolerates one such delay.
 
 **Not changed.** The tests in `saturation.rs` that use the real clock need their validator and their proofs within a few seconds.
