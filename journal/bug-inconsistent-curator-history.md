@@ -54,5 +54,8 @@ because its progress cannot be verified.
 **Test.** `damaged_samples_or_fingerprints_and_missing_directories_do_not_stop_the_curator` fails without the fix.
 
 **Cost.** Edited copies of the up to 32 files that it sampled are no longer recognized. Their exact rows still are. A new download would not restore the samples, because known rows get none.
+`a_damaged_sample_is_restored_when_its_benchmark_is_read_again` is the expected failure.
+
+A damaged version byte of `curator.redb` made the curator exit, and now counts as damage. The test of an empty database covers it.
 
 **What remains.** A damaged `history/schemas` stops the start. The hashes depend on those schemas, so an empty list would hide known rows. `a_curator_starts_although_the_schemas_of_its_history_are_damaged` is the expected failure.

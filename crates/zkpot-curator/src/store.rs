@@ -80,7 +80,10 @@ impl Store {
             {
                 return Err(CuratorError::DamagedDatabase);
             }
-            Ok(Err(Error::Corrupted(_))) | Err(_) => return Err(CuratorError::DamagedDatabase),
+            // No release has written a format of `redb` that needs an upgrade.
+            Ok(Err(Error::Corrupted(_) | Error::UpgradeRequired(_))) | Err(_) => {
+                return Err(CuratorError::DamagedDatabase);
+            }
             Ok(result) => result?,
         };
         let mut store = Self { database, state_directory: state_directory.to_owned() };

@@ -326,3 +326,19 @@ fn refuses_an_uploaded_file_that_returns_from_accepted_although_the_history_lack
     fixture.write_rows("a", 0..100);
     assert!(matches!(fixture.process_file(0), Some(Event::Accepted { .. })));
 }
+
+/// A known issue: a benchmark whose rows are known gets no new sample.
+#[test]
+#[should_panic(expected = "the sample was not restored")]
+fn a_damaged_sample_is_restored_when_its_benchmark_is_read_again() {
+    let population = zkpot_train::SyntheticPopulation::new(3, 8).unwrap();
+    let benchmark = population.generate_benchmark(0, 1000, Benchmark::PUBLIC_SALT).unwrap();
+    let fixture = Fixture::with_benchmarks(vec![benchmark.clone()]);
+    let history = fixture.lock_history();
+    assert!(history.find_similar_benchmark(&benchmark).unwrap().is_some());
+    fs::write(fixture.directory.path().join("state/history/samples/0000000000"), [0; 64]).unwrap();
+    assert_eq!(history.hide_damaged_samples().unwrap(), 1);
+    fixture.intake.inspector.prepare_history(&history).unwrap();
+    let description = history.find_similar_benchmark(&benchmark).unwrap();
+    assert!(description.is_some(), "the sample was not restored");
+}

@@ -283,7 +283,10 @@ fn a_holdout_is_not_announced_after_an_upload_that_only_the_input_directory_show
 fn an_empty_missing_or_zeroed_database_is_rebuilt_from_the_copies_of_its_files() {
     let cluster = start_cluster_with_backup();
     let path = cluster.get_path("curator/state/curator.redb");
-    for content in [Some(&[][..]), None, Some(&[0; 8192])] {
+    // Byte 64 is the format version of the first commit slot.
+    let mut wrong_version = fs::read(&path).unwrap();
+    wrong_version[64] ^= 1;
+    for content in [Some(&wrong_version[..]), Some(&[]), None, Some(&[0; 8192])] {
         fs::remove_dir_all(cluster.get_path("incoming/accepted")).unwrap();
         content.map_or_else(|| fs::remove_file(&path), |bytes| fs::write(&path, bytes)).unwrap();
         let curator = spawn_curator(&cluster, "");
