@@ -98,3 +98,18 @@ fn a_directory_encrypts_a_decrypted_identity_once_there_is_a_passphrase_again() 
     assert!(open_directory(Keyring::default()).read_file::<SecretKey>("first").is_err());
     open_directory(keyring).read_file::<SecretKey>("first").unwrap();
 }
+
+/// A known issue: the directory has one identity, and another owner's passphrase looks like a wrong one.
+#[test]
+#[should_panic(expected = "identity.age: wrong passphrase")]
+fn two_owners_with_different_passphrases_share_a_directory() {
+    let (root, key) = (tempfile::tempdir().unwrap(), SecretKey::generate());
+    for name in ["first", "second"] {
+        let directory = SecretDirectory::new(root.path().to_owned(), create_keyring(name));
+        directory.write_file(name, &key).unwrap_or_else(|error| panic!("{error}"));
+        assert_eq!(
+            directory.read_file::<SecretKey>(name).unwrap().expose_seed(),
+            key.expose_seed()
+        );
+    }
+}

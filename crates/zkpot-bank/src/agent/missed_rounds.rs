@@ -3,8 +3,10 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use zkpot_client::Client;
 use zkpot_ledger::{Round, ScheduledBenchmark};
+
+use super::steps::StepContext;
+use crate::next_step::{AdmittedModel, Goal};
 
 /// A clock that jumps far ahead reports only this many of the rounds that it skips.
 const MAX_SKIPPED_ROUND_COUNT: Round = 1_000;
@@ -15,29 +17,64 @@ pub(super) struct BenchmarkLookup {
     pub round: Round,
     /// `None` if it is unknown, and `Some(None)` if the round had no benchmark.
     pub benchmark: Option<Option<ScheduledBenchmark>>,
+    /// The result of [`fetch_awaited_cutoff_round`], if the round may depend on it.
+    pub awaited_cutoff_round: Option<Round>,
 }
 
 /// Reads the benchmarks of `rounds`, which only records state if there are curators. It first learns
 /// the configurations of those after `synchronized_round`.
 pub(super) async fn fetch_benchmarks(
-    client: Client,
+    context: StepContext,
     rounds: Vec<Round>,
     synchronized_round: Round,
 ) -> Vec<BenchmarkLookup> {
+    let client = context.bank.get_client();
     if rounds.iter().any(|round| *round > synchronized_round) {
         let _ = tokio::time::timeout(LOOKUP_TIMEOUT, client.synchronize()).await;
     }
-    let mut lookups =
-        Vec::from_iter(rounds.into_iter().map(|round| BenchmarkLookup { round, benchmark: None }));
+    let create_lookup =
+        |round| BenchmarkLookup { round, benchmark: None, awaited_cutoff_round: None };
+    let mut lookups = Vec::from_iter(rounds.into_iter().map(create_lookup));
     let reads = async {
         for lookup in &mut lookups {
             if let Ok(benchmark) = client.fetch_round_benchmark(lookup.round).await {
                 lookup.benchmark = Some(benchmark.map(|benchmark| benchmark.scheduled));
             }
         }
+        // These rounds may have closed before any step had read the bank's registration.
+        if lookups
+            .iter()
+            .any(|lookup| has_started_after_cutoff(&context, lookup.benchmark.flatten()))
+        {
+            let cutoff_round = fetch_awaited_cutoff_round(&context).await;
+            lookups.iter_mut().for_each(|lookup| lookup.awaited_cutoff_round = cutoff_round);
+        }
     };
     let _ = tokio::time::timeout(LOOKUP_TIMEOUT, reads).await;
     lookups
+}
+
+/// Returns whether `benchmark` is a holdout whose cut-off round had opened when the agent started.
+pub(super) fn has_started_after_cutoff(
+    context: &StepContext,
+    benchmark: Option<ScheduledBenchmark>,
+) -> bool {
+    let cutoff_round = benchmark.and_then(|benchmark| benchmark.get_cutoff_round());
+    cutoff_round.is_some_and(|cutoff_round| cutoff_round <= context.start_round)
+}
+
+/// Returns the cut-off round of the open round's holdout, if the agent started after it had opened, and
+/// the validators hold no registration of this bank for it.
+async fn fetch_awaited_cutoff_round(context: &StepContext) -> Option<Round> {
+    let (bank, model) = (&context.bank, context.model_file.get_private_model());
+    let round = bank.session.get_next_round();
+    let plan = bank.plan_round(Goal::EnterRound, round, model, context.refused_cutoff_round);
+    match plan.await.ok()?.situation.admitted_model? {
+        AdmittedModel::Unregistered { cutoff_round } if cutoff_round <= context.start_round => {
+            Some(cutoff_round)
+        }
+        _ => None,
+    }
 }
 
 #[derive(Debug, Default)]

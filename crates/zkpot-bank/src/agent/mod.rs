@@ -21,7 +21,9 @@ use zkpot_client::{ReadError, SessionError, TransactionKind, get_time_ms};
 use zkpot_ledger::{BankId, ConfigurationHash, Round, ScheduledBenchmark, TransactionId};
 
 pub use self::event::{Event, Step};
-use self::missed_rounds::{BenchmarkLookup, MissedRounds, fetch_benchmarks};
+use self::missed_rounds::{
+    BenchmarkLookup, MissedRounds, fetch_benchmarks, has_started_after_cutoff,
+};
 use self::reload::{Inputs, Reloader, read_model};
 use self::steps::{StepContext, StepReport};
 use self::unchecked_rounds::{load_unchecked_rounds, store_first_unchecked_round};
@@ -77,11 +79,12 @@ pub struct Agent {
     synchronized_round: Round,
     /// Whether the validators have refused the key for the last check of a round.
     is_check_denied: bool,
-    /// The reads that decide whether rounds with a curator or an unconfirmed configuration were missed.
+    /// The reads that decide whether rounds with a curator, an unconfirmed configuration or a cut-off
+    /// before the start were missed.
     benchmark_lookups: JoinSet<Vec<BenchmarkLookup>>,
     /// Known once any configuration has listed one of the agent's keys.
     bank_id: Option<BankId>,
-    /// That of the last [`Event::AwaitingHoldout`].
+    /// That of the last [`Event::AwaitingHoldout`], or of a later [`BenchmarkLookup`].
     awaited_cutoff_round: Option<Round>,
     running_steps: BTreeSet<(Step, Round)>,
     tasks: JoinSet<Completion>,
@@ -199,11 +202,14 @@ impl Agent {
         });
         let client = self.context.bank.get_client();
         let (undecided, missed): (Vec<_>, Vec<_>) = rounds.into_iter().partition(|round| {
-            *round > self.synchronized_round || client.get_configuration(*round).has_curators()
+            let configuration = client.get_configuration(*round);
+            *round > self.synchronized_round
+                || configuration.has_curators()
+                || has_started_after_cutoff(&self.context, configuration.get_benchmark(*round))
         });
         if !undecided.is_empty() {
             self.benchmark_lookups.spawn(fetch_benchmarks(
-                client.clone(),
+                self.context.clone(),
                 undecided,
                 self.synchronized_round,
             ));
@@ -214,7 +220,8 @@ impl Agent {
 
     /// Reports each round as missed, unless the ledger shows that it admitted no model of this bank.
     fn finish_lookups(&mut self, lookups: Vec<BenchmarkLookup>) {
-        for BenchmarkLookup { round, benchmark } in lookups {
+        for BenchmarkLookup { round, benchmark, awaited_cutoff_round } in lookups {
+            self.awaited_cutoff_round = self.awaited_cutoff_round.max(awaited_cutoff_round);
             if benchmark.is_none_or(|benchmark| self.may_admit_model(benchmark))
                 && self.bank_id.is_some_and(|bank_id| self.is_eligible(bank_id, round))
             {

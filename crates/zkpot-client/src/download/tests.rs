@@ -17,6 +17,7 @@ use zkpot_ledger::testing::TestConsortium;
 use zkpot_model::{FeatureColumn, FeatureSchema};
 
 use super::*;
+use crate::connection::{STALL_TIMEOUT, describe_stall};
 use crate::{ByteStream, Connector};
 
 const VALIDATOR_COUNT: usize = 31;
@@ -144,6 +145,23 @@ async fn resumes_after_an_outage_of_all_validators_unless_it_is_too_long() {
         assert_eq!(result.is_ok_and(|actual| actual == *file), is_completed);
         assert_eq!(sent_length.get() == file.len(), is_completed);
     }
+}
+
+/// A known issue: a source has one request at a time, and a silent one may only be busy.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the stalled download outlasts a round")]
+async fn a_silent_outage_of_five_seconds_costs_a_download_less_than_a_round_of_fifteen() {
+    let ((file, manifest), start_time) = (&create_file(), Instant::now());
+    let fetch_range = |_, range: Range<usize>| async move {
+        if start_time.elapsed() < Duration::from_secs(5) {
+            sleep(STALL_TIMEOUT).await;
+            return Err(describe_stall());
+        }
+        Ok(file[range].to_vec())
+    };
+    assert!(download_chunks(manifest, 4, fetch_range).await.unwrap() == *file);
+    let duration = start_time.elapsed();
+    assert!(duration.as_secs() < 15, "the stalled download outlasts a round: {duration:?}");
 }
 
 #[tokio::test(start_paused = true)]

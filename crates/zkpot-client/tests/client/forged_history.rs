@@ -90,6 +90,35 @@ async fn a_later_process_refuses_a_history_that_a_quorum_rewrote() {
 }
 
 #[tokio::test]
+async fn the_manuals_remedy_for_a_fork_needs_a_restart_and_then_succeeds() {
+    let (cluster, directory) = (MockCluster::start(6).await, tempfile::tempdir().unwrap());
+    (0..3).for_each(|_| cluster.lock_ledger().append_round(&[]));
+    let session = cluster.open_session(&directory);
+    session.get_client().fetch_record(2).await.unwrap();
+    let submission = cluster.get_consortium().sign_submission(2, 1, 100, Bytes::new());
+    cluster.lock_ledger().remove_rounds();
+    cluster.lock_ledger().append_round(&[submission]);
+    (0..3).for_each(|_| cluster.lock_ledger().append_round(&[]));
+    let message = session.get_client().fetch_final_round().await.unwrap_err().to_string();
+    assert!(message.contains("two histories"), "{message}");
+
+    for (manual, phrase) in [
+        (include_str!("../../../../docs/operator.md"), "has read the abandoned history"),
+        (include_str!("../../../../docs/auditor.md"), "reports `two histories`"),
+    ] {
+        let remedy = manual.split_once(phrase).unwrap().1.split("\n\n").next().unwrap();
+        let offsets = ["stop", "`records*.zkh`", "start"].map(|step| remedy.find(step));
+        assert!(offsets[0].is_some() && offsets.is_sorted(), "{remedy}");
+    }
+    std::fs::remove_file(session.get_state_path("records.zkh")).unwrap();
+    let result = session.get_client().fetch_final_round().await;
+    assert!(matches!(result, Err(ReadError::Fork { .. })), "{result:?}");
+    drop(session);
+    let restarted = cluster.open_session(&directory);
+    assert_eq!(restarted.get_client().fetch_final_round().await.unwrap().value, 4);
+}
+
+#[tokio::test]
 async fn the_latest_round_of_two_validators_is_provisional_and_refused_if_contradicted() {
     let cluster = MockCluster::start(2).await;
     cluster.lock_ledger().append_round(&[]);

@@ -240,3 +240,31 @@ fn a_proof_of_the_wrong_length_is_not_stored() {
     });
     assert_eq!(actual, [true, false]);
 }
+
+/// A known issue: only a request's arrival checks the quorum.
+#[test]
+#[should_panic(expected = "the isolated validator has not refused")]
+fn a_validator_that_is_cut_off_refuses_the_requests_in_its_backlog() {
+    let mut cluster = Cluster::start(4);
+    cluster.nodes[0].verification_cost = seconds(10);
+    cluster.partition([0]);
+    let request = Bank::new(cluster.sign_submission(0, 1)).build_request(&cluster, 0);
+    let request_id = cluster.send_request(0, request);
+    cluster.run_for(seconds(5));
+    let response = cluster.get_response(request_id);
+    assert!(
+        matches!(response, Some(Response::Refused(Refusal::NoQuorum { .. }))),
+        "the isolated validator has not refused: {response:?}"
+    );
+}
+
+#[test]
+fn a_partition_between_the_validators_costs_no_receipt_of_a_backlog() {
+    let mut cluster = start_cluster(3, seconds(25) / BANK_COUNT as u32);
+    let mut burst = start_burst(&mut cluster, 5, seconds(1));
+    cluster.partition([0]);
+    burst.run_to(&mut cluster, ROUND_DURATION + seconds(3));
+    cluster.heal();
+    assert_eq!(burst.wait_for_receipts(&mut cluster, SETTLEMENT_INTERVAL), BANK_COUNT);
+    assert_eq!(cluster.wait_for_report(1, seconds(600)).len(), BANK_COUNT + 1);
+}

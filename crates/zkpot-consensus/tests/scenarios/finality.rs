@@ -183,6 +183,19 @@ fn does_not_report_a_round_before_its_rewards_are_confirmed() {
     cluster.wait_for_report(1, milliseconds(20));
 }
 
+/// A known issue: a validator whose second verifier gets no CPU time counts the round as missed.
+#[test]
+#[should_panic(expected = "round 1 is reported without its second verification")]
+fn does_not_report_unconfirmed_rewards_once_the_next_round_is_final() {
+    let mut cluster = Cluster::start(4);
+    cluster.nodes[3].confirms_rewards = false;
+    cluster.save(&cluster.sign_submission(0, 1));
+    cluster.run_to(2 * ROUND_DURATION + seconds(5));
+    assert_eq!(cluster.get_status(3).final_round, 2);
+    let reported_round = cluster.nodes[3].reported_round;
+    assert_eq!(reported_round, 0, "round 1 is reported without its second verification");
+}
+
 #[test]
 fn a_disputed_proof_stops_reporting_across_later_rounds_and_a_restart() {
     let mut cluster = Cluster::start(4);

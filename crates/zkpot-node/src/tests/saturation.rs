@@ -11,13 +11,15 @@ use tokio::time::sleep;
 use zkpot_api::{Availability, ClientFrame, ErrorCode, NOTICE_HEADER};
 use zkpot_client::{Client, RoundSelector, SubmitOptions, SubmitOutcome, get_time_ms};
 use zkpot_files::FileFormat;
-use zkpot_ledger::{BenchmarkDigest, DirectRequest, FinalRecord, Notice, Transaction};
+use zkpot_ledger::{
+    BenchmarkDigest, DirectRequest, FinalRecord, Nonce, Notice, SecretKey, Transaction, VoteRequest,
+};
 use zkpot_tls::rustls;
 
-use super::TIMEOUT;
 use super::cluster::{TestCluster, assert_recorded, read_response};
 use super::connections::{encode_proxy_header, trust_loopback};
 use super::limits::encode_post;
+use super::{TIMEOUT, wait_until};
 use crate::{ApiAccess, Environment, Node};
 
 const BANK_COUNT: usize = 7;
@@ -390,4 +392,44 @@ fn a_notice_lapses_behind_short_polls_and_unread_responses() {
         String::from_utf8_lossy(&responses).contains("\"code\":\"late\"")
     });
     assert_eq!(are_late, [true; 3]);
+}
+
+/// A known issue: until its signature is checked, a stranger's request cannot be told from a bank's.
+#[test]
+#[should_panic(expected = "a stranger's request delays the record")]
+fn a_round_does_not_wait_for_the_queued_requests_of_strangers() {
+    // The deadline passes in real time, because a jump of the clock would also move the arrival.
+    let mut cluster = TestCluster::new(1, ApiAccess::Plaintext);
+    cluster.consortium.settings.timing.round_duration_ms = 8_000;
+    cluster.start_nodes([0]);
+    let (node, key) = (cluster.nodes[0].as_ref().unwrap(), SecretKey::generate());
+    let request = DirectRequest::Vote(VoteRequest::sign(
+        &key,
+        cluster.prove_score(0, 1),
+        Nonce([1; 16]),
+        cluster.validators[0].public_key,
+        None,
+    ));
+    // This stands for the other requests of a flood, on cores that the verifiers keep busy.
+    let _blocker = node.workers.block_background_workers();
+    let mut stream = cluster.send_raw(&[]);
+    let mut reader = stream.try_clone().unwrap();
+    std::thread::spawn(move || std::io::copy(&mut reader, &mut std::io::sink()));
+    wait_until(|| {
+        stream.write_all("GET /health HTTP/1.1\r\nhost: a\r\n\r\n".repeat(100).as_bytes()).unwrap();
+        cluster.get_metrics().requests_past_quota.get() > 0
+    });
+    stream.write_all(&encode_post(&request)).unwrap();
+    let get_time = || node.inbox.get_clock().get_timestamp();
+    wait_until(|| {
+        let now = get_time();
+        node.requests.get_oldest_arrival(now) != now
+    });
+
+    // Without that request, an idle round is final within milliseconds of its deadline.
+    let timing = cluster.consortium.settings.timing;
+    let round = timing.get_round_at(get_time().wall_ms);
+    wait_until(|| get_time().wall_ms >= timing.get_deadline_ms(round));
+    let (status, _) = cluster.fetch_json(&format!("/v1/records/{round}?wait_ms=1000"));
+    assert_eq!(status, 200, "a stranger's request delays the record");
 }

@@ -133,6 +133,15 @@ impl WorkerPool {
         self.background.send_edit(move |queue| queue.push_request(client_id, (event, request)));
     }
 
+    /// Keeps the background workers from starting a batch, until the result is dropped.
+    #[cfg(test)]
+    pub fn block_background_workers(&self) -> std::sync::mpsc::Receiver<()> {
+        let (sender, receiver) = std::sync::mpsc::sync_channel(0);
+        self.background.send_edit(move |_| _ = [sender.send(()), sender.send(())]);
+        receiver.recv().expect("a worker applies the edit");
+        receiver
+    }
+
     /// Leaves half of the cores to the requests while those queue. A nice value alone does not, and every
     /// admission that is late makes all validators verify more. See `journal/verification-order.md`.
     pub fn observe_request_wait(&self, wait: Duration) {

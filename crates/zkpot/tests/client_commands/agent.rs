@@ -9,7 +9,9 @@ use std::path::PathBuf;
 use std::process::{Child, Command};
 
 use serde_json::Value;
+use zkpot_bank::{Agent, Bank, Event};
 use zkpot_files::list_directory;
+use zkpot_model::Benchmark;
 use zkpot_train::SyntheticPopulation;
 
 use crate::cluster::{Cluster, PROGRAM, Process, Workspace, select_bank, wait_until};
@@ -108,30 +110,89 @@ fn keeps_one_connection_to_each_validator_for_all_rounds() {
     assert_eq!(proxy.get_stream_count(), 4);
 }
 
+/// Starts a ledger with a released holdout, and any `distant_holdout`. `register_models` returns the report of
+/// its last registration. The genesis fixes the cut-off round, so if a slow start has missed that, this
+/// starts another ledger with a later one. Returns the cut-off round once the holdout is in force.
+fn start_after_cutoff(
+    validator_count: usize,
+    distant_holdout: Option<&Benchmark>,
+    mut register_models: impl FnMut(&Cluster) -> Value,
+) -> (Cluster, u64) {
+    for cutoff_round in [3, 10, 30] {
+        let workspace = Workspace::with_generated_data();
+        let holdout = workspace.read_benchmark("holdout");
+        let cluster = Cluster::start_with(workspace, validator_count, |consortium| {
+            consortium.schedule_holdout(&holdout, cutoff_round + 2, cutoff_round);
+            distant_holdout.inspect(|later| consortium.schedule_holdout(later, 1_002, 1_000));
+        });
+        if register_models(&cluster)["round"].as_u64().unwrap() <= cutoff_round {
+            cluster.run_command(format!("benchmark release holdout {CURATOR} --wait")).unwrap();
+            cluster.wait_until_open(cutoff_round + 2);
+            return (cluster, cutoff_round);
+        }
+    }
+    panic!("the registrations took more than 30 rounds");
+}
+
+/// Registers `model-1` for a bank, from another state directory than its own.
+fn register_from_other_directory(cluster: &Cluster, bank_index: usize) -> Value {
+    let config = format!("genesis = 'genesis.zkc'\nkey = 'bank-{bank_index}/bank.key'");
+    cluster.write_text("other.toml", config);
+    cluster.run_command("model register model-1 --config other.toml").unwrap()
+}
+
 #[test]
 fn a_new_bank_neither_proves_nor_misses_a_round_whose_cutoff_has_passed() {
-    let workspace = Workspace::with_generated_data();
-    let holdout = workspace.read_benchmark("holdout");
-    let cluster =
-        Cluster::start_with(workspace, 4, |consortium| consortium.schedule_holdout(&holdout, 5, 3));
     // Bank 1 registers, and then loses its state directory.
-    cluster.write_text("other.toml", "genesis = 'genesis.zkc'\nkey = 'bank-1/bank.key'");
-    cluster.run_command("model register model-1 --config other.toml").unwrap();
-    cluster.run_command(format!("benchmark release holdout {CURATOR} --wait")).unwrap();
-    let round = 5.max(cluster.get_open_round() + 1);
-    cluster.wait_until_open(round);
-    let mut agents = [0, 1].map(|index| {
-        let options = format!("--model model-{index} --last-round {}", round + 1);
-        cluster.spawn_command(format!("agent {} {options}", select_bank(index)))
+    let (cluster, cutoff_round) =
+        start_after_cutoff(4, None, |cluster| register_from_other_directory(cluster, 1));
+    let [new, restored] = [0, 1].map(|index| {
+        cluster.spawn_command(format!("agent {} --model model-{index}", select_bank(index)))
     });
-    let [new, restored] = agents.each_mut().map(|agent| agent.wait_for_result().unwrap());
-    assert_eq!((&new["round"], &new["cutoff_round"]), (&(round + 1).into(), &3.into()));
-    let events = agents[0].read_lines();
-    assert!(events.iter().all(|event| event["event"] == "awaiting_holdout"), "{events:?}");
-    assert_eq!(
-        (&restored["round"], &restored["status"]),
-        (&(round + 1).into(), &"included".into())
-    );
+    let submitted = wait_for_event(&restored, "submission", 1);
+    let result = wait_for_event(&restored, "result", submitted["round"].as_u64().unwrap());
+    assert_eq!((&result["round"], &result["status"]), (&submitted["round"], &"included".into()));
+    assert!(list_events(&restored, "awaiting_holdout").is_empty());
+
+    // A missed round is reported by the end of the next one.
+    let first_round = wait_for_event(&new, "awaiting_holdout", 1)["round"].as_u64().unwrap();
+    wait_for_event(&new, "awaiting_holdout", first_round + 2);
+    let events = new.read_lines();
+    let is_awaiting = |event: &Value| {
+        event["event"] == "awaiting_holdout" && event["cutoff_round"] == cutoff_round
+    };
+    assert!(events.iter().all(is_awaiting), "{events:?}");
+}
+
+#[test]
+fn a_new_bank_does_not_miss_a_holdout_round_that_closes_before_its_first_read() {
+    let (cluster, _) =
+        start_after_cutoff(1, None, |cluster| register_from_other_directory(cluster, 1));
+    let is_round_missed = |index: usize| {
+        let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap();
+        let bank = Bank::open(&cluster.get_path(&format!("bank-{index}/bank.toml"))).unwrap();
+        let agent = Agent::new(bank, &cluster.get_path(&format!("model-{index}"))).unwrap();
+        let (last_round, mut has_missed_round) = (cluster.get_open_round() + 1, false);
+        let mut run = Box::pin(agent.run_rounds(last_round, |event| {
+            has_missed_round |= matches!(event, Event::MissedRound { .. });
+            Ok::<_, ()>(())
+        }));
+        // No task runs between the spawn of the first step and the deadline of `last_round`.
+        let mut has_paused = false;
+        let paused_run = std::future::poll_fn(|context| {
+            let result = run.as_mut().poll(context);
+            if !has_paused && runtime.metrics().num_alive_tasks() > 0 {
+                has_paused = true;
+                cluster.wait_until_open(last_round + 1);
+            }
+            result
+        });
+        runtime.block_on(paused_run).unwrap();
+        drop(run);
+        has_missed_round
+    };
+    // Only bank 1 could have taken part.
+    assert_eq!([0, 1].map(is_round_missed), [false, true]);
 }
 
 #[test]
@@ -169,26 +230,24 @@ fn removes_the_copies_of_models_that_no_round_can_admit() {
 
 #[test]
 fn registers_again_after_another_process_has_replaced_its_registration() {
-    let workspace = Workspace::with_generated_data();
-    let holdout = workspace.read_benchmark("holdout");
-    let cluster = Cluster::start_with(workspace, 1, |consortium| {
-        let later = SyntheticPopulation::new(3, 8).unwrap().generate_benchmark(2, 1000, [8; 32]);
-        consortium.schedule_holdout(&holdout, 5, 3);
-        consortium.schedule_holdout(&later.unwrap(), 100, 98);
+    let (bank, mut expected) = (select_bank(0), None);
+    let later = SyntheticPopulation::new(3, 8).unwrap().generate_benchmark(2, 1000, [8; 32]);
+    let (cluster, _) = start_after_cutoff(1, Some(&later.unwrap()), |cluster| {
+        let first = cluster.run_command(format!("model register model-0 {bank}")).unwrap();
+        expected = get_commitment(&first);
+        register_from_other_directory(cluster, 0)
     });
-    let bank = select_bank(0);
-    cluster.write_text("other.toml", "genesis = 'genesis.zkc'\nkey = 'bank-0/bank.key'");
-    let first = cluster.run_command(format!("model register model-0 {bank}")).unwrap();
-    cluster.run_command("model register model-1 --config other.toml").unwrap();
-    cluster.run_command(format!("benchmark release holdout {CURATOR} --wait")).unwrap();
-    let mut agent = cluster.spawn_command(format!("agent {bank} --model model-0 --last-round 6"));
-    agent.wait_for_result().unwrap();
+    let agent = cluster.spawn_command(format!("agent {bank} --model model-0"));
+    let round = wait_for_event(&agent, "registration", 1)["round"].as_u64().unwrap();
+    // Each round reports that the admitted model is missing.
+    wait_until("the agent has run in a later round", || {
+        list_events(&agent, "error").iter().any(|event| event["round"].as_u64() > Some(round + 1))
+    });
 
     let commitments: Vec<_> = agent.read_lines().iter().filter_map(get_commitment).collect();
-    assert_eq!(commitments, [get_commitment(&first).unwrap()]);
+    assert_eq!(commitments, [expected.unwrap()]);
     // A refused submission has no receipt, so its absence is no broken promise.
-    let result = wait_for_event(&agent, "result", 5);
-    assert_eq!(result["status"], "refused");
+    assert_eq!(wait_for_event(&agent, "result", 1)["status"], "refused");
 }
 
 /// Returns the reader and the writer of a socket whose buffer is full.

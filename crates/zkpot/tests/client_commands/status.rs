@@ -159,6 +159,12 @@ fn fails_and_the_survivor_alerts_after_a_fork_that_drops_a_new_bank() {
         let result = cluster.run_command(format!("status {AUDITOR}"));
         result.is_err_and(|report| report["conflicting_round"].is_u64())
     });
+    wait_until("the verdict of the status names the remedy", || {
+        let mut command = std::process::Command::new(crate::cluster::PROGRAM);
+        command.arg("status").args(AUDITOR.split(' ')).current_dir(cluster.get_path(""));
+        let text = String::from_utf8(command.output().unwrap().stdout).unwrap();
+        text.contains("has two conflicting records; stop all validators\n")
+    });
 }
 
 #[test]
