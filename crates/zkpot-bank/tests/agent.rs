@@ -4,6 +4,7 @@
 #[path = "../../zkpot-client/tests/client/mock.rs"]
 mod mock;
 
+use std::collections::BTreeMap;
 use std::sync::Mutex;
 use std::time::Duration;
 
@@ -11,8 +12,8 @@ use zkpot_bank::{Agent, Bank, Event, OutcomeName, ProgressEvent, SendOptions};
 use zkpot_files::{FileFormat, IfExists};
 use zkpot_ledger::testing::derive_key;
 use zkpot_ledger::{
-    Body, Edit, Evaluation, ModelLimit, PublicKey, Round, ScheduledBenchmark, ScheduledSchema,
-    Signer,
+    Body, ChainId, Edit, Evaluation, ModelLimit, PublicKey, Round, ScheduledBenchmark,
+    ScheduledSchema, Signer,
 };
 use zkpot_model::Benchmark;
 use zkpot_train::{ClassWeight, ForestSize, SyntheticPopulation};
@@ -182,6 +183,89 @@ async fn a_new_key_reports_the_results_of_its_own_bank_only() {
     let rotate_key = |public_key| Edit::RotateBankKey { name: "bank-0".into(), public_key };
     assert_eq!(count_results(rotate_key).await, 1);
     assert_eq!(count_results(|_| Edit::SetMaxHiddenUnits(8)).await, 0);
+}
+
+#[tokio::test]
+async fn reports_a_missed_round_after_its_bank_is_removed_and_added_again() {
+    let model = SyntheticPopulation::new(1, 4).unwrap().train_bank_model(0, &[], 0).unwrap();
+    let cluster = MockCluster::start_with(1, |consortium| {
+        let settings = &mut consortium.settings;
+        settings.timing.round_duration_ms = 1_000;
+        settings.timing.start_time_ms -= 6_000;
+        settings.schema_digest = model.get_private_model().schema_digest.into();
+    })
+    .await;
+    let public_key = cluster.get_consortium().bank_keys[0].get_public_key();
+    append_change(&cluster, Edit::RemoveBank { name: "bank-0".into() });
+    append_change(&cluster, Edit::AddBank { name: "again".into(), public_key, delegate: None });
+    (0..100).for_each(|_| cluster.lock_ledger().append_round(&[]));
+    let directory = tempfile::tempdir().unwrap();
+    cluster.open_session(&directory);
+    let model_path = directory.path().join("model");
+    model.write_file(&model_path, IfExists::Fail).unwrap();
+
+    // The validators lack the benchmark, so the agent submits in no round.
+    let agent = Agent::new(Bank::open(&directory.path().join("bank.toml")).unwrap(), &model_path);
+    let run = agent.unwrap().run_rounds(Round::MAX, |event| match event {
+        Event::MissedRound { .. } => Err(()),
+        _ => Ok(()),
+    });
+    assert_eq!(tokio::time::timeout(Duration::from_secs(60), run).await, Ok(Err(())));
+}
+
+/// Appends a round with a change of `edit`, and an empty one, after which it is active.
+fn append_change(cluster: &MockCluster, edit: Edit) {
+    let operators = cluster.get_consortium().validator_keys;
+    let mut ledger = cluster.lock_ledger();
+    let configuration = ledger.states.last().unwrap().get_newest_configuration();
+    let round = ledger.records.len() as Round + 1;
+    let change = sign_change(configuration, &operators[0], &operators, round, vec![edit]);
+    ledger.append_round(&[change]);
+    ledger.append_round(&[]);
+}
+
+#[tokio::test]
+async fn an_unknown_key_continues_from_the_newest_progress_of_each_bank() {
+    #[derive(borsh::BorshSerialize, borsh::BorshDeserialize)]
+    struct StoredProgress(BTreeMap<(ChainId, PublicKey), Round>);
+    impl FileFormat for StoredProgress {
+        const NAME: &'static str = "agents' progress";
+        const MAGIC: [u8; 8] = *b"ZKPOTAGS";
+        const MAX_LENGTH: u64 = 1 << 22;
+    }
+    let (cluster, directory) = (MockCluster::start(12).await, tempfile::tempdir().unwrap());
+    let (consortium, session) = (cluster.get_consortium(), cluster.open_session(&directory));
+    let [second, third] = [0, 1].map(|index| derive_key(1, "rotated", index));
+    let rotate_key = |public_key| {
+        append_change(&cluster, Edit::RotateBankKey { name: "bank-0".into(), public_key });
+    };
+    for round in 1..=7 {
+        let submission = consortium.sign_submission(0, round, 90, Default::default());
+        session.get_send_log().store_transaction(&submission).unwrap();
+    }
+    rotate_key(second.get_public_key());
+    session.synchronize().await.unwrap();
+    let [first, other] = [0, 1].map(|index| &consortium.bank_keys[index]);
+    let progress = [(first, 1), (&second, 5), (other, 7)]
+        .map(|(key, round)| ((cluster.genesis.chain_id, key.get_public_key()), round));
+    let path = session.get_state_path("agents.zkp");
+    session.store_file(&path, &StoredProgress(progress.into())).unwrap();
+    drop(session);
+    rotate_key(third.get_public_key());
+    (0..7).for_each(|_| cluster.lock_ledger().append_round(&[]));
+    third.write_file(&directory.path().join("key"), IfExists::Replace).unwrap();
+    let model = SyntheticPopulation::new(1, 4).unwrap().train_bank_model(0, &[], 0).unwrap();
+    let model_path = directory.path().join("model");
+    model.write_file(&model_path, IfExists::Fail).unwrap();
+
+    let agent = Agent::new(Bank::open(&directory.path().join("bank.toml")).unwrap(), &model_path);
+    let mut result_count = 0;
+    let run = agent.unwrap().run_rounds(7, |event| {
+        result_count += usize::from(matches!(event, Event::Result(_)));
+        Ok::<_, ()>(())
+    });
+    tokio::time::timeout(Duration::from_secs(60), run).await.unwrap().unwrap();
+    assert_eq!(result_count, (5..=7).count());
 }
 
 #[tokio::test]

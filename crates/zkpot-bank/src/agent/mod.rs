@@ -243,7 +243,9 @@ impl Agent {
         let configuration = self.context.bank.get_client().get_configuration(round);
         let may_admit = configuration.has_curators()
             || self.may_admit_model(configuration.get_benchmark(round));
-        may_admit && self.context.is_member(bank_id, round)
+        // In `round`, the key may have had an earlier id.
+        may_admit
+            && (self.context.is_member(bank_id, round) || self.context.bank.get_id(round).is_ok())
     }
 
     /// Returns whether any process has stored the receipt of a submission to `round`.
@@ -383,7 +385,8 @@ impl Agent {
         let hash = self.context.bank.get_client().get_chain().get_newest().get_hash();
         if std::mem::replace(&mut self.configuration_hash, hash) != hash {
             self.input_version += 1;
-            self.bank_id = self.bank_id.or_else(|| self.context.bank.session.find_own_bank_id());
+            // A bank that is removed and added again has a new id.
+            self.bank_id = self.context.bank.session.find_own_bank_id().or(self.bank_id);
         }
 
         if is_complete && step == Step::Synchronize {

@@ -186,6 +186,12 @@ impl StepContext {
             return Ok(StepReport::default());
         }
         let plan = self.plan_round(Goal::EnterRound, round).await?;
+        // The validators do not tell the registration of a round that has become final meanwhile.
+        if plan.situation.admitted_model == Some(AdmittedModel::Unknown)
+            && bank.get_client().get_open_round() != round
+        {
+            return Ok(StepReport::default());
+        }
         let (benchmark, model) = match self.select_model(&plan) {
             Ok(Some(selection)) => selection,
             Ok(None) => return Ok(self.explain_skipped_round(&plan)),

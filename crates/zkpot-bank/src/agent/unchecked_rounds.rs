@@ -39,8 +39,15 @@ fn load_first_unchecked_round(session: &Session) -> Option<Round> {
         (session.get_genesis().chain_id, session.get_key().ok()?.get_public_key());
     rounds.retain(|(id, _), _| *id == chain_id);
     rounds.get(&(chain_id, key)).copied().or_else(|| match session.find_own_bank_id() {
-        // The key may be newer than the known configuration.
-        None => rounds.into_values().min(),
+        // The key may be newer than the known configuration, and so belong to any of the banks.
+        None => {
+            let mut bank_rounds = BTreeMap::new();
+            for ((_, key), round) in rounds {
+                let newest = bank_rounds.entry(session.find_bank_id(&key).ok_or(key)).or_default();
+                *newest = round.max(*newest);
+            }
+            bank_rounds.into_values().min()
+        }
         own_id => {
             rounds.retain(|(_, key), _| session.find_bank_id(key) == own_id);
             rounds.into_values().max()

@@ -10,7 +10,7 @@ use rustix::io::Errno;
 use tokio::io::{AsyncReadExt, AsyncWriteExt, DuplexStream};
 use tokio::task::AbortHandle;
 use tokio::time::{Instant, sleep};
-use zkpot_api::ClientFrame;
+use zkpot_api::{ApiError, ClientFrame, ErrorCode};
 use zkpot_client::{ByteStream, Client, Connector, SubmitOptions, SubmitOutcome, get_time_ms};
 use zkpot_ledger::testing::TestConsortium;
 use zkpot_ledger::{
@@ -51,6 +51,8 @@ struct Network {
     dropped_handshake_count: AtomicUsize,
     /// Whether the next repeated request, on a connection after the first ones, gets no answer.
     ignores_repetition: Arc<AtomicBool>,
+    /// The validators with a lower index refuse each request on a new connection as late.
+    late_validator_count: AtomicUsize,
 }
 
 /// The bank's link, which serves its connections in turn, behind a buffer that hides the progress.
@@ -120,7 +122,9 @@ impl Connector for Network {
             connection.frames.push(frame.clone());
             if connection.is_silent { 0 } else { connection.answer_count }
         };
-        let server = StreamServer::new(&self.committee, key);
+        let mut server = StreamServer::new(&self.committee, key);
+        server.refusal = (usize::from(validator_index) < self.late_validator_count.load(Relaxed))
+            .then(|| ApiError::new(ErrorCode::Late, "the round has closed"));
         let task = tokio::spawn(server.serve_connection(server_end, record_frame)).abort_handle();
         let (start_time, frames) = (Instant::now(), Vec::new());
         connections.push(ServerConnection {
@@ -137,9 +141,13 @@ impl Connector for Network {
 impl Network {
     /// Returns the network, and a client that has been connected for a second.
     async fn connect_client() -> (Arc<Self>, Client) {
+        Self::connect_before_deadline(ROUND_DURATION_MS).await
+    }
+
+    async fn connect_before_deadline(remaining_ms: u64) -> (Arc<Self>, Client) {
         let mut consortium = TestConsortium::new(1, VALIDATOR_COUNT, 1);
-        consortium.settings.timing =
-            Timing { start_time_ms: get_time_ms(), round_duration_ms: ROUND_DURATION_MS };
+        let start_time_ms = get_time_ms() + remaining_ms - ROUND_DURATION_MS;
+        consortium.settings.timing = Timing { start_time_ms, round_duration_ms: ROUND_DURATION_MS };
         let client = Client::new(consortium.build_genesis(), Some(&consortium.bank_keys[0]));
         let committee = Committee::new(1, consortium.build_genesis(), &Ed25519);
         let network = Arc::new(Self {
@@ -150,6 +158,7 @@ impl Network {
             uplink: Arc::default(),
             dropped_handshake_count: 0.into(),
             ignores_repetition: Arc::default(),
+            late_validator_count: 0.into(),
         });
         let client = client.with_connector(network.clone());
         client.open_connections(1);
@@ -340,6 +349,19 @@ async fn a_request_on_a_dropped_connection_is_repeated_on_a_spare_one() {
         assert_eq!(network.submit_with_options(&client, 1, &COMMAND_OPTIONS).await.as_secs(), 4);
         assert_eq!(network.submit_score(&client, 2).await, Duration::ZERO);
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_drop_before_the_deadline_is_no_missing_quorum_if_the_repetitions_are_late() {
+    // The wall clock decides the deadline, and does not advance with virtual time.
+    let (network, client) = Network::connect_before_deadline(3_000).await;
+    network.lock_connections().iter_mut().for_each(|connection| connection.is_silent = true);
+    network.late_validator_count.store(VALIDATOR_COUNT, Relaxed);
+    let transaction = network.consortium.sign_submission(0, 1, 1, vec![0; 12_500].into());
+    let report = client.submit(&network.consortium.bank_keys[0], &transaction, &COMMAND_OPTIONS);
+    let outcome = report.await.unwrap().outcome;
+    let SubmitOutcome::Refused(error) = &outcome else { panic!("{outcome:?}") };
+    assert!(matches!(error.code, ErrorCode::Overloaded | ErrorCode::Late), "{error}");
 }
 
 #[tokio::test(start_paused = true)]

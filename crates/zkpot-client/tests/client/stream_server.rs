@@ -5,21 +5,28 @@ use std::sync::Arc;
 
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio_rustls::TlsAcceptor;
-use zkpot_api::{ClientFrame, STREAM_PROTOCOL, ServerFrame};
+use zkpot_api::{ApiError, ClientFrame, STREAM_PROTOCOL, ServerFrame};
 use zkpot_client::ByteStream;
 use zkpot_ledger::claims::Ack;
 use zkpot_ledger::{Committee, DirectRequest, DirectResponse, Progress, SecretKey};
 use zkpot_tls::{ClientPolicy, Identity, create_server_config};
 
 #[derive(Clone, Debug)]
-pub struct StreamServer(Arc<(Committee, SecretKey, Arc<zkpot_tls::rustls::ServerConfig>)>);
+pub struct StreamServer {
+    identity: Arc<(Committee, SecretKey, Arc<zkpot_tls::rustls::ServerConfig>)>,
+    /// The answer to every request, instead of a signature.
+    pub refusal: Option<ApiError>,
+}
 
 impl StreamServer {
     pub fn new(committee: &Committee, key: &SecretKey) -> Self {
         let identity = Identity::from_seed(key.expose_seed());
         let mut config = create_server_config(&identity, ClientPolicy::Optional);
         config.alpn_protocols = vec![STREAM_PROTOCOL.to_vec()];
-        Self(Arc::new((committee.clone(), key.clone(), Arc::new(config))))
+        Self {
+            identity: Arc::new((committee.clone(), key.clone(), Arc::new(config))),
+            refusal: None,
+        }
     }
 
     /// Answers each frame as many times as `count_answers` returns, until the connection ends.
@@ -28,7 +35,7 @@ impl StreamServer {
         socket: impl ByteStream,
         mut count_answers: impl FnMut(&ClientFrame) -> C,
     ) -> io::Result<()> {
-        let (committee, key, config) = &*self.0;
+        let (committee, key, config) = &*self.identity;
         let mut socket = TlsAcceptor::from(Arc::clone(config)).accept(socket).await?;
         loop {
             let mut bytes = vec![0; socket.read_u32_le().await? as usize];
@@ -36,6 +43,9 @@ impl StreamServer {
             let frame = borsh::from_slice(&bytes)?;
             let answer_count: usize = count_answers(&frame).into();
             let answer = match (answer_count > 0).then_some(frame) {
+                Some(ClientFrame::Request(number, _)) if let Some(error) = &self.refusal => {
+                    ServerFrame::Response(number, Err(error.clone()))
+                }
                 Some(ClientFrame::Request(number, request)) => {
                     let progress = sign_request(committee, key, &request);
                     ServerFrame::Response(number, Ok(DirectResponse::Progress(progress)))
