@@ -242,6 +242,7 @@ async fn an_unknown_key_continues_from_the_newest_progress_of_each_bank() {
     for round in 1..=7 {
         let submission = consortium.sign_submission(0, round, 90, Default::default());
         session.get_send_log().store_transaction(&submission).unwrap();
+        cluster.lock_ledger().append_round(&[submission]);
     }
     rotate_key(second.get_public_key());
     session.synchronize().await.unwrap();
@@ -252,7 +253,6 @@ async fn an_unknown_key_continues_from_the_newest_progress_of_each_bank() {
     session.store_file(&path, &StoredProgress(progress.into())).unwrap();
     drop(session);
     rotate_key(third.get_public_key());
-    (0..7).for_each(|_| cluster.lock_ledger().append_round(&[]));
     third.write_file(&directory.path().join("key"), IfExists::Replace).unwrap();
     let model = SyntheticPopulation::new(1, 4).unwrap().train_bank_model(0, &[], 0).unwrap();
     let model_path = directory.path().join("model");

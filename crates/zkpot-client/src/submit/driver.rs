@@ -10,7 +10,7 @@ use tokio::time::{Instant, sleep_until, timeout};
 use zkpot_api::{ApiError, ErrorCode};
 use zkpot_ledger::{
     ConfigurationHash, DirectRequest, DirectResponse, InclusionProof, Notice, Progress, PublicKey,
-    Round, Signer, TransactionId,
+    Round, Signer, Threshold, TransactionId,
 };
 use zkpot_submission::{
     Action, Event, REQUEST_TIMEOUT, RequestKind, SubmissionMachine, is_invalid,
@@ -101,7 +101,7 @@ impl Driver {
             match self.poll_action(sender) {
                 Action::Finish(outcome) => {
                     self.release_finished_links();
-                    return Some(outcome);
+                    return Some(self.apply_late_repetitions(outcome));
                 }
                 Action::Wait(time) => {
                     let time = self.poll_spares().map_or(time, |due_time| due_time.min(time));
@@ -111,6 +111,27 @@ impl Driver {
             }
         }
         None
+    }
+
+    /// The machine does not see the refusals of repetitions. If f + 1 validators have refused one as late,
+    /// the cause of a `no_quorum` is the deadline.
+    fn apply_late_repetitions(&self, outcome: SubmitOutcome) -> SubmitOutcome {
+        let (committee, count) =
+            (self.machine.get_committee(), self.spares.count_late_validators());
+        match outcome {
+            SubmitOutcome::Refused(error)
+                if error.code == ErrorCode::NoQuorum
+                    && committee.has_reached(Threshold::OneCorrect, count) =>
+            {
+                let message = format!(
+                    "{count} validators did not answer on the first connection, and round {} had \
+                     closed when a second one reached them",
+                    committee.get_round()
+                );
+                SubmitOutcome::Refused(ApiError::new(ErrorCode::Overloaded, message))
+            }
+            outcome => outcome,
+        }
     }
 
     /// Returns the machine's next action. The timeouts are for the validators, so they are extended by the

@@ -8,6 +8,7 @@ use std::collections::{HashMap, HashSet};
 use std::time::Duration;
 
 use tokio::time::Instant;
+use zkpot_api::ErrorCode;
 use zkpot_ledger::{DirectRequest, Notice, PublicKey};
 use zkpot_submission::{Event, RequestKind};
 
@@ -50,6 +51,8 @@ pub(super) struct SpareConnections {
     overtake_time: Option<Instant>,
     /// The validators that [`Self::take_slow_spares`] has counted.
     slow_validators: HashSet<PublicKey>,
+    /// The validators that have refused a repetition as late, while the original was unanswered.
+    late_validators: HashSet<PublicKey>,
 }
 
 impl Exchange {
@@ -93,6 +96,7 @@ impl SpareConnections {
             connect_time: Instant::now(),
             overtake_time: None,
             slow_validators: HashSet::new(),
+            late_validators: HashSet::new(),
         }
     }
 
@@ -169,9 +173,17 @@ impl SpareConnections {
         if is_deadline_distant || matches!(event, Event::Response(_, Ok(_))) {
             return exchange.spare.take();
         }
+        if matches!(event, Event::Response(_, Err(error)) if error.code == ErrorCode::Late) {
+            self.late_validators.insert(validator);
+        }
         exchange.is_refused = true;
         exchange.close_spare();
         None
+    }
+
+    /// Returns the number of validators that have refused a repetition as late.
+    pub fn count_late_validators(&self) -> usize {
+        self.late_validators.len()
     }
 
     /// Starts the delay of the trial again, because the sender itself was busy.
