@@ -33,6 +33,8 @@ pub(crate) enum LocalEvent {
     ReportingStateStored(ReportingState),
     /// The writes that lead to this coverage are durable.
     CoverageStored(HistoryCoverage),
+    /// The transactions that were missing at the end of recovery are durable, unless they are lost.
+    AwaitedTransactionsStored,
 }
 
 #[derive(Debug)]

@@ -20,6 +20,7 @@ use crate::context::{Context, InvalidMessage};
 use crate::effects::LocalEvent;
 use crate::fork_search::ForkSearch;
 use crate::peers::OwnState;
+use crate::readiness::Readiness;
 use crate::reads::{Query, QueryResult};
 use crate::recovery::{self, Recovery};
 use crate::reporting::Reporter;
@@ -51,6 +52,7 @@ pub struct Replica {
     state_fetcher: StateFetcher,
     history_fetcher: HistoryFetcher,
     backfill: Backfill,
+    readiness: Readiness,
     reporter: Reporter,
     requests: RequestRouter,
     deferred_requests: Vec<DeferredRequest>,
@@ -83,6 +85,7 @@ impl Replica {
             state_fetcher: StateFetcher::default(),
             history_fetcher: HistoryFetcher::new(coverage),
             backfill: Backfill::new(reporting_state.backfilled_round, final_round),
+            readiness: Readiness::default(),
             reporter: Reporter::new(reporting_state, final_round, &journal),
             requests,
             deferred_requests: Vec::new(),
@@ -187,6 +190,7 @@ impl Replica {
             self.rounds.iter().find(|round| is_current(round.scope.get_deadline_ms()));
         Status {
             is_recovering: !reporter.is_serving(),
+            is_fetching_transactions: self.readiness.is_fetching_transactions(),
             rollback_suspicion: self.rollback_guard.get_suspicion(),
             is_restored: self.rollback_guard.is_restored(),
             conflicting_header: self.conflicting_header.clone(),
@@ -500,6 +504,7 @@ impl Replica {
                 self.history_fetcher.stored_coverage = coverage;
                 self.read_last_validators();
             }
+            LocalEvent::AwaitedTransactionsStored => self.readiness.handle_transactions_stored(),
             LocalEvent::RecordStored(round) => self.reporter.stored_round = round,
             LocalEvent::ReportingStateStored(reporting_state) => {
                 self.reporter.handle_state_stored(reporting_state, &mut self.context);
@@ -553,6 +558,11 @@ impl Replica {
             context.peers.restart_grace_periods(context.clock.get_time());
             self.reporter.handle_recovery_ended(final_round);
         }
+        // After a change of the validators, the second round's recovery can end later.
+        if has_recovered || has_new_limit && !context.is_recovering {
+            self.readiness.handle_recovery_ended(&self.rounds);
+        }
+        self.readiness.update_progress(&self.rounds, &self.backfill, context);
         let next_round = self.rounds.get_next();
         if is_due && is_stored && !is_seeking_state {
             self.catch_up.request_records(final_round, next_round.is_voting(context), context);

@@ -14,7 +14,7 @@ use crate::{Effect, JournalEntry, ReportingState, Write};
 
 /// The most former ports of one validator that stay among its addresses (rule V4). It may still
 /// listen on one, because nobody can check a new port before it is used.
-const MAX_FORMER_PORT_COUNT: usize = 3;
+pub const MAX_FORMER_PORT_COUNT: usize = 3;
 
 #[derive(Debug)]
 pub(crate) struct Reporter {
@@ -218,13 +218,17 @@ impl Reporter {
             // The margin lets a retired validator learn that its last round is final.
             let mut port_counts = BTreeMap::new();
             let retired = &mut self.current.retired_validators;
+            // A validator that leaves may still listen on a former port.
+            let leaving = retired.iter().filter(|(last_round, _)| held_round < last_round + 2);
+            let leaving_keys = Vec::from_iter(leaving.map(|(_, entry)| entry.public_key));
             retired.reverse();
             retired.retain(|(last_round, entry)| {
                 held_round < last_round + 2 || {
                     let count = port_counts.entry(entry.public_key).or_insert(0);
                     *count += 1;
                     *count <= MAX_FORMER_PORT_COUNT
-                        && next.get_configuration().is_former_port(entry)
+                        && (next.get_configuration().is_former_port(entry)
+                            || leaving_keys.contains(&entry.public_key))
                 }
             });
             retired.reverse();

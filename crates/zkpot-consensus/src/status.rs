@@ -11,6 +11,8 @@ use zkpot_ledger::{FinalHeader, PublicKey, Round, TransactionId};
 pub struct Status {
     /// Whether recovery is still under way. Until it ends the host answers no reads either.
     pub is_recovering: bool,
+    /// Whether a transaction that was admitted before recovery ended is still being fetched or stored.
+    pub is_fetching_transactions: bool,
     /// Why recovery needs more than the answers of a quorum.
     pub rollback_suspicion: Option<RollbackSuspicion>,
     /// Whether nothing shows yet that a copied or empty disk has forgotten no record (rule R8). Before

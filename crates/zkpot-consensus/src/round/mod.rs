@@ -223,6 +223,16 @@ impl OpenRound {
         self.store.stored_ids.insert(id);
     }
 
+    /// Returns whether the write of the transaction `id` has been issued.
+    pub fn is_stored(&self, id: &TransactionId) -> bool {
+        self.store.stored_ids.contains(id)
+    }
+
+    /// Returns the ids of the admitted transactions that are not stored.
+    pub fn iterate_unstored_ids(&self) -> impl Iterator<Item = TransactionId> {
+        self.store.get_admissions().keys().copied().filter(|id| !self.is_stored(id))
+    }
+
     /// Counts the stored transactions with `headers` toward their senders' limits (rule A8).
     pub fn restore_headers(&mut self, headers: Vec<(TransactionId, Header)>) {
         headers.iter().for_each(|(id, header)| self.admitter.restore_transaction(*id, header));

@@ -68,7 +68,8 @@ struct ManifestDraft {
     /// Those whose transactions may be lost.
     awaited_ids: Vec<TransactionId>,
     is_fetching: bool,
-    /// S after this validator began to drain. The manifest then lists every id that is still awaited.
+    /// S after this validator began to drain or was last interrupted. The manifest then lists every id
+    /// that is still awaited.
     wait_end: Duration,
 }
 
@@ -297,6 +298,16 @@ impl Sealer {
                 }
                 State::Sealed { .. } => return,
             }
+        }
+    }
+
+    /// Moves the end of the draft's wait to S after the monotonic time `interrupted_at`, if that is
+    /// later, because no quorum could deny a transaction until then (rule S6).
+    pub fn extend_draft_wait(&mut self, interrupted_at: Duration, scope: &RoundScope) {
+        if let Some(draft) = &mut self.draft {
+            let interval_ms = scope.rules.get_configuration().get_settlement_interval_ms();
+            draft.wait_end =
+                draft.wait_end.max(interrupted_at + Duration::from_millis(interval_ms));
         }
     }
 

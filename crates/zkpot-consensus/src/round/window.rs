@@ -20,6 +20,8 @@ pub(crate) struct OpenRounds {
     recovery_end: Option<(Round, Duration)>,
     /// The last wall time at which this validator was recovering or had no quorum (rule S6).
     interrupted_at_ms: Option<u64>,
+    /// The monotonic time of that.
+    interrupted_at: Duration,
     /// The journal of rounds that are not open yet, because damage has removed earlier records.
     later_journal: Vec<(Round, JournalEntry)>,
 }
@@ -27,7 +29,13 @@ pub(crate) struct OpenRounds {
 impl OpenRounds {
     pub fn new(ledger: &LedgerState, context: &Context) -> Self {
         let rounds = [1, 2].map(|offset| open_round(ledger, offset, context));
-        Self { rounds, recovery_end: None, interrupted_at_ms: None, later_journal: Vec::new() }
+        Self {
+            rounds,
+            recovery_end: None,
+            interrupted_at_ms: None,
+            interrupted_at: Duration::ZERO,
+            later_journal: Vec::new(),
+        }
     }
 
     /// Returns the round that becomes final next.
@@ -114,6 +122,7 @@ impl OpenRounds {
         let has_quorum = self.get_next().scope.is_quorum(|key| !context.peers.is_suspected(key));
         if context.is_recovering || !has_quorum {
             self.interrupted_at_ms = self.interrupted_at_ms.max(Some(context.clock.get_wall_ms()));
+            self.interrupted_at = context.clock.get_time();
             self.iter_mut().for_each(|round| round.sealer.acked_ids.clear());
         }
         for round in &mut self.rounds {
@@ -121,6 +130,7 @@ impl OpenRounds {
                 self.interrupted_at_ms.is_some_and(|time| round.scope.has_opened_by(time, context));
             round.advance_to_manifest(limit, context);
             let OpenRound { scope, store, sealer, .. } = &mut *round;
+            sealer.extend_draft_wait(self.interrupted_at, scope);
             if scope.can_sign(context) && sealer.advance_draft(backfill, store, scope, context) {
                 round.advance_to_manifest(limit, context);
             }

@@ -1,5 +1,7 @@
 //! Admissions whose voters have lost their disks, or cannot be reached (rule S6).
 
+use std::time::Duration;
+
 use zkpot_consensus::DataOrigin::{Confirmed, Original};
 use zkpot_consensus::{MemoryStorage, Message};
 use zkpot_ledger::Admission;
@@ -138,4 +140,74 @@ fn a_peer_that_denies_nothing_delays_a_round_with_a_lost_transaction_only_for_a_
     cluster.run_for(seconds(2));
     count_acks(&mut cluster, &admission, 1..4);
     cluster.run_until(3 * ROUND_DURATION, |cluster| cluster.get_status(1).final_round >= 1);
+}
+
+fn wait_until_ready(cluster: &mut Cluster, index: usize) {
+    cluster.run_until(seconds(10), |cluster| {
+        let status = cluster.get_status(index);
+        status.has_quorum && !status.is_fetching_transactions
+    });
+}
+
+#[test]
+fn validators_that_are_emptied_in_turn_once_ready_keep_a_receipt() {
+    let mut cluster = Cluster::start(4);
+    let id = cluster.save(&cluster.sign_submission(0, 1));
+    for index in 0..4 {
+        cluster.wipe(index);
+        wait_until_ready(&mut cluster, index);
+    }
+    assert_eq!(cluster.wait_for_report(1, ROUND_DURATION + seconds(5)), [id]);
+}
+
+#[test]
+fn a_lost_transaction_does_not_delay_readiness_until_the_deadline() {
+    let (mut cluster, _, admission) = start_with_admission();
+    cluster.drop_messages(|_, _, message| matches!(message, Message::Transactions(..)));
+    assert_eq!(count_acks(&mut cluster, &admission, [0]), 1);
+    replace_voters_disks(&mut cluster);
+    cluster.run_for(seconds(2));
+    assert!(cluster.get_status(1).is_fetching_transactions);
+    cluster.heal();
+    (1..4).for_each(|index| wait_until_ready(&mut cluster, index));
+    assert_eq!(cluster.get_status(1).final_round, 0);
+}
+
+#[test]
+fn a_rebuilt_validator_awaits_a_transaction_after_its_round_is_final() {
+    let mut cluster = Cluster::start(4);
+    cluster.save(&cluster.sign_submission(0, 1));
+    cluster.drop_messages(|_, to, message| to == 0 && matches!(message, Message::Transactions(..)));
+    cluster.wipe(0);
+    cluster.run_until(2 * ROUND_DURATION, |cluster| cluster.get_status(0).final_round == 1);
+    assert!(cluster.get_status(0).is_fetching_transactions);
+    cluster.heal();
+    wait_until_ready(&mut cluster, 0);
+}
+
+/// A known issue: no validator has the proof, so the record either omits it or cannot be audited.
+#[test]
+#[should_panic(expected = "a receipt is void")]
+fn a_receipt_survives_the_loss_of_all_its_voters_disks() {
+    let (mut cluster, bank, admission) = start_with_admission();
+    cluster.drop_messages(|_, _, message| matches!(message, Message::Transactions(..)));
+    assert_eq!(count_acks(&mut cluster, &admission, 0..4), 4);
+    replace_voters_disks(&mut cluster);
+    start_validators(&mut cluster, 0..1, Original);
+    cluster.heal();
+    let recorded_ids = cluster.wait_for_report(1, ROUND_DURATION + seconds(5));
+    assert!(recorded_ids.contains(&bank.id), "a receipt is void");
+}
+
+#[test]
+fn a_survivor_omits_a_lost_transaction_if_the_voters_return_after_the_settlement_interval() {
+    let (mut cluster, _, admission) = start_with_admission();
+    (1..4).for_each(|index| cluster.stop(index));
+    assert_eq!(count_acks(&mut cluster, &admission, [0]), 1);
+    let interval_ms = cluster.genesis.get_settlement_interval_ms();
+    cluster.run_to(ROUND_DURATION + Duration::from_millis(interval_ms) + seconds(2));
+    replace_voters_disks(&mut cluster);
+    cluster.run_until(2 * ROUND_DURATION, |cluster| cluster.get_status(0).final_round >= 1);
+    let record = zkpot_consensus::History::read_record(&cluster.nodes[0].disk, 1).unwrap();
+    assert!(record.record.entries.is_empty(), "a lost transaction is recorded");
 }

@@ -168,6 +168,11 @@ pub(super) async fn get_readiness(State(api): ApiState) -> Response {
     let stall_reason = explain_stall(&status, time_ms);
     let is_behind_clock = status.open_rounds.iter().all(|round| round.deadline_ms <= time_ms);
     let (code, message) = match api.build_gateway_status(&status).availability {
+        // An operator empties the next validator once this one is ready.
+        Availability::Ready | Availability::NoBenchmark if status.is_fetching_transactions => (
+            ErrorCode::Recovering,
+            "the validator is fetching the transactions that were admitted before it recovered",
+        ),
         Availability::Ready => return "ready\n".into_response(),
         Availability::Recovering => {
             let reason = stall_reason.as_deref().filter(|_| status.is_recovering);

@@ -120,17 +120,21 @@ impl Archive {
         count: usize,
         decode_reply: impl Fn(ArchiveRequest, Bytes) -> Option<T>,
     ) -> Option<Vec<T>> {
-        self.fetch_timed_values(&self.response_times, candidates, count, decode_reply)
+        self.fetch_timed_values(&self.response_times, 0, candidates, count, decode_reply)
     }
 
-    /// Like [`Self::fetch_values`], but it uses and updates `response_times`.
+    /// Like [`Self::fetch_values`], but it uses and updates `response_times`. The timeout of a reply
+    /// doubles `failure_count` times, up to [`TRANSFER_TIMEOUT`], because a peer's uplink is unknown.
     pub(super) fn fetch_timed_values<T>(
         &self,
         response_times: &ResponseTimes,
+        failure_count: u32,
         mut candidates: Vec<(PublicKey, ArchiveRequest)>,
         count: usize,
         decode_reply: impl Fn(ArchiveRequest, Bytes) -> Option<T>,
     ) -> Option<Vec<T>> {
+        let reply_timeout =
+            TRANSFER_TIMEOUT.min(REPLY_TIMEOUT * 2u32.saturating_pow(failure_count));
         let connected_peers = self.transport.list_connected_peers();
         candidates.retain(|(peer, _)| connected_peers.contains(peer));
         let (mut open, mut values) = (OpenRequests::new(self), BTreeMap::new());
@@ -159,7 +163,7 @@ impl Archive {
                 let is_arriving = self.transport.is_receiving_catch_up(&sent.peer);
                 sent.sent_at
                     + queue_time
-                    + if is_arriving { TRANSFER_TIMEOUT } else { REPLY_TIMEOUT }
+                    + if is_arriving { TRANSFER_TIMEOUT } else { reply_timeout }
             };
             let timeout_time = late.iter().map(get_timeout_time).max();
             let deadline = hedge_time.or(timeout_time)?;

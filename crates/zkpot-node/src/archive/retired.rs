@@ -3,6 +3,7 @@
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
 
+use zkpot_consensus::MAX_FORMER_PORT_COUNT;
 use zkpot_ledger::{
     Configuration, ConfigurationHash, FinalHeader, PublicKey, Round, Settings, Validator,
 };
@@ -51,18 +52,33 @@ impl ValidatorHistory {
         &self.former_committees
     }
 
-    /// Returns the validators that were members after `round`, and are not in `current`.
+    /// Returns the validators that were members after `round`, and are not in `current`. Each also has
+    /// an entry for its former ports, because its last one may be mistyped (rule V4).
     pub fn list_retired(
         &mut self,
         store: &Store,
         current: &Configuration,
         round: Round,
     ) -> Vec<Validator> {
-        self.read_new_configurations(store);
+        let addresses = self.list_former_addresses(store);
+        let list_entries = |validator: Validator| {
+            let host = validator.peer_address.rsplit_once(':').map(|(host, _)| host);
+            let entries = (addresses.iter())
+                .filter(|former| former.key == validator.public_key)
+                .filter(|former| former.address != validator.peer_address)
+                .filter(|former| former.address.rsplit_once(':').map(|(host, _)| host) == host)
+                .take(MAX_FORMER_PORT_COUNT)
+                .map(|former| Validator {
+                    peer_address: former.address.clone(),
+                    ..validator.clone()
+                });
+            Vec::from_iter(entries.chain([validator.clone()]))
+        };
         (self.retired.values())
             .filter(|(end_round, _)| *end_round > round)
             .map(|(_, validator)| validator.clone())
             .filter(|validator| current.find_validator_index(&validator.public_key).is_none())
+            .flat_map(list_entries)
             .collect()
     }
 

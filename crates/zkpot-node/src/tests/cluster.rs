@@ -15,8 +15,8 @@ use zkpot_devnet::PortLease;
 use zkpot_files::{FileFormat, IfExists};
 use zkpot_ledger::testing::{TestConsortium, derive_key, describe_validator};
 use zkpot_ledger::{
-    BenchmarkDigest, Body, Change, Edit, FinalRecord, Round, SecretKey, SignedChange, Signer,
-    Transaction, Validator,
+    BenchmarkDigest, Body, Change, ConfigurationHash, Edit, FinalRecord, Round, SecretKey,
+    SignedChange, Signer, Transaction, Validator,
 };
 use zkpot_model::{Benchmark, PrivateModel};
 use zkpot_proof::Prover;
@@ -238,9 +238,19 @@ impl TestCluster {
 
     /// Returns a change of the genesis, which validator 0's operator sends and all approve.
     pub fn sign_change(&self, round: Round, edits: Vec<Edit>) -> Transaction {
+        self.sign_change_of(self.consortium.build_genesis().get_hash(), round, edits)
+    }
+
+    /// Like [`Self::sign_change`], for a change of the configuration `parent_hash`.
+    pub fn sign_change_of(
+        &self,
+        parent_hash: ConfigurationHash,
+        round: Round,
+        edits: Vec<Edit>,
+    ) -> Transaction {
         let (operators, genesis) =
             (&self.consortium.validator_keys, self.consortium.build_genesis());
-        let change = Change { parent_hash: genesis.get_hash(), edits: edits.into() };
+        let change = Change { parent_hash, edits: edits.into() };
         let mut approvals: Vec<_> =
             operators.iter().map(|key| change.create_approval(key)).collect();
         approvals.sort();

@@ -3,7 +3,7 @@
 use std::ops::Range;
 
 use zkpot_devnet::PortLease;
-use zkpot_ledger::{Edit, Validator};
+use zkpot_ledger::{Change, Edit, Validator};
 
 use super::cluster::{TestCluster, read_response};
 use super::wait_until;
@@ -106,4 +106,25 @@ fn a_validator_that_skips_a_change_of_ports_by_a_state_also_dials_the_former_one
     cluster.finalize_round(6);
     cluster.stop_node(2);
     cluster.finalize_round(7);
+}
+
+#[test]
+fn a_removed_validator_stays_a_peer_on_the_port_before_a_mistyped_one() {
+    let mut cluster = TestCluster::start(2);
+    let configs = cluster.configs.clone();
+    let _ports = change_addresses(&mut cluster, 1..2);
+    let peer_address = cluster.configs[1].peer_listen_address.to_string();
+    cluster.configs = configs;
+    cluster.finalize_round(5);
+    let mistyped = Validator { peer_address, ..cluster.validators[1].clone() };
+    let genesis = cluster.consortium.build_genesis();
+    let edits = vec![Edit::ReplaceValidator(mistyped)].into();
+    let parent = Change { parent_hash: genesis.get_hash(), edits }.apply_to(&genesis, 3).unwrap();
+    let edits = vec![Edit::RemoveValidator { name: cluster.validators[1].name.clone() }];
+    cluster.submit_to(0, &cluster.sign_change_of(parent.get_hash(), 6, edits)).unwrap();
+    cluster.finalize_round(7);
+    // A new link needs the former port, and validator 0 learns the round trip only over one.
+    cluster.stop_node(0);
+    cluster.start_nodes([0]);
+    wait_until(|| !cluster.fetch_json("/v1/status").1["peers"][0]["round_trip_us"].is_null());
 }

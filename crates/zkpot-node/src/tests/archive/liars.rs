@@ -264,3 +264,26 @@ fn start_with_needed_retired_validator() -> ArchiveCluster {
     wait_until(|| fetch_status().gateway.reported_round == EXPIRY_ROUND + 6);
     fixture
 }
+
+#[test]
+fn a_rebuilt_validator_is_ready_only_once_it_holds_the_open_rounds_transactions() {
+    let mut fixture = ArchiveCluster::new(4);
+    fixture.start_nodes(0..4);
+    fixture.submit_to(0, &fixture.prove_score(0, 1)).unwrap();
+    let filter = Arc::new(BackfillFilter(true.into()));
+    for index in 1..4 {
+        fixture.restart_with(index, |environment| {
+            environment.message_decorator = Some(filter.clone());
+        });
+    }
+    fixture.start_nodes(0..4);
+    fixture.wipe_node(0);
+    fixture.start_nodes([0]);
+    wait_until(|| {
+        let (status, body) = fixture.fetch_text("/ready");
+        assert_eq!(status, 503, "{body}");
+        body.contains("fetching the transactions")
+    });
+    filter.0.store(false, Ordering::SeqCst);
+    wait_until(|| fixture.fetch_text("/ready").0 == 200);
+}

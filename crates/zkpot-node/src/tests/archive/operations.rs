@@ -393,3 +393,27 @@ fn a_retired_validator_serves_its_shards_to_a_member_that_joined_after_it_had_le
     fixture.stop_node(0);
     fixture.assert_reads_unchanged(2);
 }
+
+#[test]
+fn a_retired_validator_serves_its_shards_on_the_port_before_a_mistyped_one() {
+    let mut fixture = ArchiveCluster::start_pruned(2);
+    let unused_port = zkpot_devnet::PortLease::acquire_any().unwrap();
+    let mut mistyped = fixture.validators[0].clone();
+    mistyped.peer_address = format!("127.0.0.1:{}", unused_port.get_port());
+    let genesis = fixture.consortium.build_genesis();
+    let edits = vec![Edit::ReplaceValidator(mistyped)];
+    let parent = fixture.record_change(&genesis, EXPIRY_ROUND + 1, edits);
+    let edits = vec![Edit::RemoveValidator { name: "validator-0".into() }];
+    fixture.record_change(&parent, EXPIRY_ROUND + 3, edits);
+    (0..2).for_each(|index| fixture.stop_node(index));
+    for entry in fs::read_dir(fixture.get_path("data-1/packs")).unwrap().map(Result::unwrap) {
+        if entry.file_name().to_string_lossy().contains(".shard-") {
+            fs::remove_file(entry.path()).unwrap();
+        }
+    }
+    fixture.start_nodes([1]);
+    // By this round, rule V3 has dropped the retired validator.
+    fixture.finalize_round(EXPIRY_ROUND + 8);
+    fixture.start_node(0);
+    fixture.wait_for_only_shard(1, "0-of-1");
+}
