@@ -24,6 +24,10 @@ A denial is an empty reply to the backfill's request, so no message is new. A re
 
 The simulator's seed 7000359, with seven validators, then showed a cost within the fault model: a manifest waited for proofs until after T + S. The whole wait now ends S after the validator began to drain, which is T + S unless it started later.
 
+An independent, model-run test of that bound found that it had already passed on a survivor if the emptied validators returned after T + S, so the survivor listed the lost proof at once.
+The wait now lasts until S after the last moment at which the validator was recovering or had no quorum. Without an interruption after T, nothing changes.
+`a_survivor_omits_a_lost_transaction_if_the_voters_return_after_the_settlement_interval` shows it.
+
 **Rejected.** An ack only with the transaction, in every round: a validator that was late would delay receipts without any fault. Omitting an id after a timeout: a slow network would lose receipts.
 
 **Tests.** `scenarios/lost_proofs.rs`, and `a_late_reply_to_another_request_denies_nothing`.
@@ -33,5 +37,8 @@ The simulator's seed 7000359, with seven validators, then showed a cost within t
 **What remains.** A survivor that had sealed the round before the loss, or a validator of an earlier release, still lists the id. So does one that acked it after a plain restart, or whose peer stops before it denies. No rule can take back a signed manifest, and the proof may be gone with a final record too.
 `a_manifest_that_precedes_the_loss_lists_no_lost_transaction` is the expected failure.
 
-The same test showed two more losses of receipts whose proofs were gone, which have no expected failure. The acked ids are only in memory, so a second restart of all validators omits them.
-A validator is ready before it holds the open round's proofs, so emptying all four within 0.7 s lost 32 of 64.
+**A void receipt cannot be avoided.** Once every copy of a proof is gone, a record either omits the transaction, which voids its receipt, or lists it, which stops backfill and audits and can reward a proof that nobody can check.
+Only the bank can supply it again, and it is recorded if the bank does so in time. Acking only with the transaction would not help either, because the lost disks can be those of all ackers.
+`a_receipt_survives_the_loss_of_all_its_voters_disks` is the expected failure. The acked ids are only in memory, so a restart after the ack has the same effect.
+
+Emptying the validators in turn lost proofs too, until [readiness waited for them](bug-ready-before-open-proofs.md).

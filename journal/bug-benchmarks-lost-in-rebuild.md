@@ -19,3 +19,7 @@ releases ignore, so the wire version is unchanged. With a poll alone, a rolling 
 
 `the_unscheduled_benchmark_of_the_next_schema_is_fetched_from_peers_and_repaired` and `the_unscheduled_benchmark_of_the_next_schema_survives_a_rebuild_of_every_validator` fail without the fix.
 The second waits for the benchmark on each rebuilt validator, so it does not cover the announcement. The fix costs one request to each peer every 5 s while a schema has no benchmark.
+
+**Open: peers of release 0.3.** They ignore that request, so no more than f validators name the benchmark while the others are rebuilt into this release one at a time, and it is lost.
+`tests/known_bugs/history/rebuild_beside_old_release_loses_benchmark.py` shows it. An upgrade keeps the data directories, and does not trigger it. On real processes, restarting the curator published the benchmark again.
+No message of 0.3 maps a schema to a digest, and trusting fewer than f + 1 answers would let one validator invent the rows. Asking the peers' HTTP API would make validators clients of each other, which was not built.

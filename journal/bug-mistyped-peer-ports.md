@@ -14,8 +14,10 @@ R11 is unchanged: while it fetches a state, a validator still dials only the new
 
 An independent, model-run test of that fix found that a validator which skipped the change by adopting a state knew no former port. The changes that prove a state now supply them.
 
+A validator that was then removed lost its working port at once, so nobody could fetch its rounds or shards. Its former addresses now stay for as long as rule V3 keeps it, and the archive also dials
+its last three former ports. The tests are `a_removed_validator_stays_a_peer_on_the_port_before_a_mistyped_one` and `a_retired_validator_serves_its_shards_on_the_port_before_a_mistyped_one`.
+
 **Cost.** Each new link to such a validator races up to three more connections. The format is unchanged.
-Once such a validator is removed, only its recorded port is dialed, also for its shards.
 Clients use only the recorded `api_url`. If over f of those are mistyped, rounds continue, and submissions get `no_quorum` until the validators listen on them.
 
 **Test.** `validators_that_never_listen_on_their_recorded_ports_stay_linked_across_restarts` stopped at round 5 without the fix. `a_validator_that_skips_a_change_of_ports_by_a_state_also_dials_the_former_ones` fails without the second part. The finders' scripts pass.
