@@ -27,6 +27,8 @@ The simulator's seed 7000359, with seven validators, then showed a cost within t
 An independent, model-run test of that bound found that it had already passed on a survivor if the emptied validators returned after T + S, so the survivor listed the lost proof at once.
 The wait now lasts until S after the last moment at which the validator was recovering or had no quorum. Without an interruption after T, nothing changes.
 `a_survivor_omits_a_lost_transaction_if_the_voters_return_after_the_settlement_interval` shows it.
+The finder's script then still failed in one of five runs. By the code, the survivor listed the id as soon as a quorum had denied it, if another voter had not yet connected. It now waits for an unreachable
+member too, within the same bound (`a_survivor_waits_for_the_denial_of_a_voter_that_returns_after_the_quorum`). That delays only a round with a transaction that a quorum lacks.
 
 **Rejected.** An ack only with the transaction, in every round: a validator that was late would delay receipts without any fault. Omitting an id after a timeout: a slow network would lose receipts.
 
@@ -34,7 +36,7 @@ The wait now lasts until S after the last moment at which the validator was reco
 
 **Cost.** After a restart of all validators, a manifest waits for the proofs that its validator lacks, which it then requests at once. A lost proof delays the record by one `retry_interval` for each peer, or a few times that.
 
-**What remains.** A survivor that had sealed the round before the loss, or a validator of an earlier release, still lists the id. So does one that acked it after a plain restart, or whose peer stops before it denies. No rule can take back a signed manifest, and the proof may be gone with a final record too.
+**What remains.** A survivor that had sealed the round before the loss, or a validator of an earlier release, still lists the id. So does one that acked it after a plain restart, or whose peer stays down for S before it denies. No rule can take back a signed manifest, and the proof may be gone with a final record too.
 `a_manifest_that_precedes_the_loss_lists_no_lost_transaction` is the expected failure.
 
 **A void receipt cannot be avoided.** Once every copy of a proof is gone, a record either omits the transaction, which voids its receipt, or lists it, which stops backfill and audits and can reward a proof that nobody can check.

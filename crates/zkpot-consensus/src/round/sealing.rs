@@ -331,16 +331,14 @@ impl Sealer {
                 let is_lacking = |key: &PublicKey| {
                     *key == context.own_key || backfill.has_denied(key, round, id)
                 };
-                // A survivor on a slow link may be the only one that holds it.
-                let possible_holders = Vec::from_iter(
-                    (scope.validators.iter().filter(|key| !is_lacking(key))).filter_map(|key| {
-                        context.peers.get(key).filter(|peer| peer.has_heartbeat())
-                    }),
-                );
-                let is_denied = scope.is_quorum(is_lacking);
-                if (!is_denied || possible_holders.iter().any(|peer| peer.is_reachable()))
-                    && !context.clock.is_past(draft.wait_end)
-                {
+                // A survivor on a slow link, or one that is restarting, may be the only one that holds it.
+                let is_possible_holder = |key: &PublicKey| {
+                    !is_lacking(key)
+                        && context.peers.get(key).is_some_and(|peer| peer.has_heartbeat())
+                };
+                let is_lost =
+                    scope.is_quorum(is_lacking) && !scope.validators.iter().any(is_possible_holder);
+                if !is_lost && !context.clock.is_past(draft.wait_end) {
                     if !std::mem::replace(&mut draft.is_fetching, true) {
                         store.request_missing_data(backfill, scope, context);
                         backfill.expedite_round(round);
@@ -349,7 +347,7 @@ impl Sealer {
                     self.draft = Some(draft);
                     return false;
                 }
-                if is_denied && possible_holders.is_empty() {
+                if is_lost {
                     tracing::warn!(round, %id, "a quorum lacks an admitted transaction; omitting it");
                     draft.ids.remove(id);
                 }

@@ -199,15 +199,30 @@ fn a_receipt_survives_the_loss_of_all_its_voters_disks() {
     assert!(recorded_ids.contains(&bank.id), "a receipt is void");
 }
 
-#[test]
-fn a_survivor_omits_a_lost_transaction_if_the_voters_return_after_the_settlement_interval() {
+/// The voters return on empty disks after T + S, the last one `last_delay` after the others.
+fn assert_omitted_after_late_return(last_delay: Duration) {
     let (mut cluster, _, admission) = start_with_admission();
-    (1..4).for_each(|index| cluster.stop(index));
+    for index in 1..4 {
+        cluster.stop(index);
+        cluster.nodes[index].disk = MemoryStorage::new(cluster.genesis.clone());
+    }
     assert_eq!(count_acks(&mut cluster, &admission, [0]), 1);
     let interval_ms = cluster.genesis.get_settlement_interval_ms();
     cluster.run_to(ROUND_DURATION + Duration::from_millis(interval_ms) + seconds(2));
-    replace_voters_disks(&mut cluster);
+    start_validators(&mut cluster, 1..3, Confirmed);
+    cluster.run_for(last_delay);
+    start_validators(&mut cluster, 3..4, Confirmed);
     cluster.run_until(2 * ROUND_DURATION, |cluster| cluster.get_status(0).final_round >= 1);
     let record = zkpot_consensus::History::read_record(&cluster.nodes[0].disk, 1).unwrap();
     assert!(record.record.entries.is_empty(), "a lost transaction is recorded");
+}
+
+#[test]
+fn a_survivor_omits_a_lost_transaction_if_the_voters_return_after_the_settlement_interval() {
+    assert_omitted_after_late_return(Duration::ZERO);
+}
+
+#[test]
+fn a_survivor_waits_for_the_denial_of_a_voter_that_returns_after_the_quorum() {
+    assert_omitted_after_late_return(seconds(10));
 }
