@@ -6,7 +6,7 @@
 
 **Fix.** Members and other clients have 32 slots each. They still share the four threads, so a member can wait behind 32 restorations.
 
-**Test.** `other_clients_cannot_take_the_pending_slots_of_members`, a unit test. The refusal was not reproduced on real processes.
+**Test.** `other_clients_cannot_take_the_pending_slots_of_members`, a unit test, fails if both kinds of client share one limit. The refusal was not reproduced on real processes.
 
 **Not changed.** A round still waits for such a client's on-time request that is queued for its signature check, for at most the settlement interval. A bank may connect without its key, and until
 that check its request cannot be told from a stranger's. Dropping the wait would cost that bank its receipt.

@@ -154,9 +154,16 @@ fn validators_that_are_emptied_in_turn_once_ready_keep_a_receipt() {
     let mut cluster = Cluster::start(4);
     let id = cluster.save(&cluster.sign_submission(0, 1));
     for index in 0..4 {
+        // The proof is slower than the recovery, and arrives only if the operator waits for it.
+        cluster.drop_messages(|_, _, message| matches!(message, Message::Transactions(..)));
         cluster.wipe(index);
+        cluster.run_for(seconds(2));
+        if cluster.get_status(index).is_fetching_transactions {
+            cluster.heal();
+        }
         wait_until_ready(&mut cluster, index);
     }
+    cluster.heal();
     assert_eq!(cluster.wait_for_report(1, ROUND_DURATION + seconds(5)), [id]);
 }
 
