@@ -30,6 +30,9 @@ The wait now lasts until S after the last moment at which the validator was reco
 The finder's script then still failed in one of five runs. By the code, the survivor listed the id as soon as a quorum had denied it, if another voter had not yet connected. It now waits for an unreachable
 member too, within the same bound (`a_survivor_waits_for_the_denial_of_a_voter_that_returns_after_the_quorum`). That delays only a round with a transaction that a quorum lacks.
 
+A model-run reading of the code found that a read which failed for lack of descriptors or memory, or timed out, gave an empty reply, and so denied a stored transaction. Such a request now gets no reply, and is repeated
+after its timeout (`a_transient_failure_denies_no_transaction`, a unit test). It was not reproduced on real processes. A damaged transaction is still denied.
+
 **Rejected.** An ack only with the transaction, in every round: a validator that was late would delay receipts without any fault. Omitting an id after a timeout: a slow network would lose receipts.
 
 **Tests.** `scenarios/lost_proofs.rs`, and `a_late_reply_to_another_request_denies_nothing`.

@@ -66,7 +66,9 @@ pub use refusal::Refusal;
 pub use replica::Replica;
 pub use reporting::MAX_FORMER_PORT_COUNT;
 pub use status::{PeerStatus, Phase, RollbackSuspicion, RoundStatus, Status};
-pub use storage::{DataOrigin, DurableState, History, JournalEntry, ReportingState, Write};
+pub use storage::{
+    DataOrigin, DurableState, History, JournalEntry, ReportingState, TransientReadError, Write,
+};
 pub use sync::{HistoryCoverage, HistoryPage, find_committee_change};
 pub use timestamp::Timestamp;
 pub use token_bucket::TokenBucket;

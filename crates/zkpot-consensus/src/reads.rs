@@ -90,6 +90,8 @@ pub struct ReadResult(pub(crate) QueryResult);
 #[derive(Clone, Debug)]
 pub(crate) enum QueryResult {
     Reply(PublicKey, Box<Message>),
+    /// The peer gets no reply, and repeats its request.
+    Failed(PublicKey),
     OwnTransactions(Vec<(TransactionId, Transaction)>),
     OwnHeaders(Round, Vec<(TransactionId, Header)>),
     /// The transactions of a round, before which the scanned rounds are empty. `None` if the first
@@ -115,10 +117,18 @@ impl Read {
                 QueryResult::Reply(peer, Box::new(Message::Records(collect_reply(records))))
             }
             Query::Transactions { peer, round, ids } => {
-                let transactions =
-                    ids.into_iter().filter_map(|id| history.read_transaction(round, id));
-                let reply = Message::Transactions(round, collect_reply(transactions));
-                QueryResult::Reply(peer, Box::new(reply))
+                let mut has_failed = false;
+                let transactions = collect_reply(ids.into_iter().filter_map(|id| {
+                    let result = history.try_read_transaction(round, id);
+                    has_failed |= result.is_err();
+                    result.ok()?
+                }));
+                // Rule S6 takes an empty reply as evidence that the transactions are not stored.
+                if has_failed && transactions.is_empty() {
+                    QueryResult::Failed(peer)
+                } else {
+                    QueryResult::Reply(peer, Box::new(Message::Transactions(round, transactions)))
+                }
             }
             Query::OwnTransactions { round, ids } => {
                 let read = |id| Some((id, history.read_transaction(round, id)?));
@@ -190,4 +200,55 @@ fn find_next_transactions(
         result = Some((round, ids));
     }
     result
+}
+
+#[cfg(test)]
+mod tests {
+    use zkpot_ledger::{FinalRecord, Settings};
+
+    use super::*;
+    use crate::TransientReadError;
+
+    /// Holds nothing, and fails every read of a transaction of round 1.
+    struct FailingHistory;
+
+    impl History for FailingHistory {
+        fn read_record(&self, _: Round) -> Option<Arc<FinalRecord>> {
+            None
+        }
+
+        fn read_header(&self, _: Round) -> Option<FinalHeader> {
+            None
+        }
+
+        fn list_activation_rounds(&self) -> Vec<Round> {
+            Vec::new()
+        }
+
+        fn read_settings(&self, _: Round) -> Option<Settings> {
+            None
+        }
+
+        fn read_transaction(&self, _: Round, _: TransactionId) -> Option<Transaction> {
+            None
+        }
+
+        fn try_read_transaction(
+            &self,
+            round: Round,
+            _: TransactionId,
+        ) -> Result<Option<Transaction>, TransientReadError> {
+            if round == 1 { Err(TransientReadError) } else { Ok(None) }
+        }
+    }
+
+    #[test]
+    fn a_transient_failure_denies_no_transaction() {
+        let has_reply = |round| {
+            let (peer, ids) = (PublicKey([1; 32]), vec![TransactionId([2; 32])]);
+            let result = Read(Query::Transactions { peer, round, ids }).execute(&FailingHistory);
+            matches!(result.0, QueryResult::Reply(..))
+        };
+        assert_eq!([1, 2].map(has_reply), [false, true]);
+    }
 }

@@ -303,6 +303,9 @@ impl Replica {
                 context.peers.release_read(&peer);
                 context.effects.send_message([peer], *reply);
             }
+            Event::ReadCompleted(ReadResult(QueryResult::Failed(peer))) => {
+                context.peers.release_read(&peer);
+            }
             Event::ReadCompleted(ReadResult(QueryResult::OwnTransactions(transactions))) => {
                 self.backfill.handle_own_transactions(transactions, context);
             }

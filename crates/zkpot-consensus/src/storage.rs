@@ -161,7 +161,21 @@ pub trait History {
 
     /// Returns a stored transaction of an open or final round.
     fn read_transaction(&self, round: Round, id: TransactionId) -> Option<Transaction>;
+
+    /// Like [`Self::read_transaction`], but it tells a transient failure from a missing transaction.
+    fn try_read_transaction(
+        &self,
+        round: Round,
+        id: TransactionId,
+    ) -> Result<Option<Transaction>, TransientReadError> {
+        Ok(self.read_transaction(round, id))
+    }
 }
+
+/// A read has failed, although the value may be stored and intact.
+#[derive(Clone, Copy, Debug, thiserror::Error)]
+#[error("the value cannot be read at present")]
+pub struct TransientReadError;
 
 /// Returns the configuration of the final `round`. After an adopted state, the disk may lack it.
 pub(crate) fn read_round_settings(history: &dyn History, round: Round) -> Option<Settings> {

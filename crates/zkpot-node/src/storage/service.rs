@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::sync::mpsc::{self, Receiver, RecvTimeoutError, SyncSender};
 use std::time::{Duration, Instant};
 
-use zkpot_consensus::{Event, History, Read, Write};
+use zkpot_consensus::{Event, History, Read, TransientReadError, Write};
 use zkpot_ledger::{FinalHeader, FinalRecord, Round, Settings, Transaction, TransactionId};
 
 use super::{Repair, StorageError, Store, StoreWriter};
@@ -199,9 +199,21 @@ impl History for StoredHistory {
     }
 
     fn read_transaction(&self, round: Round, id: TransactionId) -> Option<Transaction> {
+        self.try_read_transaction(round, id).ok()?
+    }
+
+    fn try_read_transaction(
+        &self,
+        round: Round,
+        id: TransactionId,
+    ) -> Result<Option<Transaction>, TransientReadError> {
         match self.store.read_transaction(round, id) {
-            Err(StorageError::PrunedProof { .. }) => None,
-            result => self.unwrap_or_report(result),
+            Err(StorageError::PrunedProof { .. }) => Ok(None),
+            Err(error) if error.is_transient() => {
+                report_damage(&error, &self.metrics);
+                Err(TransientReadError)
+            }
+            result => Ok(self.unwrap_or_report(result)),
         }
     }
 }
