@@ -29,6 +29,7 @@ mod memory_storage;
 mod message;
 mod parameters;
 mod peers;
+mod readiness;
 mod reads;
 mod recovery;
 mod refusal;
@@ -63,8 +64,11 @@ pub use parameters::{InvalidParameters, Parameters};
 pub use reads::{Read, ReadResult};
 pub use refusal::Refusal;
 pub use replica::Replica;
+pub use reporting::MAX_FORMER_PORT_COUNT;
 pub use status::{PeerStatus, Phase, RollbackSuspicion, RoundStatus, Status};
-pub use storage::{DataOrigin, DurableState, History, JournalEntry, ReportingState, Write};
+pub use storage::{
+    DataOrigin, DurableState, History, JournalEntry, ReportingState, TransientReadError, Write,
+};
 pub use sync::{HistoryCoverage, HistoryPage, find_committee_change};
 pub use timestamp::Timestamp;
 pub use token_bucket::TokenBucket;
