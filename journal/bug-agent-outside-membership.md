@@ -11,3 +11,15 @@
 **Tests.** `crates/zkpot/tests/client_commands/agent_membership.rs`, for the last two. The first was checked only with the finder's script.
 
 **Cost.** In an outage, `missed_round` can come 5 s later.
+
+## A bank that is added again
+
+**Found by** an independent, model-run test of this fix.
+
+**Symptom.** After its bank was removed and added again with the same key, a running agent reported no `missed_round`.
+
+**Cause.** It kept the first bank id that it had learned, and the new membership has another one.
+
+**Fix.** Each new configuration updates the id. A round also counts if its own configuration has the key.
+
+**Test.** `reports_a_missed_round_after_its_bank_is_removed_and_added_again`.

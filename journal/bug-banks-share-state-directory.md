@@ -32,3 +32,24 @@ The listing is unchanged, so a rotation hides nothing from pruning or a resend. 
 **Cost.** An agent that restarts with a key whose rotation is not final reports its earlier results only after that, and can repeat some, because it starts from the oldest progress in the directory.
 
 **Not changed.** `models/` has one identity, so banks that share it need one passphrase. The manual says so.
+
+## A second key rotation
+
+**Found by** an independent, model-run test of this fix.
+
+**Symptom.** An agent that restarted with a key that its stored configuration lacked repeated every result since the bank's first rotation.
+
+**Cause.** It took the oldest progress of all keys, including the former keys of a bank.
+
+**Fix.** It takes the newest progress of each bank, and the oldest of those. A bank that has stopped using a shared directory can still cause repetitions.
+
+**Test.** `an_unknown_key_continues_from_the_newest_progress_of_each_bank`.
+
+## Open: one passphrase
+
+**Attempt.** A process that could not decrypt `identity.age` used a second identity. Two owners could then write and read their copies. But another bank's passphrase looks like a mistyped one:
+a copy that was written with a typo was then unreadable with the right passphrase, which would cost a holdout. A process without any passphrase wrote plain copies.
+
+An identity for each bank id avoids that, but changes the directory's format, and a client does not know its id after a rotation that it has not read. The refusal loses nothing, and separate directories avoid it.
+
+**Test.** `two_owners_with_different_passphrases_share_a_directory` is expected to fail.

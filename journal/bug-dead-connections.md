@@ -64,3 +64,15 @@ Whole records, states and chunks of benchmarks are not repeated, because a valid
 ## A repetition is a retry
 
 An existing fault script showed that spare connections ignored `--retry-seconds 0`. None is now opened or used once that time is over, as `no_spare_connection_is_opened_after_the_retry_timeout` checks.
+
+## A drop just before the deadline
+
+**Found by** an independent, model-run test of the spare connections.
+
+**Symptom.** After a silent drop in a round's last 4 s, `submit --model` ended with `no_quorum`, although all validators were healthy, and did not prove again.
+
+**Cause.** The repetitions were refused as `late`. Those refusals were discarded, because the originals might have been on time, so the outcome named only the silence.
+
+**Fix.** If f + 1 validators have refused a repetition as `late`, a refusal with `no_quorum` gets the code `overloaded`, which after the deadline means proving again. Only the code and the message change.
+
+**Test.** `a_drop_before_the_deadline_is_no_missing_quorum_if_the_repetitions_are_late`.

@@ -29,7 +29,11 @@ and the three validators that should have joined then served nothing. All member
 We did not reproduce the `benchmark_unavailable` answers. By the code, they mean that the rows are not stored yet, and the workload submits without waiting for their upload.
 
 **Open.** Two runs had one `minority_is_refused` violation each. A validator accepted a single request within a second of being cut off, before it could detect that. It voted 5.5 or 11 s later, with its verifiers behind, instead of
-refusing within 5 s. One vote admits nothing. We tried no fix, and no test shows it.
+refusing within 5 s. One vote admits nothing. `a_validator_that_is_cut_off_refuses_the_requests_in_its_backlog` is the expected failure.
+
+**Attempt.** A validator ended its waiting requests with `no_quorum` once the grace period had passed. That test then passed. But a waiting request is also what keeps its round open, and a validator that has lost only its peers
+still completes the banks' certificates. In `a_partition_between_the_validators_costs_no_receipt_of_a_backlog`, with a partition of 5 s across the deadline, 89 of 400 on-time submissions got a receipt instead of all.
+That test's banks do not retry. Real ones do, and would upload again to a validator that is already behind. The attempt was undone: a late vote costs only time.
 
 ## The bug: a backlog was reported as `late`
 

@@ -20,3 +20,7 @@ Beside two busy threads of normal priority on each core, it got 2 s in 54. The t
 
 **Not changed.** At normal priority this work would delay receipts, which is why it has a pool of its own, and a thread cannot regain its priority without a privilege.
 A nice value counts only within a scheduling group, so a validator that shares its machine should have a group of its own.
+
+**Attempt.** A validator withheld every report from its oldest unconfirmed round on, instead of counting that round as missed. The consensus scenarios passed, but this only trades one half of the issue for the other:
+the reports of a starved validator then lag without a bound. The workers also abandon a second verification after two more rounds, so it would report nothing until its restart. It was undone.
+`does_not_report_unconfirmed_rewards_once_the_next_round_is_final` is the expected failure.

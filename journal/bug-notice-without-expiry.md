@@ -25,4 +25,8 @@ and a notice that is read after a stall counts from its end. So a notice that is
 **Not changed.** A stranger's queued handshakes can still delay a record by up to the settlement interval, which the protocol allows. Until a handshake ends, a stranger's ClientHello with a notice cannot be told from
 that of an on-time member behind the same address, so any shorter wait would make that member late.
 Skipping the connections that have no notice would not help, because a stranger can send any notice. Signing it would put a signature check of the same cost as the handshake in its place.
-`a_round_does_not_wait_for_the_handshakes_of_strangers` is the expected failure.
+A MAC under a key that the bank and the validator share would be cheap, so a fix is possible. But it needs a new notice format, and helps only once no bank sends the present one.
+
+**Attempt.** A round waited at most 2 s for a socket's unprocessed input. The record then came within 3 s, but both tests `blocked_api_threads_make_no_submission_late_on_*` lost all four of their on-time submissions. It was undone.
+
+`a_round_does_not_wait_for_the_queued_handshakes_of_strangers` is the expected failure, and passes without the stranger. Its predecessor also failed without one, because it made the clock jump, which delays a record by itself.

@@ -10,3 +10,6 @@
 
 **Not changed.** A round still waits for such a client's on-time request that is queued for its signature check, for at most the settlement interval. A bank may connect without its key, and until
 that check its request cannot be told from a stranger's. Dropping the wait would cost that bank its receipt.
+
+**Attempt.** The queued requests of connections past their quota no longer held the round. With the background verifiers blocked, the record then came at once. But a bank's on-time request on such a connection
+was answered with `overloaded`, because its round was sealed, where it otherwise gets its vote. It was undone. `a_round_does_not_wait_for_the_queued_requests_of_strangers` is the expected failure.

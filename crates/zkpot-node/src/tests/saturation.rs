@@ -9,7 +9,7 @@ use std::time::Duration;
 use futures::future::join_all;
 use tokio::time::sleep;
 use zkpot_api::{Availability, ClientFrame, ErrorCode, NOTICE_HEADER};
-use zkpot_client::{Client, RoundSelector, SubmitOptions, SubmitOutcome, get_time_ms};
+use zkpot_client::{Client, Endpoint, RoundSelector, SubmitOptions, SubmitOutcome, get_time_ms};
 use zkpot_files::FileFormat;
 use zkpot_ledger::{
     BenchmarkDigest, DirectRequest, FinalRecord, Nonce, Notice, SecretKey, Transaction, VoteRequest,
@@ -426,10 +426,50 @@ fn a_round_does_not_wait_for_the_queued_requests_of_strangers() {
         node.requests.get_oldest_arrival(now) != now
     });
 
-    // Without that request, an idle round is final within milliseconds of its deadline.
+    assert_prompt_records(
+        &cluster,
+        &cluster.connect_to(0),
+        "a stranger's request delays the record",
+    );
+}
+
+/// Asserts that the next rounds are final within a second of their deadlines, as idle ones are. It checks
+/// three, because a pause of this thread can hide the delay of one.
+fn assert_prompt_records(cluster: &TestCluster, endpoint: &Endpoint, message: &str) {
+    let node = cluster.nodes[0].as_ref().unwrap();
+    let get_time_ms = || node.inbox.get_clock().get_timestamp().wall_ms;
     let timing = cluster.consortium.settings.timing;
-    let round = timing.get_round_at(get_time().wall_ms);
-    wait_until(|| get_time().wall_ms >= timing.get_deadline_ms(round));
-    let (status, _) = cluster.fetch_json(&format!("/v1/records/{round}?wait_ms=1000"));
-    assert_eq!(status, 200, "a stranger's request delays the record");
+    for _ in 0..3 {
+        let round = timing.get_round_at(get_time_ms());
+        wait_until(|| get_time_ms() >= timing.get_deadline_ms(round));
+        let record = endpoint.fetch_record(RoundSelector::Number(round), Duration::from_secs(1));
+        let error = cluster.runtime.block_on(record).err();
+        assert_ne!(
+            error.and_then(|error| error.get_code()),
+            Some(ErrorCode::NotFinal),
+            "{message}"
+        );
+    }
+}
+
+/// A known issue: until its handshake ends, a stranger cannot be told from an on-time member.
+#[test]
+#[should_panic(expected = "a stranger's handshake delays the record")]
+fn a_round_does_not_wait_for_the_queued_handshakes_of_strangers() {
+    // The deadline passes in real time, because a jump of the clock delays the record by itself.
+    let mut cluster = TestCluster::new(1, ApiAccess::Members);
+    cluster.consortium.settings.timing.round_duration_ms = 8_000;
+    cluster.start_nodes([0]);
+    let (node, endpoint) = (cluster.nodes[0].as_ref().unwrap(), cluster.connect_to(0));
+    // The address keeps no credit, but `endpoint` has its connection.
+    cluster.runtime.block_on(endpoint.fetch_status()).unwrap();
+    while cluster.get_metrics().background_handshakes.get() == 0 {
+        cluster.open_served_stream(None).unwrap();
+    }
+    // This stands for the handshakes of a flood, on cores that the verifiers keep busy.
+    let (sender, receiver) = mpsc::sync_channel(0);
+    node.runtimes[2].spawn(async move { [sender.send(()), sender.send(())] });
+    receiver.recv().unwrap();
+    let _stream = cluster.send_raw(b"\x16");
+    assert_prompt_records(&cluster, &endpoint, "a stranger's handshake delays the record");
 }

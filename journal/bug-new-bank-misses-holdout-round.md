@@ -1,0 +1,20 @@
+# A new bank's agent proved for, or missed, a holdout round that could not admit it
+
+**Found by** two agent tests that each failed once on an overloaded machine. Pausing their processes for 3 to 10 s made both fail again.
+
+**Symptom.** An agent whose bank had no registration at the cut-off sent a submission, which was refused as `late`, or reported `missed_round`, which raises an alert.
+
+**Cause.** The round closed during the agent's first reads. Validators do not tell the registration for a final round, and an unknown registration means that the agent submits.
+Only a finished plan told the agent that it awaits a later holdout, so a round without one counted as missed.
+
+**Fix.** A plan with an unknown registration is dropped if its round has closed. Before it reports a round whose cut-off preceded its start, the agent reads its registration for the open round.
+
+**Tests.** `a_new_bank_does_not_miss_a_holdout_round_that_closes_before_its_first_read`. The dropped plan has no deterministic test: `a_new_bank_neither_proves_nor_misses_a_round_whose_cutoff_has_passed`
+showed the late submission in two of three runs with a paused agent, and in none of six afterwards.
+
+**Cost.** During an outage, such a `missed_round` comes up to 5 s later, and is still reported if the registration stays unknown.
+
+## The tests were wrong too
+
+That test and `registers_again_after_another_process_has_replaced_its_registration` assumed that the validators' start and the registrations fit three rounds of 3 s, and that the agent finishes within two given rounds.
+They now check that the registrations preceded the cut-off, and otherwise set up a ledger with a later one. They wait for the agent's events instead of a last round, and assert the same about them.
