@@ -101,8 +101,12 @@ impl Export {
 
     /// Returns the header of its last record, without verifying it.
     pub fn read_last_header(&self) -> Result<RecordHeader, FileError> {
-        let data = RoundData::read_file(&self.get_round_path(self.manifest.last_round))?;
-        Ok(data.final_record.record.header)
+        self.read_header(self.manifest.last_round)
+    }
+
+    /// Returns the header of `round`, without verifying it.
+    pub fn read_header(&self, round: Round) -> Result<RecordHeader, FileError> {
+        Ok(RoundData::read_file(&self.get_round_path(round))?.final_record.record.header)
     }
 
     /// Returns the paths of its benchmarks.
@@ -208,8 +212,8 @@ impl Export {
         self.write_stored_benchmarks(client, digests).await
     }
 
-    /// Writes the benchmarks of `digests` that any validator serves. No audit needs them, and an export
-    /// must be possible without a quorum, so a download may fail unless validators confirm storing it.
+    /// Writes the benchmarks of `digests` that any validator serves. An export must be possible
+    /// without a quorum, so one is left out if a validator denies having it, and none supplies it.
     async fn write_stored_benchmarks(
         &self,
         client: &Client,
@@ -222,11 +226,11 @@ impl Export {
             }
             let benchmark = match client.fetch_whole_benchmark(digest).await {
                 Ok(benchmark) => benchmark,
-                Err(ReadError::Absent { .. }) => return Ok(()),
-                Err(_) if client.is_benchmark_stored(digest).await.unwrap_or(false) => {
-                    client.fetch_whole_benchmark(digest).await?
-                }
-                Err(_) => return Ok(()),
+                // One validator's denial also hides an outage that began after it.
+                Err(_) => match client.fetch_whole_benchmark(digest).await {
+                    Err(ReadError::Absent { .. }) => return Ok(()),
+                    result => result?,
+                },
             };
             Ok(benchmark.write_file(&path, IfExists::Replace)?)
         });
@@ -238,8 +242,7 @@ impl Export {
         if round <= self.manifest.state_round || !self.get_rounds().contains(&round) {
             return Ok(BTreeSet::new());
         }
-        let data = RoundData::read_file(&self.get_round_path(round))?;
-        Ok(list_readable_digests(&data.final_record.record.header))
+        Ok(list_readable_digests(&self.read_header(round)?))
     }
 
     /// Writes the benchmark of the round's proofs if it is new. The returned future writes those of

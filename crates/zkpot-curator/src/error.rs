@@ -31,9 +31,14 @@ pub enum CuratorError {
     )]
     DamagedHistory,
     #[error(
+        "history/samples/ had {0} damaged files, which were renamed. The rows that they sampled are \
+         still left out, but an edited copy of those rows is no longer recognized"
+    )]
+    DamagedSamples(usize),
+    #[error(
         "cannot compare new holdouts with the benchmarks of the previous chain \
          from round {first_round} to {last_round}; pass its exports with --previous-export. If \
-         they are lost, --compare-from-round 2 skips them"
+         they are lost, --ignore-missing-exports skips them"
     )]
     MissingPreviousRounds { first_round: Round, last_round: Round },
     #[error("--drifting-column {0:?} is not a feature of any --schema-from benchmark")]

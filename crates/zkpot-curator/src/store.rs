@@ -80,7 +80,10 @@ impl Store {
             {
                 return Err(CuratorError::DamagedDatabase);
             }
-            Ok(Err(Error::Corrupted(_))) | Err(_) => return Err(CuratorError::DamagedDatabase),
+            // No release has written a format of `redb` that needs an upgrade.
+            Ok(Err(Error::Corrupted(_) | Error::UpgradeRequired(_))) | Err(_) => {
+                return Err(CuratorError::DamagedDatabase);
+            }
             Ok(result) => result?,
         };
         let mut store = Self { database, state_directory: state_directory.to_owned() };
@@ -92,6 +95,7 @@ impl Store {
         } else if !history.is_complete() {
             return Err(CuratorError::MissingHistory);
         }
+        history.create_subdirectories()?;
         create_private_directory(&state_directory.join(SOURCES_DIRECTORY))?;
         // A backup of a running curator can have a database that is older than its history.
         for holdout in store.list_holdouts()? {
@@ -99,7 +103,8 @@ impl Store {
                 history.insert_pending(&holdout.file_name, &store.load_benchmark(&holdout)?)?;
             }
         }
-        store.remove_obsolete_pending(&history)?;
+        // `sources/` is kept, because it can have the only copy of a file that such a database lacks.
+        history.retain_pending(store.list_holdouts()?.iter().map(|h| h.digest).collect())?;
         Ok(store)
     }
 

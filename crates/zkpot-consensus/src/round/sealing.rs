@@ -68,7 +68,8 @@ struct ManifestDraft {
     /// Those whose transactions may be lost.
     awaited_ids: Vec<TransactionId>,
     is_fetching: bool,
-    /// S after this validator began to drain. The manifest then lists every id that is still awaited.
+    /// S after this validator began to drain or was last interrupted. The manifest then lists every id
+    /// that is still awaited.
     wait_end: Duration,
 }
 
@@ -300,6 +301,16 @@ impl Sealer {
         }
     }
 
+    /// Moves the end of the draft's wait to S after the monotonic time `interrupted_at`, if that is
+    /// later, because no quorum could deny a transaction until then (rule S6).
+    pub fn extend_draft_wait(&mut self, interrupted_at: Duration, scope: &RoundScope) {
+        if let Some(draft) = &mut self.draft {
+            let interval_ms = scope.rules.get_configuration().get_settlement_interval_ms();
+            draft.wait_end =
+                draft.wait_end.max(interrupted_at + Duration::from_millis(interval_ms));
+        }
+    }
+
     /// Signs the draft once each of its transactions is held, listed by a peer, or lost. Returns whether
     /// it has. A certificate's voters and a quorum that lacks its transaction share a validator that
     /// lies or has lost its disk, so within the fault model none is lost (rule S6).
@@ -320,16 +331,14 @@ impl Sealer {
                 let is_lacking = |key: &PublicKey| {
                     *key == context.own_key || backfill.has_denied(key, round, id)
                 };
-                // A survivor on a slow link may be the only one that holds it.
-                let possible_holders = Vec::from_iter(
-                    (scope.validators.iter().filter(|key| !is_lacking(key))).filter_map(|key| {
-                        context.peers.get(key).filter(|peer| peer.has_heartbeat())
-                    }),
-                );
-                let is_denied = scope.is_quorum(is_lacking);
-                if (!is_denied || possible_holders.iter().any(|peer| peer.is_reachable()))
-                    && !context.clock.is_past(draft.wait_end)
-                {
+                // A survivor on a slow link, or one that is restarting, may be the only one that holds it.
+                let is_possible_holder = |key: &PublicKey| {
+                    !is_lacking(key)
+                        && context.peers.get(key).is_some_and(|peer| peer.has_heartbeat())
+                };
+                let is_lost =
+                    scope.is_quorum(is_lacking) && !scope.validators.iter().any(is_possible_holder);
+                if !is_lost && !context.clock.is_past(draft.wait_end) {
                     if !std::mem::replace(&mut draft.is_fetching, true) {
                         store.request_missing_data(backfill, scope, context);
                         backfill.expedite_round(round);
@@ -338,7 +347,7 @@ impl Sealer {
                     self.draft = Some(draft);
                     return false;
                 }
-                if is_denied && possible_holders.is_empty() {
+                if is_lost {
                     tracing::warn!(round, %id, "a quorum lacks an admitted transaction; omitting it");
                     draft.ids.remove(id);
                 }

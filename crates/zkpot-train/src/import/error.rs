@@ -101,7 +101,8 @@ pub enum ImportError {
          The schema does not name it, and so cannot distinguish it from a new category. If \
          benchmarks write a missing value as {value} there, pass --missing-category COLUMN=TEXT with \
          that number, which makes every unnamed category {value}. If they have empty cells instead, \
-         also pass --missing-value=nan. If it is an ordinary category, pass --missing-category COLUMN"
+         also pass --missing-value=nan. If it is an ordinary category, state the model's own text for a \
+         missing cell, such as nan, or if it has none, pass --missing-category COLUMN"
     )]
     UnnamedSentinelCategory { name: String, value: f64 },
     #[error(
@@ -110,6 +111,12 @@ pub enum ImportError {
          that column, or pass --missing-category COLUMN if benchmarks do not have {value} there"
     )]
     SentinelInNumericInput { name: String, value: f64 },
+    #[error(
+        "the model reads column {name:?} as a number, so its empty cells cannot be given the stated \
+         category {text:?}; omit --missing-category COLUMN=TEXT for that column. If training filled \
+         them with a number, make that an imputer step of the model, or train on the empty cells"
+    )]
+    MissingCategoryInNumericInput { name: String, text: String },
     #[error(transparent)]
     Network(#[from] FloatModelError),
     #[error(transparent)]
