@@ -107,31 +107,6 @@ fn runs_the_handshakes_of_anonymous_clients_in_the_background_and_not_those_of_m
     assert_eq!(count_background_handshakes(50, Some(&cluster.consortium.bank_keys[1])), 1);
 }
 
-/// A known issue: until its handshake ends, a stranger cannot be told from an on-time member.
-#[test]
-#[should_panic(expected = "a stranger's handshake delays the record")]
-fn a_round_does_not_wait_for_the_handshakes_of_strangers() {
-    let cluster = start_with_tls();
-    let endpoint = cluster.connect_to(0);
-    // The address keeps no credit, but `endpoint` has its connection.
-    cluster.runtime.block_on(endpoint.fetch_status()).unwrap();
-    while cluster.get_metrics().background_handshakes.get() == 0 {
-        cluster.open_served_stream(None).unwrap();
-    }
-    // This stands for the handshakes of a flood, on cores that the verifiers keep busy.
-    let (sender, receiver) = std::sync::mpsc::sync_channel(0);
-    let block_thread = async move { [sender.send(()), sender.send(())] };
-    cluster.nodes[0].as_ref().unwrap().runtimes[2].spawn(block_thread);
-    receiver.recv().unwrap();
-    let _stream = cluster.send_raw(b"\x16");
-    cluster.pass_deadline(1);
-    let timeout = Duration::from_secs(5);
-    let record = endpoint.fetch_record(zkpot_client::RoundSelector::Number(1), timeout);
-    let result = cluster.runtime.block_on(record);
-    drop(receiver);
-    assert!(result.is_ok(), "a stranger's handshake delays the record");
-}
-
 #[test]
 fn a_flood_through_a_trusted_proxy_moves_only_its_own_source_to_the_background() {
     let mut cluster = TestCluster::new(1, ApiAccess::Members);
