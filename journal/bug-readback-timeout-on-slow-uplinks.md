@@ -4,13 +4,13 @@
 
 **Cause.** All validators read a period back at once, and each serves pieces at a quarter of `uplink_mbit_s`. At 10 Mbit/s, 30 pieces of 256 KiB take 25 s, and the timeout was 10 s. A failed readback postpones pruning.
 
-**Fix.** The timeout of a piece includes the time in which the own uplink would serve it to every peer.
-The peers' uplinks are unknown, so each failed readback of a period also doubles the timeout for its next one, from 10 s up to the 120 s that a partly arrived reply gets.
-By the same arithmetic, that covers 31 validators down to an `uplink_mbit_s` of 3. Validators with less must not configure a much higher rate than their peers.
+**Fix.** The timeout of a piece includes the time in which the own uplink would serve it to every peer. The peers' uplinks are unknown, so peers that are much slower than the reader can still time out.
 
 **Test.** `the_timeout_covers_the_readbacks_of_all_peers_on_a_slow_uplink` compares the estimate with the pacer. No cluster was run at that rate.
-In `prunes_although_a_peer_needs_longer_than_the_first_timeout_for_a_piece`, a peer takes 11 s for a piece. Each test fails without its part of the fix.
-The first covers the estimate, and not its use in the timeout.
+It fails with an estimate of zero. It does not cover the use of the estimate in the timeout.
 
-**Cost.** At such a rate, a read that lacks shards fails that much later. If a period cannot be secured without a peer that lists its shard and sends nothing,
-each attempt occupies the archive job for up to 120 s instead of 10 s. Such a peer could already do that with a partial reply.
+**Cost.** At such a rate, a read that lacks shards fails that much later.
+
+**Tried and undone.** Each failed readback of a period doubled the timeout of its next one, up to 120 s. A validator then pruned beside a peer that took 11 s for a piece. But an independent, model-run test showed that one peer
+with a hung shard file then occupied every other validator's only archive job: in one run, a deleted shard was not written again within 150 s, against 19 s before. A late repair is worse than a late pruning.
+A fix needs readbacks on a thread of their own, or the peers' rates in their inventories. `the_timeout_covers_the_readbacks_from_a_peer_with_a_far_slower_uplink` is the expected failure.

@@ -17,8 +17,8 @@ pub(super) struct ReadbackState {
     /// Separate from the readers' times, because all validators read a period back at once.
     response_times: ResponseTimes,
     /// The stripe at which each period last failed. The next attempt starts there, so that a lasting
-    /// fault costs one stripe per attempt. The second value counts the failed attempts.
-    failed_indexes: Mutex<BTreeMap<Period, (usize, u32)>>,
+    /// fault costs one stripe per attempt.
+    failed_indexes: Mutex<BTreeMap<Period, usize>>,
 }
 
 impl Job {
@@ -68,7 +68,7 @@ impl Job {
             .filter(|(key, _, hash)| *key != own_key && *hash == manifest_hash)
             .collect();
         let ReadbackState { response_times, failed_indexes } = &self.readback_state;
-        let (first_index, failure_count) = failed_indexes.lock().remove(&period).unwrap_or((0, 0));
+        let first_index = failed_indexes.lock().remove(&period).unwrap_or(0);
         let iterate_stripes = || manifest.iterate_stripes().enumerate();
         let stripes =
             iterate_stripes().skip(first_index).chain(iterate_stripes().take(first_index));
@@ -83,16 +83,13 @@ impl Job {
             };
             let pieces = self.fetch_timed_values(
                 response_times,
-                failure_count,
                 requests.collect(),
                 peer_count,
                 verify_piece,
             );
             if pieces.is_none() {
                 tracing::warn!(period, stripe_index, "too few intact pieces for a deletion");
-                failed_indexes
-                    .lock()
-                    .insert(period, (stripe_index, failure_count.saturating_add(1)));
+                failed_indexes.lock().insert(period, stripe_index);
                 return None;
             }
         }

@@ -3,12 +3,11 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use bytes::Bytes;
 use tokio::io::{AsyncReadExt, copy, duplex, split};
 use zkpot_ledger::PublicKey;
 
-use super::{ArchiveCluster, EXPIRY_ROUND};
-use crate::{ArchiveDecorator, ArchiveRequest, ByteStream, Environment, Node, StreamDecorator};
+use super::ArchiveCluster;
+use crate::{ByteStream, StreamDecorator};
 
 /// Pauses the input of each connection once, within its first long frame, for longer than the two attempts
 /// of a read would wait for a silent peer.
@@ -46,34 +45,4 @@ fn waits_for_a_piece_that_is_still_arriving() {
     fixture.wait_for_spare_count(0, 2);
     let target = format!("/v1/benchmarks/{}", fixture.get_holdout_digest());
     assert!(fixture.fetch_body(0, &target).is_some());
-}
-
-/// Delays the first piece of period 0 beyond the first timeout of a reply, as the queue of a slow uplink does.
-struct PieceDelay;
-
-impl ArchiveDecorator for PieceDelay {
-    fn decorate_reply(
-        &self,
-        request: ArchiveRequest,
-        value: Option<Bytes>,
-    ) -> Option<Option<Bytes>> {
-        if matches!(request, ArchiveRequest::Piece(id, 0, _) if id.period == 0) {
-            std::thread::sleep(Duration::from_secs(11));
-        }
-        Some(value)
-    }
-}
-
-#[test]
-fn prunes_although_a_peer_needs_longer_than_the_first_timeout_for_a_piece() {
-    let mut fixture = ArchiveCluster::new(4);
-    // Only validator 0 reads the period back.
-    (1..4).for_each(|index| fixture.configs[index].log_retention_seconds = Some(u32::MAX));
-    let archive_decorator = Some(Arc::new(PieceDelay) as _);
-    let environment = Environment { archive_decorator, ..fixture.prepare_start() };
-    fixture.nodes[3] = Some(Node::start(&fixture.configs[3], environment).unwrap());
-    fixture.start_nodes(0..4);
-    fixture.create_history();
-    fixture.finalize_round(EXPIRY_ROUND);
-    fixture.wait_for_history(0, |history| history.pruned_round > 0);
 }
