@@ -19,5 +19,5 @@ accepts it until T + 2 s. The test now requires renewals until then.
 
 **Open: the 3 s.** The last renewal is sent at T or later, and a vote holds the round for 5 s. A validator that has been silent for 10 s, gets the request only after T, and answers after T + 5 s can therefore be too late.
 The sender cannot fix that: until the answer it observes exactly what it does behind silent connections, so renewing for longer restores the delay of every record. That validator cannot hold the round either, because
-it has closed at T, before the request arrived. A wait of 2 s in every round would let it. The guarantee of the protocol now states the condition.
+it has closed at T, before the request arrived. A wait of 2 s in every round would let it. The guarantee of the protocol names this exception.
 `votes_are_renewed_until_slow_validators_answer_a_first_contact_after_the_deadline` is the expected failure.
