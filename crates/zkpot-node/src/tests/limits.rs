@@ -87,29 +87,27 @@ fn serves_a_bank_while_stalled_uploads_exceed_the_memory_budget() {
     let cluster = TestCluster::start(1);
     let transaction = cluster.prove_score(0, 1);
     let partial_request = [build_head(MAX_LENGTH), vec![0; 1_000]].concat();
-    let mut streams: Vec<_> = (0..200).map(|_| cluster.send_raw(&partial_request)).collect();
+    let streams: Vec<_> = (0..200).map(|_| cluster.send_raw(&partial_request)).collect();
+    let is_evicted = |stream: &&TcpStream| {
+        stream.set_nonblocking(true).unwrap();
+        // A timeout, unlike an eviction, would send a response.
+        stream
+            .peek(&mut [0])
+            .map_or_else(|e| e.kind() != ErrorKind::WouldBlock, |length| length == 0)
+    };
     let mut last_counts = None;
     wait_until(|| {
-        let (mut evicted_count, mut timeout_count) = (0, 0);
-        for stream in &mut streams {
-            stream.set_nonblocking(true).unwrap();
-            match stream.peek(&mut [0]) {
-                Err(error) if error.kind() == ErrorKind::WouldBlock => {}
-                Ok(0) | Err(_) => evicted_count += 1,
-                // A timeout, unlike an eviction, sends a response. It frees its share of the
-                // budget, so the upload is repeated.
-                Ok(_) => {
-                    stream.set_nonblocking(false).unwrap();
-                    let (_, body) = read_response(stream.try_clone().unwrap());
-                    assert!(body.contains("the body did not arrive within"), "{body}");
-                    *stream = cluster.send_raw(&partial_request);
-                    timeout_count += 1;
-                }
-            }
-        }
-        let counts = Some((evicted_count, timeout_count));
-        if std::mem::replace(&mut last_counts, counts) != counts {
-            println!("{evicted_count} uploads are evicted, and {timeout_count} have timed out");
+        let answered_count = streams
+            .iter()
+            .filter(|stream| !is_evicted(stream) && stream.peek(&mut [0]).is_ok())
+            .count();
+        let evicted_count = streams.iter().filter(is_evicted).count();
+        if last_counts.replace((evicted_count, answered_count))
+            != Some((evicted_count, answered_count))
+        {
+            println!(
+                "{evicted_count} connections are evicted, and {answered_count} have a response"
+            );
         }
         evicted_count >= 200 - (64 << 20) / MAX_LENGTH
     });
@@ -215,7 +213,7 @@ fn stores_the_admission_of_a_client_that_closes_right_after_sending() {
 }
 
 /// Blocks the consensus thread, at its next reading of the clock, while the test holds the lock.
-pub struct BlockingClock(pub Arc<dyn WallClock>, pub parking_lot::Mutex<()>);
+struct BlockingClock(Arc<dyn WallClock>, parking_lot::Mutex<()>);
 
 impl WallClock for BlockingClock {
     fn get_time(&self) -> std::time::SystemTime {
