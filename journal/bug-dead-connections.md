@@ -43,6 +43,7 @@ for uploads of 3 to 10 s. The last one caught a draft that started a second tria
 **Cost.** An upload of over 4 s carries one more copy of the proof, and some handshakes. Each spare connection that is accepted, and unanswered after 2 s, therefore extends the timeouts by 10 s divided by the number of validators. The deadline does not move.
 A lying validator can swallow the trial, which restores the wait of 10 s, or answer only the trial, which doubles the rest of a slow upload. A drop between an unverified vote and its verdict also waits 10 s.
 Rules versions 1 and 2 get no repetitions, because a refusal on one connection would not show what became of the other request.
+The expected failures are `a_connection_that_is_dropped_after_an_unverified_vote_is_replaced_before_the_timeout` and `a_dropped_connection_is_replaced_before_the_request_timeout_in_rules_version_2`.
 
 ## Reads before the upload
 

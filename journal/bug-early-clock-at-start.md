@@ -25,6 +25,7 @@ A jump makes the validator evaluate its start again. [The protocol](../docs/prot
 | Stay empty until the deadline of round 1 has passed | A restart of all validators across that deadline would need operators. |
 
 **What remains.** A wrong clock that shows a time within round 1 gives the same directory as a launch followed by an outage. R9 still applies to it, as to a snapshot. A quorum whose clocks are all early serves its old prefix to readers until they are corrected. Validators of 0.3 have the old behaviour until they are upgraded.
+`a_quorum_on_snapshots_with_unset_clocks_serves_no_old_round` is the expected failure for the old prefix.
 
 **Cost.** Wire version 5. A launch needs f + 1 validators that run during round 1, not only before it. While any validator is down, one whose clock is ahead by d waits up to d after a start or a jump of over 10 minutes.
 

@@ -13,6 +13,7 @@ A validator that is only slow has that request on time, so rule S2 keeps the rou
 
 **Cost.** Such a bank still delays the record until T + 7 s at most. A validator that first gets the request between T and T + 2 s, after 10 s of silence, may have only 3 s to answer.
 A bank that starts within the last 2.4 s still renews until T + S, because a slow validator may then need witnesses.
+`a_late_start_stops_renewing_its_votes_for_silent_validators_after_the_request_timeout` is its expected failure.
 
 **Regression.** The first fix also stopped before the deadline. A second model-run test held a bank's links to two of four validators until T + 0.7 s, and its submission was lost, although rule A2
 accepts it until T + 2 s. The test now requires renewals until then.

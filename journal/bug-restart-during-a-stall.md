@@ -29,3 +29,4 @@ A second model-run review checked this argument, and two more designs:
 The same two executions, without the restart of B, show why a bare quorum waits after any outage of over 10 minutes in which at most f kept running.
 
 **Test.** `a_restart_during_a_long_stall_is_a_short_outage` is expected to fail.
+So is `a_quorum_on_its_original_disks_continues_after_a_long_outage`, without a restart during the stall.

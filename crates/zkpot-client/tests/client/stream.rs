@@ -53,6 +53,8 @@ struct Network {
     ignores_repetition: Arc<AtomicBool>,
     /// The validators with a lower index refuse each request on a new connection as late.
     late_validator_count: AtomicUsize,
+    /// Whether each of the first connections falls silent after an unverified vote.
+    drops_verdicts: Arc<AtomicBool>,
 }
 
 /// The bank's link, which serves its connections in turn, behind a buffer that hides the progress.
@@ -114,15 +116,21 @@ impl Connector for Network {
         let (index, server_end) =
             (connections.len(), Arc::clone(&self.uplink).limit_stream(server_end));
         let ignores_repetition = Arc::clone(&self.ignores_repetition);
+        let drops_verdict =
+            if index < VALIDATOR_COUNT { Arc::clone(&self.drops_verdicts) } else { Arc::default() };
+        let mut server = StreamServer::new(&self.committee, key);
+        server.omits_verdict = Arc::clone(&drops_verdict);
         let record_frame = move |frame: &ClientFrame| {
             let connection = &mut shared.lock().unwrap()[index];
             if index >= VALIDATOR_COUNT && matches!(frame, ClientFrame::Request(..)) {
                 connection.is_silent |= ignores_repetition.swap(false, Relaxed);
             }
             connection.frames.push(frame.clone());
-            if connection.is_silent { 0 } else { connection.answer_count }
+            let answer_count = if connection.is_silent { 0 } else { connection.answer_count };
+            connection.is_silent |=
+                drops_verdict.load(Relaxed) && matches!(frame, ClientFrame::Request(..));
+            answer_count
         };
-        let mut server = StreamServer::new(&self.committee, key);
         server.refusal = (usize::from(validator_index) < self.late_validator_count.load(Relaxed))
             .then(|| ApiError::new(ErrorCode::Late, "the round has closed"));
         let task = tokio::spawn(server.serve_connection(server_end, record_frame)).abort_handle();
@@ -145,7 +153,13 @@ impl Network {
     }
 
     async fn connect_before_deadline(remaining_ms: u64) -> (Arc<Self>, Client) {
-        let mut consortium = TestConsortium::new(1, VALIDATOR_COUNT, 1);
+        Self::connect_consortium(TestConsortium::new(1, VALIDATOR_COUNT, 1), remaining_ms).await
+    }
+
+    async fn connect_consortium(
+        mut consortium: TestConsortium,
+        remaining_ms: u64,
+    ) -> (Arc<Self>, Client) {
         let start_time_ms = get_time_ms() + remaining_ms - ROUND_DURATION_MS;
         consortium.settings.timing = Timing { start_time_ms, round_duration_ms: ROUND_DURATION_MS };
         let client = Client::new(consortium.build_genesis(), Some(&consortium.bank_keys[0]));
@@ -159,6 +173,7 @@ impl Network {
             dropped_handshake_count: 0.into(),
             ignores_repetition: Arc::default(),
             late_validator_count: 0.into(),
+            drops_verdicts: Arc::default(),
         });
         let client = client.with_connector(network.clone());
         client.open_connections(1);
@@ -387,6 +402,34 @@ async fn a_validator_that_ignores_the_repetition_does_not_delay_the_others() {
     network.ignores_repetition.store(true, Relaxed);
     let duration = network.submit_score(&client, 1).await;
     assert!(duration.as_secs() < 10, "the dropped connections are replaced late");
+}
+
+/// Expected to fail in its second case: see `journal/bug-dead-connections.md`.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "rules version 2 replaces the dropped connections late")]
+async fn a_dropped_connection_is_replaced_before_the_request_timeout_in_rules_version_2() {
+    for rules_version in [3, 2] {
+        let mut consortium = TestConsortium::new(1, VALIDATOR_COUNT, 1);
+        consortium.settings.rules_version = rules_version;
+        let (network, client) = Network::connect_consortium(consortium, ROUND_DURATION_MS).await;
+        assert_eq!(network.submit_score(&client, 1).await, Duration::ZERO);
+        network.lock_connections().iter_mut().for_each(|connection| connection.is_silent = true);
+        let duration = network.submit_score(&client, 2).await;
+        assert!(
+            duration.as_secs() < 10,
+            "rules version {rules_version} replaces the dropped connections late: {duration:?}"
+        );
+    }
+}
+
+/// Expected to fail: see `journal/bug-dead-connections.md`.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the dropped connections are replaced late")]
+async fn a_connection_that_is_dropped_after_an_unverified_vote_is_replaced_before_the_timeout() {
+    let (network, client) = Network::connect_client().await;
+    network.drops_verdicts.store(true, Relaxed);
+    let duration = network.submit_score(&client, 1).await;
+    assert!(duration.as_secs() < 10, "the dropped connections are replaced late: {duration:?}");
 }
 
 #[tokio::test(start_paused = true)]

@@ -2,12 +2,13 @@
 
 use std::io;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio_rustls::TlsAcceptor;
 use zkpot_api::{ApiError, ClientFrame, STREAM_PROTOCOL, ServerFrame};
 use zkpot_client::ByteStream;
-use zkpot_ledger::claims::Ack;
+use zkpot_ledger::claims::{Ack, UnverifiedVote};
 use zkpot_ledger::{Committee, DirectRequest, DirectResponse, Progress, SecretKey};
 use zkpot_tls::{ClientPolicy, Identity, create_server_config};
 
@@ -16,6 +17,8 @@ pub struct StreamServer {
     identity: Arc<(Committee, SecretKey, Arc<zkpot_tls::rustls::ServerConfig>)>,
     /// The answer to every request, instead of a signature.
     pub refusal: Option<ApiError>,
+    /// Whether a vote request gets only an unverified vote.
+    pub omits_verdict: Arc<AtomicBool>,
 }
 
 impl StreamServer {
@@ -26,6 +29,7 @@ impl StreamServer {
         Self {
             identity: Arc::new((committee.clone(), key.clone(), Arc::new(config))),
             refusal: None,
+            omits_verdict: Arc::default(),
         }
     }
 
@@ -45,6 +49,16 @@ impl StreamServer {
             let answer = match (answer_count > 0).then_some(frame) {
                 Some(ClientFrame::Request(number, _)) if let Some(error) = &self.refusal => {
                     ServerFrame::Response(number, Err(error.clone()))
+                }
+                Some(ClientFrame::Request(number, DirectRequest::Vote(request)))
+                    if self.omits_verdict.load(Relaxed) =>
+                {
+                    let claim = UnverifiedVote(request.compute_attempt().compute_claim());
+                    let progress = Progress::UnverifiedVote {
+                        configuration_hash: committee.get_configuration_hash(),
+                        vote: committee.sign_claim(key, claim).unwrap().into_inner(),
+                    };
+                    ServerFrame::Response(number, Ok(DirectResponse::Progress(progress)))
                 }
                 Some(ClientFrame::Request(number, request)) => {
                     let progress = sign_request(committee, key, &request);

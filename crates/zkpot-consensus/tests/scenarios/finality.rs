@@ -264,3 +264,25 @@ fn validators_that_miss_each_others_closed_do_not_nullify_every_view() {
     cluster.run_to(ROUND_DURATION);
     assert_eq!(cluster.wait_for_report(1, SETTLEMENT_INTERVAL + seconds(1)), []);
 }
+
+/// Expected to fail in its second case: see `journal/bug-over-limit-bank-holds-record.md`.
+#[test]
+#[should_panic(expected = "the record is delayed with is_reordered = true")]
+fn submissions_that_cross_the_limit_in_different_orders_do_not_delay_the_record() {
+    for is_reordered in [false, true] {
+        let (mut cluster, _) = save_beside_silent_validator(7);
+        let transactions =
+            [7, 8, 9].map(|score| cluster.consortium.sign_submission(0, 1, score, VALID_PROOF));
+        if !is_reordered {
+            cluster.save_at(0..3, &transactions[0]);
+        }
+        for index in 0..3 {
+            for offset in 0..3 {
+                cluster.request_vote(index, &transactions[(index + offset) % 3]);
+            }
+        }
+        cluster.run_to(ROUND_DURATION + SETTLEMENT_INTERVAL - seconds(1));
+        let final_round = cluster.get_status(0).final_round;
+        assert_eq!(final_round, 1, "the record is delayed with is_reordered = {is_reordered}");
+    }
+}

@@ -435,3 +435,34 @@ fn a_fork_is_detected_if_only_one_history_has_a_configuration_change() {
         assert_eq!(actual.configuration_hash, own.configuration_hash);
     }
 }
+
+/// Expected to fail in its second case: see `journal/bug-restart-during-a-stall.md`.
+#[test]
+#[should_panic(expected = "the quorum still waits after an outage of 720s")]
+fn a_quorum_on_its_original_disks_continues_after_a_long_outage() {
+    for outage in [ROUND_DURATION, LONG_OUTAGE + ROUND_DURATION] {
+        let mut cluster = roll_back_disks(0, outage);
+        start_validators(&mut cluster, 0..5, Original);
+        cluster.run_for(2 * LONG_OUTAGE);
+        let has_continued = cluster.get_status(0).final_round > LAST_ROUND;
+        assert!(has_continued, "the quorum still waits after an outage of {outage:?}");
+    }
+}
+
+/// Expected to fail in its second case: see `journal/bug-early-clock-at-start.md`.
+#[test]
+#[should_panic(expected = "an old round is served with 5 unset clocks")]
+fn a_quorum_on_snapshots_with_unset_clocks_serves_no_old_round() {
+    for unset_count in [0, 5] {
+        let mut cluster = roll_back_disks(5, LONG_OUTAGE);
+        start_with_unset_clocks(&mut cluster, 0..unset_count, Original);
+        start_validators(&mut cluster, unset_count..5, Original);
+        cluster.run_for(seconds(20));
+        // The host answers reads once recovery has ended.
+        let status = cluster.get_status(0);
+        assert!(
+            status.is_recovering || status.final_round >= LAST_ROUND,
+            "an old round is served with {unset_count} unset clocks"
+        );
+    }
+}

@@ -230,3 +230,25 @@ fn the_time_of_signing_does_not_count_toward_the_timeout_of_a_handshake_or_reque
     assert_eq!(list_actions(&mut machine, 2 * REQUEST_TIMEOUT), []);
     assert_eq!(list_actions(&mut machine, 3 * REQUEST_TIMEOUT).len(), 31);
 }
+
+/// Expected to fail in its second case: see `journal/bug-renewals-without-quorum.md`.
+#[test]
+#[should_panic(expected = "a start 1000 ms before the deadline renews")]
+fn a_late_start_stops_renewing_its_votes_for_silent_validators_after_the_request_timeout() {
+    for remaining_ms in [3_000, 1_000] {
+        let network = Network { remaining_ms, ..Network::new(3) };
+        let run = network.run_submission(combine_behaviours(
+            11,
+            |_| Vec::new(),
+            |c| c.answer_correctly(),
+        ));
+        let mut renewals = run.requests.iter().filter(|(_, _, request)| {
+            matches!(request, DirectRequest::Intent(signed) if signed.intent == Intent::Renew)
+        });
+        let (last_time, ..) = renewals.next_back().unwrap();
+        assert!(
+            *last_time <= REQUEST_TIMEOUT + Duration::from_secs(1),
+            "a start {remaining_ms} ms before the deadline renews for {last_time:?}"
+        );
+    }
+}
