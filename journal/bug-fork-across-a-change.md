@@ -28,6 +28,7 @@ Accepting introductions in spite of a quorum was rejected: the introduced change
 **Cost.** A new protocol on the peer port, `zkpot-comparison/1`. Release 0.3 logs it as a refused connection. A peer that is down costs one more connection attempt every 5 s.
 Anyone who knows the genesis hash can have headers compared, on a quarter of one thread, and learns whether a header that it already holds is the stored one.
 After a real fork has been resolved, anyone who holds a header of the abandoned history can raise the alert again. Before, only a validator could.
+`a_stranger_cannot_raise_the_alert_of_a_resolved_fork` is the expected failure.
 
 **Test.** `a_fork_is_detected_on_both_sides_if_it_drops_the_new_key_of_the_survivor`.
 

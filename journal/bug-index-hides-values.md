@@ -11,6 +11,7 @@ If it finds one, the index is rebuilt. Otherwise those rounds cause no further s
 
 **Regression.** The first version rebuilt the index without that search, once after each start. An independent, model-run test showed that this made an intact record in a damaged frame unreadable, which only the old index could locate.
 A second test showed the same loss with one hidden value and one damaged frame. The index is now kept if the log has any damaged frame, and peers supply the hidden value. A lone validator with both faults may have to delete its index.
+`reads_a_hidden_record_although_another_frame_is_damaged` is the expected failure.
 
 | Option | Why not |
 | --- | --- |

@@ -11,3 +11,4 @@
 **Test.** `one_refusal_in_an_exact_quorum_shows_the_limit_to_a_bank_that_has_exceeded_it`.
 
 **Cost.** None. A bank that has used several state directories cannot tell the answer from a lie, and still reports `no_quorum`.
+`one_refusal_in_an_exact_quorum_shows_the_limit_in_another_state_directory` is the expected failure.

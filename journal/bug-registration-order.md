@@ -11,6 +11,7 @@
 **Tests.** `a_registration_follows_a_stored_one_from_a_clock_that_was_ahead`.
 
 **Cost.** None. Registrations from different state directories are still ordered by their clocks.
+`a_registration_follows_one_of_another_state_directory_whose_clock_was_ahead` is the expected failure.
 
 **A regression.** The first fix counted every stored registration. An independent, model-run test found that one that was refused, with a
 clock a day ahead, then let this directory's registrations beat later ones from another for a day. Now only those count that may be recorded,

@@ -290,3 +290,110 @@ async fn an_outage_does_not_end_the_wait_for_a_holdout() {
         () = interrupt_service => {}
     }
 }
+
+/// Returns the bank of `fixture` on a new state directory.
+fn open_other_directory(fixture: &Fixture) -> (TempDir, Bank) {
+    let directory = tempfile::tempdir().unwrap();
+    fixture.cluster.open_session(&directory);
+    let bank = Bank::open(&directory.path().join("bank.toml")).unwrap();
+    (directory, bank)
+}
+
+fn sign_registration(fixture: &Fixture, round: Round, body: Registration) -> Transaction {
+    let (key, chain_id) =
+        (&fixture.cluster.get_consortium().bank_keys[0], fixture.cluster.genesis.chain_id);
+    Transaction::sign(key, chain_id, round, Body::Registration(body), Default::default())
+}
+
+/// Expected to fail in its second case: see `journal/bug-registration-order.md`.
+#[tokio::test]
+#[should_panic(expected = "the earlier registration outranks that of the other directory")]
+async fn a_registration_follows_one_of_another_state_directory_whose_clock_was_ahead() {
+    let fixture = Fixture::new(1).await;
+    let (bank, (_directory, other_bank)) = (fixture.open_bank(), open_other_directory(&fixture));
+    let sequence_number = get_time_ms() + 3_600_000;
+    let earlier = Registration { sequence_number, commitment: [7; 32].into() };
+    let earlier = sign_registration(&fixture, 1, earlier);
+    let report = SendOptions::default().send_transaction(bank.get_session(), &earlier).await;
+    assert_eq!(report.unwrap().outcome, OutcomeName::Saved);
+    for (bank, name) in [(bank, "same"), (other_bank, "other")] {
+        let report = bank.register_model(&fixture.models[0], &SendOptions::default()).await;
+        let actual = report.unwrap().header.body.get_registration().unwrap().sequence_number;
+        assert!(
+            actual > sequence_number,
+            "the earlier registration outranks that of the {name} directory"
+        );
+    }
+}
+
+/// Expected to fail in its second case: see `journal/bug-limit-reported-as-no-quorum.md`.
+#[tokio::test]
+#[should_panic(expected = "the other directory gets Some(NoQuorum)")]
+async fn one_refusal_in_an_exact_quorum_shows_the_limit_in_another_state_directory() {
+    let fixture = Fixture::new(1).await;
+    let (bank, (_directory, other_bank)) = (fixture.open_bank(), open_other_directory(&fixture));
+    let consortium = fixture.cluster.get_consortium();
+    let mut behaviours = [Behaviour::Honest; 7];
+    behaviours[..2].fill(Behaviour::Refusing(ErrorCode::NoQuorum));
+    behaviours[2] = Behaviour::Refusing(ErrorCode::SubmissionLimit);
+    fixture.cluster.set_behaviours(&behaviours);
+    let sign_submission = |score| consortium.sign_submission(0, 1, score, Default::default());
+    for score in 0..8 {
+        bank.get_session().get_send_log().store_transaction(&sign_submission(score)).unwrap();
+    }
+    let options = SendOptions { retry_timeout: Some(Duration::from_secs(1)) };
+    for (bank, name) in [(bank, "same"), (other_bank, "other")] {
+        let report = options.send_transaction(bank.get_session(), &sign_submission(8)).await;
+        let actual = report.unwrap().get_error_code();
+        assert_eq!(
+            actual,
+            Some(ErrorCode::SubmissionLimit),
+            "the {name} directory gets {actual:?}"
+        );
+    }
+}
+
+/// Expected to fail in its second case: see `journal/bug-lost-registration.md`.
+#[tokio::test]
+#[should_panic(expected = "with the lost receipt, the first step is AwaitingHoldout")]
+async fn register_and_submit_registers_again_if_the_record_lacks_its_saved_registration() {
+    let fixture = Fixture::with_settings(10, |settings| {
+        let curator = settings.validators[0].operator_key;
+        settings.schedule.extend([(5, 3, 7), (999, 997, 8)].map(
+            |(first_round, cutoff_round, digest_byte)| ScheduledBenchmark {
+                first_round,
+                digest: [digest_byte; 32].into(),
+                evaluation: Evaluation::Holdout { cutoff_round, curator },
+            },
+        ));
+    })
+    .await;
+    // The validators give receipts, and their records stay empty.
+    (0..9).for_each(|_| fixture.cluster.lock_ledger().append_round(&[]));
+    let (model, options) = (&fixture.models[0], SendOptions::default());
+    let bank = fixture.open_bank();
+    let report = bank.register_model(model, &options).await.unwrap();
+    let receipt_path = bank.get_session().get_send_log().get_receipt_path(&report.header);
+    let commitment = report.header.body.get_registration().unwrap().commitment;
+    for (has_receipt, name) in [(false, "no"), (true, "the lost")] {
+        let (_directory, bank) = open_other_directory(&fixture);
+        if has_receipt {
+            let registration = Registration { sequence_number: 1, commitment };
+            let lost = sign_registration(&fixture, 6, registration);
+            let send_log = bank.get_session().get_send_log();
+            send_log.store_transaction(&lost).unwrap();
+            // A stored receipt is not verified again, so that of another round can represent it.
+            std::fs::copy(&receipt_path, send_log.get_receipt_path(lost.get_header())).unwrap();
+        }
+        let (sender, mut events) = tokio::sync::mpsc::unbounded_channel();
+        let bank = bank.with_progress(move |event| sender.send(event).unwrap());
+        let event = tokio::select! {
+            result = bank.register_and_submit(model, &options) => panic!("it ended: {result:?}"),
+            event = events.recv() => event.unwrap(),
+        };
+        assert!(
+            matches!(event, ProgressEvent::Registered { .. }),
+            "with {name} receipt, the first step is {event:?}"
+        );
+    }
+}

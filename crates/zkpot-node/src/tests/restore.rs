@@ -3,8 +3,12 @@
 use std::fs;
 use std::ops::Range;
 use std::process::Command;
+use std::sync::Arc;
 use std::time::Duration;
 
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::TcpStream;
+use tokio_rustls::TlsConnector;
 use zkpot_ledger::{Edit, FinalRecord, RecordHeader, Round, Validator};
 
 use super::cluster::{TestCluster, assert_recorded};
@@ -275,5 +279,38 @@ fn a_fork_is_detected_on_both_sides_if_it_drops_the_new_addresses_of_all_validat
     cluster.start_node(3);
     for index in [3, 0] {
         wait_until(|| !fetch_conflicting_headers(&cluster, index).is_empty());
+    }
+}
+
+/// Has validator 0 compare the header of `record`, as a client without a key, and waits for its verdict.
+fn request_comparison(cluster: &TestCluster, record: &FinalRecord) {
+    let mut config = zkpot_tls::create_client_config(None, cluster.validators[0].public_key.0);
+    config.alpn_protocols = vec![b"zkpot-comparison/1".to_vec()];
+    let frame = borsh::to_vec(&record.to_final_header()).unwrap();
+    let request = borsh::to_vec(&(cluster.consortium.build_genesis().get_hash(), frame)).unwrap();
+    let exchange = async {
+        let socket = TcpStream::connect(&cluster.validators[0].peer_address).await?;
+        let server_name = zkpot_tls::derive_server_name("127.0.0.1");
+        let mut stream = TlsConnector::from(Arc::new(config)).connect(server_name, socket).await?;
+        stream.write_all(&request).await?;
+        stream.flush().await?;
+        stream.read_u32_le().await
+    };
+    cluster.runtime.block_on(exchange).unwrap();
+}
+
+/// Expected to fail in its second case: see `journal/bug-fork-across-a-change.md`.
+#[test]
+#[should_panic(expected = "the abandoned header raises the alert")]
+fn a_stranger_cannot_raise_the_alert_of_a_resolved_fork() {
+    let (mut cluster, abandoned) = create_snapshots();
+    run_script(&cluster, 0..4, r#"rm -r "$1"; mv "$2" "$1""#);
+    confirm_round(&mut cluster, 0..4, 1);
+    cluster.start_nodes(0..4);
+    let current = cluster.finalize_round(2);
+    for (record, name) in [(current, "current"), (abandoned, "abandoned")] {
+        request_comparison(&cluster, &record);
+        let headers = fetch_conflicting_headers(&cluster, 0);
+        assert!(headers.is_empty(), "the {name} header raises the alert");
     }
 }

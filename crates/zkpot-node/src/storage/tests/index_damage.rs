@@ -77,3 +77,50 @@ fn keeps_the_index_if_the_log_lacks_the_missing_values_too() {
         store.update_index().unwrap();
     }
 }
+
+/// Expected to fail in its second case: see `journal/bug-index-hides-values.md`.
+#[test]
+#[should_panic(expected = "the record stays hidden with is_frame_damaged = true")]
+fn reads_a_hidden_record_although_another_frame_is_damaged() {
+    let name =
+        "storage::tests::index_damage::reads_a_hidden_record_although_another_frame_is_damaged";
+    run_in_child_process(name, check_hidden_record);
+}
+
+fn check_hidden_record() {
+    let scenario = Scenario::new(24);
+    let disk = SimulatedDisk::default();
+    let writer = scenario.open_writer(&disk).unwrap();
+    let writer = scenario.commit_batches(writer, 0..scenario.batches.len());
+    writer.get_store().update_index().unwrap();
+    let index = disk.get_content(INDEX);
+    let page_offsets = (PAGE_LENGTH..index.len()).step_by(PAGE_LENGTH);
+    let page_offsets = page_offsets.filter(|offset| index[*offset] != 0);
+    let hide_record = |offset: usize| {
+        let disk = disk.copy_after_crash();
+        disk.edit_file(INDEX, |bytes| bytes[offset] ^= 1);
+        let writer = scenario.open_writer(&disk.copy_after_crash()).unwrap();
+        let is_hidden = |round: &_| {
+            matches!(writer.get_store().read_record(*round), Err(StorageError::MissingValue { .. }))
+        };
+        // The frame that is damaged below precedes these rounds.
+        Some((disk, (3..24).find(is_hidden)?))
+    };
+    let mut offsets = page_offsets.flat_map(|offset| offset..offset + 96);
+    let (disk, round) = offsets.find_map(hide_record).unwrap();
+    for is_frame_damaged in [false, true] {
+        let disk = disk.copy_after_crash();
+        disk.edit_file(LOG, |bytes| bytes[1_000] ^= u8::from(is_frame_damaged));
+        let writer = scenario.open_writer(&disk).unwrap();
+        let store = writer.get_store();
+        let _ = store.read_record(round);
+        store.verify_suspected_index(|| true).unwrap();
+        if store.is_index_damaged() {
+            store.rebuild_index(|| true).unwrap();
+        }
+        assert!(
+            matches!(store.read_record(round), Ok(Some(_))),
+            "the record stays hidden with is_frame_damaged = {is_frame_damaged}"
+        );
+    }
+}
