@@ -32,6 +32,7 @@ A list of digests in the genesis was rejected. It changes the rules, and misses 
 No record of those rounds survives, so no fix is possible. `a_holdout_that_was_released_after_the_last_export_is_not_used_if_both_directories_are_restored` is its expected failure.
 Two consecutive exports lack an unreleased holdout that is uploaded after the first is written, and that no record of the second lists. An export also lacks a holdout without a proof that no reachable validator stores.
 Only the direct predecessor's exports are required, and a file that was deleted from an export is not missed.
+The expected failures are `a_release_is_refused_if_its_rows_were_released_two_restores_earlier` and `a_release_is_refused_if_the_file_with_its_rows_was_deleted_from_the_export`.
 
 ## Skipped rounds skipped the previous chain
 

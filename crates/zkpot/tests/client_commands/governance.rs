@@ -537,3 +537,22 @@ fn a_new_validator_counts_for_an_operator_who_joined_later_and_has_only_a_checkp
     let report = cluster.run_command("change inspect second --config new.toml");
     assert_eq!(report.unwrap()["refusal"], serde_json::Value::Null);
 }
+
+/// Expected to fail: see `journal/bug-mistyped-peer-ports.md`.
+#[test]
+#[should_panic(expected = "the mistyped API port stops submissions")]
+fn a_change_with_a_mistyped_api_port_is_refused_or_submissions_continue() {
+    let cluster = Cluster::start_with(Workspace::with_generated_data(), 1, |_| {});
+    let lease = PortLease::acquire_any().unwrap();
+    let validator = cluster.devnet.get_validators()[0].clone();
+    let (host, _) = validator.api_url.rsplit_once(':').unwrap();
+    let api_url = format!("{host}:{}", lease.get_port());
+    let edits = format_replacements(&[Validator { api_url, ..validator }]);
+    approve_change(&cluster, "port", &edits, 1);
+    if let Ok(applied) = cluster.run_command(format!("change submit port {OPERATOR} --wait")) {
+        cluster.wait_until_open(applied["activation_round"].as_u64().unwrap());
+    }
+    let submit = format!("submit {} --model model-0 --retry-seconds 2", select_bank(0));
+    let result = cluster.run_command(submit);
+    assert!(result.is_ok(), "the mistyped API port stops submissions: {result:?}");
+}

@@ -114,6 +114,59 @@ fn a_backup_releases_no_holdout_of_the_previous_chain_on_a_restored_one() {
     wait_for_event(&spawn_curator(&cluster, ""), "announced", "rows-0002.csv");
 }
 
+/// Returns a cluster whose `export` has a released holdout, and whose `change.toml` schedules the
+/// same rows as the holdout `known`.
+fn export_released_holdout() -> Cluster {
+    let cluster = start_cluster(1, 2000, 1);
+    let create = "benchmark create incoming/rows-0000.csv --schema-from public --holdout";
+    cluster.run_command(format!("{create} --output known")).unwrap();
+    let released = release_first_file(&cluster);
+    cluster.read_record(&released["cutoff_round"]);
+    cluster.run_command(format!("ledger export {AUDITOR} --output export")).unwrap();
+    let curator = cluster.devnet.get_genesis().curators[0].public_key;
+    let digest = BenchmarkDigest(cluster.read_benchmark("known").get_digest());
+    let entry = format!(
+        "[[benchmarks]]\nfirst_round = 1001\nevaluation = 'holdout'\ncutoff_round = 1\n\
+         curator = '{curator}'\ndigest = '{digest}'\n"
+    );
+    cluster.write_text("change.toml", entry);
+    cluster
+}
+
+/// Releases the holdout `known` from a new state directory, after a comparison with `export`.
+fn release_known_holdout(cluster: &Cluster) -> Result<Value, Value> {
+    let _ = fs::remove_dir_all(cluster.get_path("curator/state"));
+    cluster
+        .run_command(format!("benchmark release known --previous-export export {CURATOR} --wait"))
+}
+
+/// Expected to fail: see `journal/bug-restored-chain-reuses-holdouts.md`.
+#[test]
+#[should_panic(expected = "the rows were released again")]
+fn a_release_is_refused_if_the_file_with_its_rows_was_deleted_from_the_export() {
+    let mut cluster = export_released_holdout();
+    restore_chain(&mut cluster, "--change change.toml");
+    let failure = release_known_holdout(&cluster).unwrap_err().to_string();
+    assert!(failure.contains("banks know this holdout"), "{failure}");
+    let export = Export::open(&cluster.get_path("export")).unwrap();
+    export.list_benchmark_paths().unwrap().iter().for_each(|path| fs::remove_file(path).unwrap());
+    assert!(release_known_holdout(&cluster).is_err(), "the rows were released again");
+}
+
+/// Expected to fail: see `journal/bug-restored-chain-reuses-holdouts.md`.
+#[test]
+#[should_panic(expected = "the rows were released again")]
+fn a_release_is_refused_if_its_rows_were_released_two_restores_earlier() {
+    let mut cluster = export_released_holdout();
+    restore_chain(&mut cluster, "");
+    fs::rename(cluster.get_path("export"), cluster.get_path("first-export")).unwrap();
+    fs::remove_file(cluster.get_path("new.zkc")).unwrap();
+    cluster.read_record(1);
+    cluster.run_command(format!("ledger export {AUDITOR} --output export")).unwrap();
+    restore_chain(&mut cluster, "--change change.toml");
+    assert!(release_known_holdout(&cluster).is_err(), "the rows were released again");
+}
+
 #[test]
 fn a_release_on_a_restored_chain_is_compared_with_the_exports_of_the_previous_one() {
     let mut cluster = start_cluster(1, 2000, 1);
