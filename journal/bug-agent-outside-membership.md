@@ -23,3 +23,7 @@
 **Fix.** Each new configuration updates the id. A round also counts if its own configuration has the key.
 
 **Test.** `reports_a_missed_round_after_its_bank_is_removed_and_added_again`.
+
+**Open.** If the bank is added again with a new key, and that replaces the key of a running agent, the unchecked results of the earlier id are omitted: its transactions look like another bank's in a shared state directory.
+No fix was built. The filter is in the send log, which pruning and resending share, so it would have to know the earlier ids of the process.
+`reports_the_last_result_before_its_bank_gets_a_new_id_and_key` is the expected failure.

@@ -18,3 +18,10 @@ showed the late submission in two of three runs with a paused agent, and in none
 
 That test and `registers_again_after_another_process_has_replaced_its_registration` assumed that the validators' start and the registrations fit three rounds of 3 s, and that the agent finishes within two given rounds.
 They now check that the registrations preceded the cut-off, and otherwise set up a ledger with a later one. They wait for the agent's events instead of a last round, and assert the same about them.
+
+## Open: a holdout's last round
+
+**Found by** an independent, model-run test of this fix. If the next round has another benchmark, the open round's registration says nothing about the closed one, which is still reported as missed.
+
+No fix was built. Excusing every such round would hide a real miss of a bank that has lost its state directory, and the exact answer needs the ledger's state at the cut-off, which the agent does not read.
+`a_new_bank_does_not_miss_the_last_round_of_a_holdout` is the expected failure.

@@ -164,35 +164,65 @@ fn a_new_bank_neither_proves_nor_misses_a_round_whose_cutoff_has_passed() {
     assert!(events.iter().all(is_awaiting), "{events:?}");
 }
 
+/// Returns the missed rounds of an agent that runs no task from its first step until the deadline of
+/// its last round.
+fn list_missed_rounds(
+    cluster: &Cluster,
+    bank_index: usize,
+    get_last_round: impl Fn() -> u64,
+) -> Vec<u64> {
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap();
+    let bank = Bank::open(&cluster.get_path(&format!("bank-{bank_index}/bank.toml"))).unwrap();
+    let agent = Agent::new(bank, &cluster.get_path(&format!("model-{bank_index}"))).unwrap();
+    let (last_round, mut missed_rounds) = (get_last_round(), Vec::new());
+    let mut run = Box::pin(agent.run_rounds(last_round, |event| {
+        if let Event::MissedRound { round } = event {
+            missed_rounds.push(round);
+        }
+        Ok::<_, ()>(())
+    }));
+    let paused_run = std::future::poll_fn(|context| {
+        let result = run.as_mut().poll(context);
+        if runtime.metrics().num_alive_tasks() > 0 {
+            cluster.wait_until_open(last_round + 1);
+        }
+        result
+    });
+    runtime.block_on(paused_run).unwrap();
+    drop(run);
+    missed_rounds
+}
+
 #[test]
 fn a_new_bank_does_not_miss_a_holdout_round_that_closes_before_its_first_read() {
     let (cluster, _) =
         start_after_cutoff(1, None, |cluster| register_from_other_directory(cluster, 1));
-    let is_round_missed = |index: usize| {
-        let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap();
-        let bank = Bank::open(&cluster.get_path(&format!("bank-{index}/bank.toml"))).unwrap();
-        let agent = Agent::new(bank, &cluster.get_path(&format!("model-{index}"))).unwrap();
-        let (last_round, mut has_missed_round) = (cluster.get_open_round() + 1, false);
-        let mut run = Box::pin(agent.run_rounds(last_round, |event| {
-            has_missed_round |= matches!(event, Event::MissedRound { .. });
-            Ok::<_, ()>(())
-        }));
-        // No task runs between the spawn of the first step and the deadline of `last_round`.
-        let mut has_paused = false;
-        let paused_run = std::future::poll_fn(|context| {
-            let result = run.as_mut().poll(context);
-            if !has_paused && runtime.metrics().num_alive_tasks() > 0 {
-                has_paused = true;
-                cluster.wait_until_open(last_round + 1);
-            }
-            result
-        });
-        runtime.block_on(paused_run).unwrap();
-        drop(run);
-        has_missed_round
-    };
+    let is_round_missed =
+        |index| !list_missed_rounds(&cluster, index, || cluster.get_open_round() + 1).is_empty();
     // Only bank 1 could have taken part.
     assert_eq!([0, 1].map(is_round_missed), [false, true]);
+}
+
+/// A known issue: validators tell a bank's registration only for a round that is not final.
+#[test]
+#[should_panic(expected = "a round of the ended holdout is reported as missed")]
+fn a_new_bank_does_not_miss_the_last_round_of_a_holdout() {
+    // The longer holdout is for a start that outlasts the shorter one.
+    for last_round in [3, 20] {
+        let workspace = Workspace::with_generated_data();
+        let holdout = workspace.read_benchmark("holdout");
+        let cluster = Cluster::start_with(workspace, 1, |consortium| {
+            let mut public = consortium.settings.schedule[0];
+            public.first_round = last_round + 1;
+            consortium.schedule_holdout(&holdout, 3, 1);
+            consortium.settings.schedule.push(public);
+        });
+        let missed_rounds = list_missed_rounds(&cluster, 0, || last_round);
+        assert!(
+            missed_rounds.iter().all(|round| *round < 3),
+            "a round of the ended holdout is reported as missed: {missed_rounds:?}"
+        );
+    }
 }
 
 #[test]
