@@ -86,3 +86,15 @@ Asking about each of them would stop every model with a rare category. `test_unu
 
 **A second reading of the XGBoost test.** A model-run review found `test_missing_value_of_xgboost_does_not_cancel_a_stated_sentinel` weaker than the script that found the bug: its import never demands
 `--missing-value`, so it can drop the option. `test_missing_value_for_another_column_does_not_cancel_a_stated_sentinel` has the demand, the refusal and the remedy, and compares every prediction.
+
+**New categories read as the sentinel.** An independent, model-run test of imports found that `COLUMN=-999` gave new categories the prediction of -999 in the source model too, so the report counted 0
+changed rows where 510 of 935 flagged rows differed. The import now keeps the model from before that mapping, and refuses if over five rows with a known new category get another prediction from it
+(`test_new_categories_that_the_sentinel_changes_are_refused`, `test_new_categories_that_the_sentinel_of_xgboost_changes_are_refused`). It costs a copy of the model and two predictions of such rows' table.
+
+The same test found that XGBoost rows with both the sentinel and empty cells were refused with and without `--missing-value=nan`, because the sentinel was widened only on rows without empty cells. It now
+also is if it occurs over five times, and in each table that has empty cells (`test_missing_value_of_xgboost_keeps_a_sentinel_beside_empty_cells`).
+`test_literal_sentinel_beside_empty_cells_is_applied_or_refused` expected the refusal for files that omit the missing value, and now compares every prediction for them.
+
+Two limits stay, as expected failures. A fetched benchmark has one code for -999 and a new category, so no check can tell them apart (`test_stated_sentinel_is_checked_on_a_fetched_benchmark`).
+`--missing-category COLUMN` states that the model has no text for a missing cell, so it discards `nan` when given as the answer about -999 (`test_ordinary_negative_code_keeps_the_text_for_a_missing_cell`).
+The question names `COLUMN=TEXT` for that case; the option's meaning is unchanged.

@@ -464,10 +464,84 @@ def test_literal_sentinel_beside_empty_cells_is_applied_or_refused(name, code_ty
     benchmark = Benchmark.from_rows(rows.assign(code=codes), schema_from=first_benchmark)
     options = {"missing_categories": {"code": "-999"}, "weight_bits": 16}
     expected = r'cells with the stated category "-999"|"code": the model separates'
-    with pytest.raises((InputError, FidelityError), match=expected):
-        Model.from_estimator(classifier, benchmark, missing_value=np.nan, **options)
+    if name in ["xgboost", "encoded lightgbm"]:
+        # Their files omit the missing value, so the option states only that.
+        model = Model.from_estimator(classifier, benchmark, missing_value=np.nan, **options)
+        assert (model.predict(benchmark) == classifier.predict(split_labels(rows)[0])).all()
+    else:
+        with pytest.raises((InputError, FidelityError), match=expected):
+            Model.from_estimator(classifier, benchmark, missing_value=np.nan, **options)
     actual = Model.from_estimator(classifier, benchmark, **options).predict(benchmark)
     assert (actual == classifier.predict(split_labels(rows)[0])).all()
+
+
+@pytest.mark.parametrize("code", [-999, 9999])
+def test_missing_value_of_xgboost_keeps_a_sentinel_beside_empty_cells(code, tmp_path):
+    rows = generate_coded_rows([code, 1, 2, 3]).astype({"code": int})
+    classifier = clone(BOOSTERS["xgboost"]).fit(*split_labels(rows))
+    path = tmp_path / "model.json"
+    classifier.save_model(path)
+    is_sentinel = rows["code"] == code
+    benchmark = Benchmark.from_rows(rows[~is_sentinel], "fraud", categorical_columns=["code"])
+    own_rows = rows.assign(code=rows["code"].mask(is_sentinel & (rows.index % 2 == 0)))
+    own_rows.to_csv(tmp_path / "own.csv", index=False)
+    arguments = check_refusal(path, benchmark, "--missing-", "--validation", tmp_path / "own.csv")
+    run_command(*arguments, f"--missing-category=code={code}", "--missing-value=nan")
+    later = Benchmark.from_rows(own_rows, schema_from=benchmark)
+    actual = Model.load(path.with_suffix(".zkm")).predict(later)
+    assert (actual == classifier.predict(split_labels(rows)[0])).all()
+
+
+@pytest.mark.parametrize("name", ["catboost", "lightgbm", "logistic", "encoded lightgbm"])
+def test_new_categories_that_the_sentinel_changes_are_refused(name):
+    rows, classifier = fit_sentinel_classifier(name, str)
+    benchmark = Benchmark.from_rows(generate_coded_rows([1, 2, 3]), "fraud")
+    options = {"missing_categories": {"code": "-999"}, "weight_bits": 16}
+    own_rows = generate_coded_rows([-999, 1, 2, 3, 7])
+    with pytest.raises(InputError, match=r'new categories in column "code".*-999'):
+        own_benchmark = Benchmark.from_rows(own_rows, schema_from=benchmark)
+        Model.from_estimator(classifier, own_benchmark, **options)
+    # With the largest amount, every category is fraud.
+    own_rows = own_rows[(own_rows["code"] != 7) | (own_rows["amount"] == 9)]
+    own_benchmark = Benchmark.from_rows(own_rows, schema_from=benchmark)
+    model = Model.from_estimator(classifier, own_benchmark, **options)
+    assert (model.predict(Benchmark.from_rows(rows, schema_from=benchmark)) == rows["fraud"]).all()
+
+
+def test_new_categories_that_the_sentinel_of_xgboost_changes_are_refused(tmp_path):
+    rows = generate_coded_rows([-999, 1, 2, 3])
+    rows["fraud"] = ((rows["code"] != -999) & (rows["amount"] > 4)).astype(int)
+    path = tmp_path / "model.json"
+    clone(CLASSIFIERS["xgboost"]).fit(*split_labels(rows)).save_model(path)
+    first_benchmark = Benchmark.from_rows(generate_coded_rows([1, 2, 3]), "fraud")
+    benchmark = Benchmark.from_rows(generate_coded_rows([-999, 1, 7]), schema_from=first_benchmark)
+    options = ["--missing-category=code=-999", "--missing-value=nan"]
+    check_refusal(path, benchmark, 'new categories in column "code"', *options)
+
+
+@pytest.mark.xfail(raises=AssertionError, strict=True, reason="unnamed categories share one code")
+@pytest.mark.parametrize(("code", "missing_value"), [(7, None), (-999, np.nan)])
+def test_stated_sentinel_is_checked_on_a_fetched_benchmark(code, missing_value, tmp_path):
+    _, classifier = fit_sentinel_classifier("logistic", int)
+    first_benchmark = Benchmark.from_rows(generate_coded_rows([1, 2, 3]), "fraud")
+    rows = generate_coded_rows([code, 1, 2, 3])
+    benchmark = Benchmark.from_rows(rows, schema_from=first_benchmark)
+    benchmark = remove_original_values(benchmark, tmp_path)
+    options = {"missing_categories": {"code": "-999"}, "missing_value": missing_value}
+    with suppress(InputError):
+        actual = Model.from_estimator(classifier, benchmark, **options).predict(benchmark)
+        assert (actual == classifier.predict(split_labels(rows)[0])).all()
+
+
+@pytest.mark.xfail(raises=AssertionError, strict=True, reason="the option denies both statements")
+def test_ordinary_negative_code_keeps_the_text_for_a_missing_cell():
+    rows = generate_coded_rows(["nan", "1", "2", "-999"])
+    classifier = clone(CLASSIFIERS["logistic"]).fit(*split_labels(rows))
+    rows = rows[rows["code"] != "-999"]
+    benchmark = Benchmark.from_rows(rows, "fraud")
+    with suppress(InputError):
+        model = Model.from_estimator(classifier, benchmark, missing_categories={"code": None})
+        assert (model.predict(benchmark) == classifier.predict(split_labels(rows)[0])).all()
 
 
 @pytest.mark.parametrize("name", ["lightgbm", "catboost", "logistic", "encoded lightgbm"])

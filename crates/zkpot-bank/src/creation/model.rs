@@ -139,11 +139,12 @@ impl ModelInputs {
                 }
                 let validation_rows = self.validation.iter().map(|(rows, _)| rows);
                 let row_sets = validation_rows.chain([&self.benchmark_rows]);
-                for rows in row_sets.clone() {
-                    model.apply_literal_sentinels(&rows.benchmark, rows.original_values.as_ref());
-                }
-                for rows in row_sets {
-                    model.check_assumptions(&rows.benchmark, rows.original_values.as_ref())?;
+                let row_sets = Vec::from_iter(
+                    row_sets.map(|rows| (&rows.benchmark, rows.original_values.as_ref())),
+                );
+                model.apply_literal_sentinels(&row_sets);
+                for (benchmark, values) in row_sets {
+                    model.check_assumptions(benchmark, values)?;
                 }
                 let candidate = self.choose_precision(model.source)?;
                 self.check_import(&candidate)?;

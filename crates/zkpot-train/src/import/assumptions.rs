@@ -43,6 +43,13 @@ pub enum UnstatedFact {
     )]
     SentinelBesideEmptyCells { name: String, value: f64 },
     #[error(
+        "the rows have new categories in column {name:?}, which share their code with the stated \
+         category {value}, and reading them as {value} changes {changed_row_count} predictions; \
+         write {value} as empty cells in benchmarks and pass --missing-value=nan, or use a schema \
+         that names {value}"
+    )]
+    SentinelBesideNewCategories { name: String, value: f64, changed_row_count: usize },
+    #[error(
         "column {name:?} has {cell_count} cells with the stated category {text:?}. The schema does \
          not name it, and only empty cells are given it, so those cells would be read as a new \
          category; write them as empty cells. For a number such as -999, you can instead omit \
@@ -119,20 +126,24 @@ pub enum UnstatedFact {
 }
 
 impl ImportedModel {
-    /// Gives a stated sentinel to all unnamed categories of each column in which `benchmark` has that
-    /// number and no empty cell. A `missing_value` of NaN then states only what the file omits.
-    pub fn apply_literal_sentinels(
-        &mut self,
-        benchmark: &Benchmark,
-        values: Option<&OriginalValues>,
-    ) {
+    /// Gives a stated sentinel to all unnamed categories of each column in which one of `row_sets` has
+    /// that number and no empty cell, or in which they have empty cells only beside that number. A
+    /// `missing_value` of NaN then states only what the file omits.
+    pub fn apply_literal_sentinels(&mut self, row_sets: &[(&Benchmark, Option<&OriginalValues>)]) {
         let SourceModel::Forest(forest) = &mut self.source else { return };
         let entries = self.limited_sentinel_columns.extract_if(.., |&mut (index, value)| {
-            !has_empty_cells(benchmark, index)
-                && count_unnamed_cells(benchmark, values, index, &value.to_string()) > 0
+            let columns = Vec::from_iter(row_sets.iter().map(|&(benchmark, values)| {
+                let cell_count = count_unnamed_cells(benchmark, values, index, &value.to_string());
+                (has_empty_cells(benchmark, index), cell_count)
+            }));
+            columns.iter().any(|&(has_empty, count)| !has_empty && count > 0)
+                || columns.iter().any(|&(_, count)| count > TOLERATED_CHANGE_COUNT)
+                    && columns.iter().all(|&(has_empty, count)| !has_empty || count > 0)
         });
         for (index, value) in entries {
-            forest.apply_sentinel(index, &benchmark.get_schema().get_columns()[index], value, true);
+            self.source_without_sentinels.get_or_insert_with(|| Box::new(forest.clone().into()));
+            let column = &row_sets[0].0.get_schema().get_columns()[index];
+            forest.apply_sentinel(index, column, value, true);
             self.sentinel_columns.push((index, value));
             self.empty_cell_categories.retain(|entry| entry.0 != index);
         }
@@ -151,6 +162,15 @@ impl ImportedModel {
             {
                 let name = get_name(index);
                 return Err(UnstatedFact::SentinelBesideEmptyCells { name, value });
+            }
+            let changed_row_count = self.count_sentinel_changes(benchmark, values, index, value);
+            if changed_row_count > TOLERATED_CHANGE_COUNT {
+                let name = get_name(index);
+                return Err(UnstatedFact::SentinelBesideNewCategories {
+                    name,
+                    value,
+                    changed_row_count,
+                });
             }
         }
         for &(index, value) in &self.limited_sentinel_columns {
@@ -179,6 +199,37 @@ impl ImportedModel {
             check_predictions(&self.source, benchmark, values)?;
         }
         Ok(())
+    }
+
+    /// Returns how many rows are known to have another unnamed category than `sentinel` in the column
+    /// at `column_index`, and get another prediction because it is read as `sentinel`. The source model
+    /// reads it so too, so the comparison with the integer model does not count them.
+    fn count_sentinel_changes(
+        &self,
+        benchmark: &Benchmark,
+        values: Option<&OriginalValues>,
+        column_index: usize,
+        sentinel: f64,
+    ) -> usize {
+        let Some(original_source) = self.source_without_sentinels.as_deref() else { return 0 };
+        let rows = OriginalRows::new(benchmark, values, None);
+        let names = benchmark.get_schema().get_columns()[column_index].get_categories();
+        let texts = rows.get_categories(column_index).unwrap_or_default();
+        let unnamed_indexes = names.unwrap_or_default().len() as f64..texts.len() as f64;
+        let sentinel_index =
+            CategoryMatcher::new(texts).find_index(&sentinel.to_string()).map(|index| index as f64);
+        let row_indexes = Vec::from_iter((0..benchmark.get_row_count()).filter(|&row_index| {
+            let index = rows.select_rows(&[row_index])[(0, column_index)];
+            unnamed_indexes.contains(&index) && Some(index) != sentinel_index
+        }));
+        if row_indexes.is_empty() {
+            return 0;
+        }
+        let [expected, actual] = [original_source, &self.source].map(|source| match source {
+            SourceModel::Forest(forest) => forest.predict_labels(benchmark, values),
+            SourceModel::Network(network) => network.predict_labels(benchmark, values),
+        });
+        row_indexes.into_iter().filter(|&index| expected[index] != actual[index]).count()
     }
 
     /// Returns whether the model's positive class has the label `false` in `rows`.
@@ -212,7 +263,7 @@ impl ImportedModel {
         values: Option<&OriginalValues>,
     ) -> Result<(), UnstatedFact> {
         let columns = sample_columns(benchmark, values);
-        let file_forest = self.file_forest.as_ref().unwrap_or(forest);
+        let file_forest = self.file_forest.as_deref().unwrap_or(forest);
         for &index in &self.unstated_column_indexes {
             let name = &benchmark.get_schema().get_columns()[index].name;
             check_plain_numbers(file_forest, index, &columns[index], name.clone())?;

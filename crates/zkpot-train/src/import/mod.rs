@@ -101,7 +101,9 @@ pub struct ImportedModel {
     pub is_boundary_assumed: bool,
     /// The forest without the replacements that the options for missing values add, if any is stated.
     /// It shows which splits take a column's own numbers.
-    pub(crate) file_forest: Option<SourceForest>,
+    pub(crate) file_forest: Option<Box<SourceForest>>,
+    /// The model before its unnamed categories were read as those of `sentinel_columns`.
+    pub(crate) source_without_sentinels: Option<Box<SourceModel>>,
     pub(crate) hashed_columns: Vec<unmatched_hash::HashedColumn>,
     pub(crate) missing_value_record: MissingValueRecord,
     /// The columns whose categories the file may have lost.
@@ -127,6 +129,7 @@ impl ImportedModel {
             is_column_order_assumed: false,
             is_boundary_assumed: false,
             file_forest: None,
+            source_without_sentinels: None,
             hashed_columns: Vec::new(),
             sentinel_columns: Vec::new(),
             limited_sentinel_columns: Vec::new(),
@@ -212,7 +215,7 @@ fn import_content(
     if let SourceModel::Forest(forest) = &model.source
         && (options.missing_value.is_some() || !options.missing_categories.is_empty())
     {
-        model.file_forest = Some(forest.clone());
+        model.file_forest = Some(Box::new(forest.clone()));
     }
     if let Some(value) = options.missing_value {
         model.source = match model.source {

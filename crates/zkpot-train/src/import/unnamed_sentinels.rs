@@ -95,6 +95,9 @@ impl ImportedModel {
             if let Some(value) = applied_value {
                 // With `missing_value` NaN, no number stands for a missing value in the rows.
                 let includes_unnamed = !options.missing_value.is_some_and(f64::is_nan);
+                if includes_unnamed {
+                    self.source_without_sentinels.get_or_insert_with(|| self.source.clone().into());
+                }
                 match &mut self.source {
                     SourceModel::Forest(forest) => {
                         forest.apply_sentinel(index, column, value, includes_unnamed)
