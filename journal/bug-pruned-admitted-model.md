@@ -11,7 +11,8 @@ again, and then missed the holdout. Separately, `zkpot submit` never pruned.
 commitment. Writes and deletions take `models.lock`, and a copy that was written since its selection stays. Replaying the state would prove
 the same without a new route, but costs up to a period of records for each bank. `submit`, and Python's `register` and `resend`, prune too.
 
-**Tests.** `pruning_keeps_a_model_that_another_state_directory_has_registered`.
+**Tests.** `pruning_keeps_a_model_that_another_state_directory_has_registered`, and for the race
+`keeps_a_copy_that_is_stored_again_between_its_listing_and_its_removal`.
 
 **Cost.** The new route `/v1/records/{round}/commitments/{bank_id}`, which is read only if there is a candidate. No model is pruned until f
 + 1 validators have it.

@@ -237,3 +237,34 @@ fn ignore_absence<T>(result: io::Result<T>) -> io::Result<Option<T>> {
         result => result.map(Some),
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use zkpot_train::SyntheticPopulation;
+
+    use super::*;
+    use crate::commitment_cache::mock::MockCluster;
+
+    #[tokio::test]
+    async fn keeps_a_copy_that_is_stored_again_between_its_listing_and_its_removal() {
+        let population = SyntheticPopulation::new(1, 4).unwrap();
+        let (cluster, directory) = (MockCluster::start(1).await, tempfile::tempdir().unwrap());
+        cluster.open_session(&directory);
+        let bank = Bank::open(&directory.path().join("bank.toml")).unwrap();
+        let [stored_again, obsolete] = [0, 1].map(|index| {
+            let file = population.train_bank_model(index, &[], 0).unwrap();
+            let commitment = bank.compute_commitment(1, file.get_private_model()).unwrap();
+            bank.store_model(commitment, &file).unwrap();
+            let model_directory = bank.session.get_state_path(MODEL_DIRECTORY);
+            let copy = fs::File::open(model_directory.join(format_model_name(commitment)));
+            copy.unwrap().set_modified(UNIX_EPOCH).unwrap();
+            (commitment, file)
+        });
+        let copies = bank.list_models_before(1).unwrap();
+        assert_eq!(copies.len(), 2);
+        bank.store_model(stored_again.0, &stored_again.1).unwrap();
+        bank.remove_models(copies, |_| false).unwrap();
+        assert!(bank.has_stored_model(stored_again.0));
+        assert!(!bank.has_stored_model(obsolete.0));
+    }
+}

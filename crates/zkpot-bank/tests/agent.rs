@@ -99,18 +99,25 @@ async fn keeps_a_copy_of_the_model_that_a_new_one_replaces() {
     let [old, new] = [0, 1].map(|index| population.train_bank_model(index, &[], 0).unwrap());
     let digest = old.get_private_model().schema_digest.into();
     let cluster = MockCluster::start_with(1, |c| c.settings.schema_digest = digest).await;
-    let directory = tempfile::tempdir().unwrap();
-    let (session, model_path) = (cluster.open_session(&directory), directory.path().join("model"));
-    let model_directory = session.get_state_path("models");
-    session.store_file(&model_directory.join(format!("schema-{digest}.zkm")), &old).unwrap();
-    new.write_file(&model_path, IfExists::Fail).unwrap();
+    // Earlier releases wrote the name without a bank id.
+    for suffix in ["-bank-0", ""] {
+        let directory = tempfile::tempdir().unwrap();
+        let (session, model_path) =
+            (cluster.open_session(&directory), directory.path().join("model"));
+        let model_directory = session.get_state_path("models");
+        session
+            .store_file(&model_directory.join(format!("schema-{digest}{suffix}.zkm")), &old)
+            .unwrap();
+        new.write_file(&model_path, IfExists::Fail).unwrap();
 
-    let agent = Agent::new(Bank::open(&directory.path().join("bank.toml")).unwrap(), &model_path);
-    // The first event is the failed download, which follows the selection of the model.
-    agent.unwrap().run_rounds(Round::MAX, |_| Err(())).await.unwrap_err();
-    let paths = zkpot_files::list_directory(&model_directory).unwrap();
-    for expected in [old.encode_file(), new.encode_file()] {
-        assert!(paths.iter().any(|path| std::fs::read(path).unwrap() == expected), "{paths:?}");
+        let agent =
+            Agent::new(Bank::open(&directory.path().join("bank.toml")).unwrap(), &model_path);
+        // The first event is the failed download, which follows the selection of the model.
+        agent.unwrap().run_rounds(Round::MAX, |_| Err(())).await.unwrap_err();
+        let paths = zkpot_files::list_directory(&model_directory).unwrap();
+        for expected in [old.encode_file(), new.encode_file()] {
+            assert!(paths.iter().any(|path| std::fs::read(path).unwrap() == expected), "{paths:?}");
+        }
     }
 }
 

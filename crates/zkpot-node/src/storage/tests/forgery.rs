@@ -108,7 +108,8 @@ fn replays_no_item_of_any_kind_from_a_damaged_proof() {
     for (has_tags, key) in [true, false].into_iter().flat_map(|has| keys.map(|key| (has, key))) {
         for forged_tag in &forged_tags {
             let mut payloads = list_payloads(&scenario, has_tags);
-            let forged = [&forged_tag[..], &encode_value(&(key, vec![0xff_u8]))].concat();
+            // The value decodes as a `SkippedRound`, so only the frame's position rules that one out.
+            let forged = [&forged_tag[..], &encode_value(&(key, vec![1_u8; 8]))].concat();
             let offset = edit_proof(&mut payloads, |offset| encode_frame(offset, &forged));
             assert_eq!(recover_after_flip(&scenario, &payloads, 8 * offset), expected, "{key:?}");
         }
@@ -124,7 +125,7 @@ fn replays_no_frame_to_which_a_damaged_length_points() {
         let [start, end] = [0, 1].map(|index| find_frame_offset(&payloads, PROOF_BATCH + index));
         // Without this bit of its length, the frame ends at the forged one.
         assert_ne!(payloads[PROOF_BATCH].len() & 1_024, 0);
-        let forged = encode_frame(end - 1_024, &encode_value(&(Key::Header(1), vec![0xff_u8])));
+        let forged = encode_frame(end - 1_024, &encode_value(&(Key::SkippedRound, vec![1_u8; 8])));
         let proof_offset = edit_proof(&mut payloads, |offset| {
             [vec![PROOF_BYTE; end - 1_024 - offset], forged].concat()
         });

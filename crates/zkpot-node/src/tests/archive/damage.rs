@@ -4,6 +4,7 @@ use std::fs;
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use zkpot_ledger::{Edit, Evaluation, ScheduledBenchmark};
@@ -72,9 +73,14 @@ fn damage_starts_a_scrub_of_all_shards() {
     fixture.start_nodes(0..4);
     fixture.create_history();
     fixture.expire_history(0..4);
+    // The first periodic scrub repairs the shards too. A restart postpones it by its whole delay.
+    fixture.stop_node(0);
+    let periodic_scrub_time = Instant::now() + Duration::from_secs(60);
+    fixture.start_nodes([0]);
     let shards = [0, 1].map(|period| fixture.damage_shard(0, &format!("{period:06}.shard-0-of-4")));
-    assert!(fixture.fetch_body(0, "/v1/records/1/transactions").is_some());
+    wait_until(|| fixture.fetch_body(0, "/v1/records/1/transactions").is_some());
     wait_until(|| are_intact(&shards));
+    assert!(Instant::now() < periodic_scrub_time, "only the periodic scrub found the damage");
 }
 
 #[test]
