@@ -19,6 +19,7 @@ use crate::context::Context;
 use crate::event::{Effect, Priority};
 use crate::message::{MAX_TRANSACTIONS_PER_REQUEST, Message};
 use crate::reads::{Query, Read};
+use crate::round::RoundScope;
 use crate::storage::MissingIds;
 use crate::timer::Timer;
 use crate::verification::Job;
@@ -104,9 +105,18 @@ impl Backfill {
         self.rounds.get(&round).is_some_and(|missing| missing.ids.contains_key(id))
     }
 
-    /// Returns whether `peer` has answered that it lacks the transaction `id` of the open `round`.
-    pub fn has_denied(&self, peer: &PublicKey, round: Round, id: &TransactionId) -> bool {
-        self.rounds.get(&round).is_some_and(|missing| missing.denials.has_denied(peer, id))
+    /// Returns whether a quorum of an open round lacks the transaction `id`, as this validator does, and
+    /// every member that it has heard. A slow or restarting survivor may be the only holder (rule S6).
+    pub fn is_lost(&self, id: &TransactionId, scope: &RoundScope, context: &Context) -> bool {
+        let missing = self.rounds.get(&scope.get_round());
+        let is_lacking = |key: &PublicKey| {
+            *key == context.own_key
+                || missing.is_some_and(|entry| entry.denials.has_denied(key, id))
+        };
+        let is_possible_holder = |key: &PublicKey| {
+            !is_lacking(key) && context.peers.get(key).is_some_and(|peer| peer.has_heartbeat())
+        };
+        scope.is_quorum(is_lacking) && !scope.validators.iter().any(is_possible_holder)
     }
 
     /// Returns whether this validator has itself verified every transaction of the final `round`.

@@ -1,7 +1,7 @@
 //! Tracks the admitted transactions that a validator lacks when its recovery ends. Until it has stored
 //! them, the loss of further disks can lose receipts. This affects only the status.
 
-use zkpot_ledger::{PublicKey, Round, TransactionId};
+use zkpot_ledger::{Round, TransactionId};
 
 use crate::backfill::Backfill;
 use crate::context::Context;
@@ -33,8 +33,8 @@ impl Readiness {
         self.pending_event_count -= 1;
     }
 
-    /// Stops awaiting each transaction that is stored, not recorded, or lost. One that a quorum lacks
-    /// is lost (rule S6). Before the last final round, the backfilled round shows what is missing.
+    /// Stops awaiting each transaction that is stored, not recorded, or lost (rule S6).
+    /// Before the last final round, the backfilled round shows what is missing.
     pub fn update_progress(
         &mut self,
         rounds: &OpenRounds,
@@ -46,12 +46,7 @@ impl Readiness {
         }
         let final_round = rounds.get_next().scope.get_round() - 1;
         let is_awaited = |number: Round, id: &TransactionId| match rounds.get(number) {
-            Some(round) => {
-                let is_lacking = |key: &PublicKey| {
-                    *key == context.own_key || backfill.has_denied(key, number, id)
-                };
-                !round.is_stored(id) && !round.scope.is_quorum(is_lacking)
-            }
+            Some(round) => !round.is_stored(id) && !backfill.is_lost(id, &round.scope, context),
             None => number == final_round && backfill.is_missing(number, id),
         };
         while self.awaited_ids.pop_if(|(number, id)| !is_awaited(*number, id)).is_some() {}

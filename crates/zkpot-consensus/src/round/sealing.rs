@@ -328,16 +328,7 @@ impl Sealer {
                 || self.acked_ids.contains(id)
                 || self.list_complete_manifests(store).any(|(_, ids)| ids.contains(id));
             if !is_available {
-                let is_lacking = |key: &PublicKey| {
-                    *key == context.own_key || backfill.has_denied(key, round, id)
-                };
-                // A survivor on a slow link, or one that is restarting, may be the only one that holds it.
-                let is_possible_holder = |key: &PublicKey| {
-                    !is_lacking(key)
-                        && context.peers.get(key).is_some_and(|peer| peer.has_heartbeat())
-                };
-                let is_lost =
-                    scope.is_quorum(is_lacking) && !scope.validators.iter().any(is_possible_holder);
+                let is_lost = backfill.is_lost(id, scope, context);
                 if !is_lost && !context.clock.is_past(draft.wait_end) {
                     if !std::mem::replace(&mut draft.is_fetching, true) {
                         store.request_missing_data(backfill, scope, context);

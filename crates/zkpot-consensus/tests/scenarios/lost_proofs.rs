@@ -233,3 +233,39 @@ fn a_survivor_omits_a_lost_transaction_if_the_voters_return_after_the_settlement
 fn a_survivor_waits_for_the_denial_of_a_voter_that_returns_after_the_quorum() {
     assert_omitted_after_late_return(seconds(10));
 }
+
+/// Validators 1 to 3 return on empty disks, the last one `last_delay` after the others, if that is given.
+fn assert_not_ready_beside_slow_survivor(last_delay: Option<Duration>) {
+    let mut cluster = Cluster::start(4);
+    cluster.save(&cluster.sign_submission(0, 1));
+    cluster.run_for(seconds(1));
+    cluster.drop_messages(|from, _, message| {
+        from == 0 && matches!(message, Message::Transactions(..))
+    });
+    for index in 1..4 {
+        cluster.stop(index);
+        cluster.nodes[index].disk = MemoryStorage::new(cluster.genesis.clone());
+    }
+    start_validators(&mut cluster, 1..3, Confirmed);
+    if let Some(delay) = last_delay {
+        cluster.run_for(delay);
+    }
+    start_validators(&mut cluster, 3..4, Confirmed);
+    cluster.run_for(seconds(30));
+    let is_fetching = |index| cluster.get_status(index).is_fetching_transactions;
+    assert!((1..3).all(is_fetching), "a validator is ready without the proof");
+    cluster.heal();
+    (1..4).for_each(|index| wait_until_ready(&mut cluster, index));
+}
+
+#[test]
+fn the_denials_of_an_emptied_quorum_do_not_make_it_ready_beside_a_slow_survivor() {
+    assert_not_ready_beside_slow_survivor(Some(seconds(2)));
+}
+
+/// A known issue: recovery ends with the answers of a quorum, which need not include the survivor's.
+#[test]
+#[should_panic(expected = "a validator is ready without the proof")]
+fn an_emptied_quorum_that_recovers_without_the_survivor_waits_for_its_proofs() {
+    assert_not_ready_beside_slow_survivor(None);
+}
