@@ -1,7 +1,7 @@
-//! How long faulty validators and banks can make a record wait.
+//! What a seal waits for, and how long faulty validators and banks can make a record wait.
 
 use zkpot_simulator::{
-    BankFault, Behavior, Cluster, Counter, HostSet, Setup, Submission, Violation,
+    Action, BankFault, Behavior, Cluster, Counter, HostSet, Setup, Submission, Violation,
 };
 
 use crate::support::{Steps, TestResult, build_submission, select_host, start_healthy_cluster};
@@ -85,5 +85,26 @@ fn withheld_certificates_delay_a_record_by_the_timeout_of_a_vote() -> TestResult
     let delay_ms = measure_record_delay(&mut cluster)?;
     assert!(delay_ms <= 5_000 + AGREEMENT_MS, "{delay_ms} ms");
     assert_eq!(cluster.get_coverage()[Counter::CertificateWithheld], 8);
+    Ok(())
+}
+
+#[test]
+fn validators_that_have_closed_wait_for_the_admission_that_the_last_witness_announces() -> TestResult
+{
+    let mut cluster =
+        start_healthy_cluster(Setup { round_duration_ms: ROUND_MS, ..Setup::new(4) })?;
+    // Validators 2 and 3 answer `late`, so the bank withdraws the vote of 0, and all three close.
+    cluster.apply_action(Action::SetClocks(HostSet::of(2..4), 1_000))?;
+    // Validator 1 votes after that. It reads the admission first, and its `Closed` reaches the
+    // others before they read the bank's copy.
+    cluster.apply_action(Action::SlowVerifiers(select_host(1), 800))?;
+    cluster.apply_action(Action::SlowApis(HostSet::of([0, 2, 3]), 100))?;
+    cluster.run_until(ROUND_MS - 50)?;
+    let process = cluster.start_bank(build_submission(0))?;
+    // The monitor fails if a quorum of manifests lacks the transaction.
+    assert_eq!(cluster.count_entries(1)?, 1);
+    cluster.expect_receipt(process)?;
+    let coverage = cluster.get_coverage();
+    assert_eq!([Counter::BankWithdrew, Counter::AcceptedByWitnesses].map(|c| coverage[c]), [1, 1]);
     Ok(())
 }
