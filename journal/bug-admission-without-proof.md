@@ -32,6 +32,7 @@ member too, within the same bound (`a_survivor_waits_for_the_denial_of_a_voter_t
 
 A model-run reading of the code found that a read which failed for lack of descriptors or memory, or timed out, gave an empty reply, and so denied a stored transaction. Such a request now gets no reply, and is repeated
 after its timeout (`a_transient_failure_denies_no_transaction`, a unit test). It was not reproduced on real processes. A damaged transaction is still denied.
+A final round still gets the empty reply, because silence there slowed a backfill beside a failing peer from 3 s to 15 s.
 
 **Rejected.** An ack only with the transaction, in every round: a validator that was late would delay receipts without any fault. Omitting an id after a timeout: a slow network would lose receipts.
 

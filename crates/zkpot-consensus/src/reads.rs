@@ -34,6 +34,7 @@ pub(crate) enum Query {
         peer: PublicKey,
         round: Round,
         ids: Vec<TransactionId>,
+        is_final: bool,
     },
     OwnTransactions {
         round: Round,
@@ -116,15 +117,15 @@ impl Read {
                 let records = records.take(MAX_RECORDS_PER_READ).map(Arc::unwrap_or_clone);
                 QueryResult::Reply(peer, Box::new(Message::Records(collect_reply(records))))
             }
-            Query::Transactions { peer, round, ids } => {
+            Query::Transactions { peer, round, ids, is_final } => {
                 let mut has_failed = false;
                 let transactions = collect_reply(ids.into_iter().filter_map(|id| {
                     let result = history.try_read_transaction(round, id);
                     has_failed |= result.is_err();
                     result.ok()?
                 }));
-                // Rule S6 takes an empty reply as evidence that the transactions are not stored.
-                if has_failed && transactions.is_empty() {
+                // Rule S6 takes an empty reply for an open round as evidence that they are not stored.
+                if has_failed && !is_final && transactions.is_empty() {
                     QueryResult::Failed(peer)
                 } else {
                     QueryResult::Reply(peer, Box::new(Message::Transactions(round, transactions)))
@@ -244,11 +245,12 @@ mod tests {
 
     #[test]
     fn a_transient_failure_denies_no_transaction() {
-        let has_reply = |round| {
+        let has_reply = |(round, is_final)| {
             let (peer, ids) = (PublicKey([1; 32]), vec![TransactionId([2; 32])]);
-            let result = Read(Query::Transactions { peer, round, ids }).execute(&FailingHistory);
+            let result =
+                Read(Query::Transactions { peer, round, ids, is_final }).execute(&FailingHistory);
             matches!(result.0, QueryResult::Reply(..))
         };
-        assert_eq!([1, 2].map(has_reply), [false, true]);
+        assert_eq!([(1, false), (1, true), (2, false)].map(has_reply), [false, true, true]);
     }
 }

@@ -388,7 +388,8 @@ impl Replica {
             Message::History(page) => self.history_fetcher.handle_page(peer, page, context),
             Message::TransactionRequest(round, ids) => {
                 InvalidMessage::check_id_count(ids.len(), MAX_TRANSACTIONS_PER_REQUEST)?;
-                self.start_read(peer, Query::Transactions { peer, round, ids });
+                let is_final = round <= self.ledger.get_round();
+                self.start_read(peer, Query::Transactions { peer, round, ids, is_final });
             }
             Message::RecoveryRequest(request) => {
                 recovery::serve_request(peer, request, &self.rollback_guard, &self.rounds, context);
