@@ -1,17 +1,19 @@
-# A rolling rebuild loses a holdout without a proof
+# A rolling rebuild lost a holdout without a proof
 
-**Found by** an independent, model-run test of the operator's tools. It is not fixed.
+**Found by** an independent, model-run test of the operator's tools.
 
-**How it showed.** A bank downloaded a holdout that no proof was about. Each validator was then rebuilt on an empty directory. A curator with new directories accepted the same rows, and they paid a reward.
+**How it showed.** A bank downloaded a holdout that no proof was about. Each validator, or half of them, was then rebuilt on an empty directory. A curator with new directories accepted the same rows, and they paid a reward.
 
 **Cause.** A backfill fetches only the benchmarks that proofs need. The curator takes an absence for a holdout that was never uploaded.
 
-**Options.** Both were rejected by reading, and neither was built.
+**Fix.** The repair thread reads each header behind the backfill, and all of them again with each scrub. It sends one query for each listed benchmark that is public or past its cut-off round, and that neither a file nor shards hold.
+An offer starts a download. At most two run at once, and each ends after eight further queries. Readiness and the backfill do not wait for them.
+The messages are those of the exchange of scheduled benchmarks, and a peer offers only a file that it already serves to banks, so no rows are published earlier.
 
-- A rebuilt validator could fetch every digest that a record lists. But peers do not answer a query for a file that they lack, so it would ask for ever for each holdout that was never uploaded, and could not tell when it is complete.
-  That needs a new peer message, and pruned rounds have no backfill.
-- The curator could stop at each absent holdout. Withdrawn and expired announcements are absent too, so every new state directory would need `--compare-from-round`, which skips more known rows.
+**Tests.** `a_rebuilt_validator_fetches_a_past_holdout_without_a_proof` and `limits_the_number_and_the_queries_of_optional_downloads_only`.
 
-A curator that keeps its state directory has the rows. So does an export from before the rebuild.
+**Cost.** Each scrub reads every header once more, at most 1,000 a second, and asks each peer once for each holdout that was never uploaded, about 16 a second at most. This was not timed on a long ledger.
 
-**Test.** `tests/known_bugs/models/rebuild_forgets_holdout_without_proof.py` is the expected failure.
+**What remains.** An absence has no evidence, so no metric can say that all such files have arrived. A query that is lost is repeated only by the next scrub, and faulty peers that offer files and then stall can occupy both downloads.
+A file is still lost if all its holders are rebuilt in that time. A holdout that was replaced in the schedule before its first round is in no header, and is not fetched.
+The curator is unchanged: it still needs f + 1 holders among the first quorum that answers. A curator that keeps its state directory has the rows, and so does an export from before the rebuild.

@@ -6,6 +6,7 @@
 //! A peer of an older release ignores that request, as it does for any file that it lacks.
 
 mod download;
+mod optional;
 mod schema_search;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -24,6 +25,7 @@ use zkpot_ledger::{BenchmarkDigest, Digest, PublicKey};
 use zkpot_model::Benchmark;
 
 use self::download::{Download, Request};
+use self::optional::OptionalDownloads;
 use self::schema_search::SchemaSearch;
 use super::BenchmarkStore;
 use crate::transport::{BenchmarkDelivery, PeerMessage, Transport};
@@ -55,6 +57,7 @@ struct Exchange {
     store: Arc<BenchmarkStore>,
     transport: Transport,
     downloads: BTreeMap<BenchmarkDigest, Download>,
+    optional: OptionalDownloads,
     /// The scheduled benchmarks that all peers have been offered.
     announced: BTreeSet<BenchmarkDigest>,
     /// The schemas whose benchmark all peers have been told, with its digest.
@@ -70,11 +73,12 @@ pub(crate) async fn exchange_benchmarks(
 ) {
     let mut inventory = store.inventory.subscribe();
     inventory.mark_changed();
-    let (downloads, announced, announced_schemas) = Default::default();
+    let (downloads, optional, announced, announced_schemas) = Default::default();
     let search = SchemaSearch::new(BTreeSet::new(), BTreeSet::new());
     let mut exchange =
-        Exchange { store, transport, downloads, announced, announced_schemas, search };
+        Exchange { store, transport, downloads, optional, announced, announced_schemas, search };
     loop {
+        exchange.start_optional_downloads();
         let next_due =
             exchange.downloads.iter().map(|(digest, d)| (d.get_due_time(), *digest)).min();
         let wait_until_due = async {
@@ -110,7 +114,11 @@ impl Exchange {
             needed.into_iter().partition(|digest| store.contains_benchmark(*digest))
         };
         let (stored, missing): (BTreeSet<_>, _) = self.store.run_blocking(look_up_files).await;
-        self.downloads.retain(|digest, _| missing.contains(digest));
+        self.optional.retain_running(|digest| {
+            !missing.contains(digest) && self.store.inventory.borrow().optional.contains(digest)
+        });
+        self.downloads
+            .retain(|digest, _| missing.contains(digest) || self.optional.is_running(*digest));
         let peer_count = self.transport.get_peer_names().len();
         for digest in missing {
             self.downloads
@@ -123,6 +131,22 @@ impl Exchange {
         }
         self.announced = available;
         self.announce_schemas().await;
+    }
+
+    fn start_optional_downloads(&mut self) {
+        self.optional.retain_running(|digest| self.downloads.contains_key(digest));
+        while let Some(digest) = self.optional.start_next() {
+            if self.downloads.contains_key(&digest) || !self.is_optional(digest) {
+                self.optional.retain_running(|other| *other != digest);
+            } else {
+                let peer_count = self.transport.get_peer_names().len();
+                self.downloads.insert(digest, Download::new(peer_count, Instant::now()));
+            }
+        }
+    }
+
+    fn is_optional(&self, digest: BenchmarkDigest) -> bool {
+        self.store.inventory.borrow().optional.contains(&digest)
     }
 
     /// Answers in advance, because a peer's next query may be seconds away.
@@ -172,8 +196,11 @@ impl Exchange {
                 }
             }
             BenchmarkMessage::Offer(digest) => {
-                let Some(download) = self.downloads.get_mut(&digest) else { return };
-                download.add_offer(peer, Instant::now());
+                if let Some(download) = self.downloads.get_mut(&digest) {
+                    self.optional.forward_offer(digest, download, peer);
+                } else if self.is_optional(digest) {
+                    self.optional.enqueue_digest(digest);
+                }
             }
             BenchmarkMessage::ChunkRequest(digest, index) => {
                 let read = move |store: &BenchmarkStore| match store.find_path(digest) {
@@ -246,7 +273,16 @@ impl Exchange {
         match download
             .poll_request(Instant::now(), |peer| self.transport.is_receiving_catch_up(&peer))
         {
-            Some(Request::Query) => self.broadcast_message(BenchmarkMessage::Query(digest)),
+            Some(Request::Query) => {
+                if self.optional.count_query(digest) {
+                    self.broadcast_message(BenchmarkMessage::Query(digest));
+                } else if !download.has_source() {
+                    tracing::warn!(%digest, "no peer has supplied an offered past benchmark");
+                    self.downloads.remove(&digest);
+                    // Further offers start no download until the next scan.
+                    self.store.inventory.send_if_modified(|state| state.optional.remove(&digest));
+                }
+            }
             Some(Request::Chunk(peer, index)) => {
                 self.send_message(peer, BenchmarkMessage::ChunkRequest(digest, index));
             }

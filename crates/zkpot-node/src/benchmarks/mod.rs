@@ -73,6 +73,8 @@ struct Inventory {
     historical: BTreeSet<BenchmarkDigest>,
     /// Those that a proof waits for.
     required: BTreeSet<BenchmarkDigest>,
+    /// The missing ones that past records list. They are fetched only if a peer offers them.
+    optional: BTreeSet<BenchmarkDigest>,
     /// The current and the next feature schema, each of which should have a public benchmark.
     schemas: BTreeSet<Digest>,
     /// The current validators, whose answers name those benchmarks.
@@ -437,7 +439,7 @@ impl BenchmarkStore {
         self.summaries.lock().remove(&digest);
         self.inventory.send_if_modified(|inventory| {
             inventory.unavailable.remove(&digest);
-            inventory.required.remove(&digest)
+            inventory.required.remove(&digest) | inventory.optional.remove(&digest)
         });
         let length = fs::metadata(&path).map_or(0, |metadata| metadata.len());
         match fs::remove_file(path) {
@@ -518,6 +520,14 @@ impl BenchmarkStore {
         }
     }
 
+    /// Makes an offer of the past benchmark `digest` start its download. Nothing waits for that.
+    pub fn mark_optional(&self, digest: BenchmarkDigest) {
+        self.inventory.send_if_modified(|inventory| {
+            inventory.optional.insert(digest);
+            false
+        });
+    }
+
     fn get_path(&self, digest: BenchmarkDigest) -> PathBuf {
         self.inventory.borrow().get_path(digest)
     }
@@ -552,6 +562,7 @@ impl BenchmarkStore {
             inventory.historical.remove(&digest);
             inventory.unavailable.remove(&digest);
             inventory.required.remove(&digest);
+            inventory.optional.remove(&digest);
         });
         self.inbox.send_event(Event::BenchmarkAvailable(digest));
         Ok(())

@@ -6,6 +6,7 @@
 
 mod history;
 mod mailbox;
+mod past_benchmarks;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -14,6 +15,7 @@ use std::time::{Duration, Instant};
 use zkpot_ledger::{BenchmarkDigest, RecordHash, Round};
 
 pub(crate) use self::mailbox::RepairMailbox;
+use self::past_benchmarks::BenchmarkScan;
 use crate::archive::ArchiveReader;
 use crate::benchmarks::BenchmarkStore;
 use crate::inbox::Inbox;
@@ -71,6 +73,8 @@ struct Repairer {
     remaining_round_count: Round,
     /// The last benchmark that the current scrub has found intact.
     scrubbed_benchmark: Option<BenchmarkDigest>,
+    benchmark_scan: BenchmarkScan,
+    next_benchmark_scan_time: Instant,
     /// Whether a checkpoint has been written since the open rounds were last checked.
     has_checkpoint: bool,
     /// The hashes of damaged records.
@@ -100,6 +104,8 @@ pub(crate) fn start_repairer(
         last_scrub_round: 0,
         remaining_round_count: 0,
         scrubbed_benchmark: None,
+        benchmark_scan: BenchmarkScan::new(settings.store.get_backfilled_round()),
+        next_benchmark_scan_time: Instant::now(),
         has_checkpoint: false,
         record_hashes: BTreeMap::new(),
         request_count: 0,
@@ -176,6 +182,10 @@ impl Repairer {
         if Instant::now() >= self.next_head_time {
             self.repair_head()?;
         }
+        if Instant::now() >= self.next_benchmark_scan_time {
+            self.next_benchmark_scan_time = Instant::now() + POLL_INTERVAL;
+            self.query_past_benchmarks();
+        }
         if self.remaining_round_count == 0 && Instant::now() >= self.next_scrub_time {
             self.start_scrub();
         }
@@ -188,6 +198,7 @@ impl Repairer {
 
     fn start_scrub(&mut self) {
         self.next_scrub_time = Instant::now() + self.scrub_interval;
+        self.benchmark_scan.is_restart_due = true;
         self.last_scrub_round = self.store.get_last_record().0;
         (self.remaining_round_count, self.scrubbed_benchmark) = (self.last_scrub_round, None);
     }

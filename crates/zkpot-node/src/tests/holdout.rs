@@ -100,6 +100,23 @@ fn fetches_a_file_of_several_chunks_after_missing_the_release_and_after_damage()
 }
 
 #[test]
+fn a_rebuilt_validator_fetches_a_past_holdout_without_a_proof() {
+    let mut fixture = HoldoutCluster::new(4, 64);
+    let schedule = &mut fixture.cluster.consortium.settings.schedule;
+    schedule.push(ScheduledBenchmark { first_round: 4, ..schedule[0] });
+    fixture.cluster.start_nodes(0..4);
+    fixture.cluster.finalize_round(1);
+    let release = fixture.release_file(&fixture.curator, &fixture.holdout);
+    fixture.cluster.runtime.block_on(release).unwrap();
+    // An empty validator replays a shorter ledger, and follows its schedule.
+    fixture.cluster.finalize_round(20);
+    fixture.cluster.stop_node(3);
+    std::fs::remove_dir_all(fixture.cluster.get_path("data-3")).unwrap();
+    fixture.cluster.start_nodes([3]);
+    wait_until(|| fixture.is_served_by(3));
+}
+
+#[test]
 fn refuses_an_early_unsigned_or_different_release() {
     let mut fixture = HoldoutCluster::new(1, 64);
     fixture.cluster.start_nodes([0]);

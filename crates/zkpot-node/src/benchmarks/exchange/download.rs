@@ -186,6 +186,10 @@ impl Download {
         }
     }
 
+    pub fn has_source(&self) -> bool {
+        !self.sources.is_empty()
+    }
+
     /// Returns the source `peer`, if its next chunk has `index`.
     pub fn find_source(&mut self, peer: PublicKey, index: u32) -> Option<&mut Source> {
         self.sources.get_mut(&peer).filter(|source| source.chunk_count == index)

@@ -1,0 +1,82 @@
+//! Limits the downloads of past benchmarks that no proof needs. It does no I/O.
+//!
+//! Such a benchmark may never have been uploaded, so its download starts only after an offer, and ends
+//! after a few queries.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use tokio::time::Instant;
+use zkpot_ledger::{BenchmarkDigest, PublicKey};
+
+use super::download::Download;
+
+/// The downloads share the link with those that a round waits for.
+const MAX_DOWNLOAD_COUNT: usize = 2;
+const MAX_QUERY_COUNT: u32 = 8;
+
+#[derive(Default)]
+pub(super) struct OptionalDownloads {
+    /// The offered benchmarks whose downloads have not started.
+    queued: BTreeSet<BenchmarkDigest>,
+    /// The running downloads, with the number of queries that have been due.
+    query_counts: BTreeMap<BenchmarkDigest, u32>,
+}
+
+impl OptionalDownloads {
+    pub fn enqueue_digest(&mut self, digest: BenchmarkDigest) {
+        self.queued.insert(digest);
+    }
+
+    /// Marks the next queued benchmark as running and returns it, unless too many are running.
+    pub fn start_next(&mut self) -> Option<BenchmarkDigest> {
+        if self.query_counts.len() >= MAX_DOWNLOAD_COUNT {
+            return None;
+        }
+        let digest = self.queued.pop_first()?;
+        self.query_counts.insert(digest, 0);
+        Some(digest)
+    }
+
+    pub fn is_running(&self, digest: BenchmarkDigest) -> bool {
+        self.query_counts.contains_key(&digest)
+    }
+
+    /// Forgets the running downloads for which `is_optional` returns false.
+    pub fn retain_running(&mut self, is_optional: impl Fn(&BenchmarkDigest) -> bool) {
+        self.query_counts.retain(|digest, _| is_optional(digest));
+    }
+
+    /// Counts a due query. Returns whether to send it, which is always so for another kind of download.
+    pub fn count_query(&mut self, digest: BenchmarkDigest) -> bool {
+        self.query_counts.entry(digest).and_modify(|count| *count = count.saturating_add(1));
+        !self.is_exhausted(digest)
+    }
+
+    /// Adds an offer to `download`, unless its queries are exhausted: a faulty peer could offer for ever.
+    pub fn forward_offer(&self, digest: BenchmarkDigest, download: &mut Download, peer: PublicKey) {
+        if !self.is_exhausted(digest) {
+            download.add_offer(peer, Instant::now());
+        }
+    }
+
+    fn is_exhausted(&self, digest: BenchmarkDigest) -> bool {
+        self.query_counts.get(&digest).is_some_and(|count| *count > MAX_QUERY_COUNT)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn limits_the_number_and_the_queries_of_optional_downloads_only() {
+        let digests = [1, 2, 3].map(|byte| BenchmarkDigest([byte; 32]));
+        let mut optional = OptionalDownloads::default();
+        digests.into_iter().for_each(|digest| optional.enqueue_digest(digest));
+        assert_eq!(Vec::from_iter(std::iter::from_fn(|| optional.start_next())), digests[..2]);
+        assert_eq!((0..100).filter(|_| optional.count_query(digests[0])).count(), 8);
+        optional.retain_running(|digest| *digest != digests[0]);
+        assert!((0..100).all(|_| optional.count_query(digests[0])));
+        assert_eq!(optional.start_next(), Some(digests[2]));
+    }
+}
