@@ -66,3 +66,13 @@ A withdrawal leaves traces only in the curator's two directories, so a backup of
 
 **Test.** `an_export_fails_and_resumes_if_the_download_of_a_holdout_without_a_proof_fails` fails without the fix. **Cost.** Each holdout that was never uploaded is requested twice.
 A denial by a faulty validator still hides two consecutive failures of all others.
+
+## A recent backup asked for no export
+
+**Found by** an independent, model-run test of the curator. **How it showed.** A backup of both directories was two rounds older than the export. The curator asked for no export, and the restored chain paid on a holdout that the export had.
+
+**Cause.** The two rounds after the last record that the curator had read counted as covered, because that record fixes their benchmarks. But a holdout can be announced and uploaded within them.
+
+**Fix.** Only the records that the curator has read count. **Test.** `each_round_after_the_covered_one_requires_an_export`.
+
+**Cost.** A curator that stopped one or two rounds before the restored export's end now needs `--previous-export` once, as one that stopped earlier did.

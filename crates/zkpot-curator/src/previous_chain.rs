@@ -5,9 +5,7 @@ use std::ops::RangeInclusive;
 use std::path::PathBuf;
 
 use zkpot_files::{FileError, FileFormat};
-use zkpot_ledger::{
-    ACTIVATION_DELAY, BenchmarkDigest, ChainId, Configuration, RecordHeader, Round,
-};
+use zkpot_ledger::{BenchmarkDigest, ChainId, Configuration, RecordHeader, Round};
 use zkpot_model::Benchmark;
 
 use crate::{CuratorError, History};
@@ -87,8 +85,8 @@ fn find_missing_rounds(
     let predecessor = configuration.predecessor.as_ref()?;
     let mut round = match covered_round {
         Some((chain_id, _)) if chain_id == configuration.chain_id => return None,
-        // A record fixes the benchmarks of the next rounds.
-        Some((chain_id, round)) if chain_id == predecessor.chain_id => round + ACTIVATION_DELAY + 1,
+        // The directory may be a backup, whose holdouts were uploaded in the next round.
+        Some((chain_id, round)) if chain_id == predecessor.chain_id => round + 1,
         _ => 1,
     };
     while let Some(export) = exports
@@ -98,4 +96,25 @@ fn find_missing_rounds(
         round = export.rounds.end() + 1;
     }
     (round <= predecessor.round).then_some(round..=predecessor.round)
+}
+
+#[cfg(test)]
+mod tests {
+    use zkpot_ledger::testing::TestConsortium;
+    use zkpot_ledger::{Balances, Predecessor};
+
+    use super::*;
+
+    #[test]
+    fn each_round_after_the_covered_one_requires_an_export() {
+        let (chain_id, record_hash) = ([1; 32].into(), [2; 32].into());
+        let mut consortium = TestConsortium::new(0, 4, 4);
+        let balances = Balances(vec![0; 4]);
+        consortium.settings.predecessor =
+            Some(Predecessor { chain_id, round: 9, record_hash, balances }.into());
+        let genesis = consortium.build_genesis();
+        let missing_rounds =
+            [7, 8, 9].map(|round| find_missing_rounds(&genesis, Some((chain_id, round)), &[]));
+        assert_eq!(missing_rounds, [Some(8..=9), Some(9..=9), None]);
+    }
 }
