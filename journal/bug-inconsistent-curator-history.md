@@ -59,3 +59,14 @@ because its progress cannot be verified.
 A damaged version byte of `curator.redb` made the curator exit, and now counts as damage. The test of an empty database covers it.
 
 **What remains.** A damaged `history/schemas` stops the start. The hashes depend on those schemas, so an empty list would hide known rows. `a_curator_starts_although_the_schemas_of_its_history_are_damaged` is the expected failure.
+
+## `check` and `withdraw` failed before the first start on a backup
+
+**Found by** an independent, model-run test of the curator. **How it showed.** Both commands failed on a backup without empty directories, or with one inverted bit in a sample or a fingerprint.
+
+**Cause.** Only a start repaired the history. **Fix.** Both commands create the missing directories while they hold the history's lock. There is no cost.
+
+**Test.** `check_and_withdraw_work_on_a_backup_without_empty_directories` fails without the fix.
+
+**What remains.** A damaged fingerprint fails both commands, and a damaged sample fails `check`, until the curator has started. Three repairs were rejected on paper. Rewriting the fingerprint needs the database, whose lock would fail a starting curator.
+Skipping it could withdraw the wrong one of two files with one name. Renaming the sample would keep the curator from reporting the loss. `withdraw_works_although_a_fingerprint_is_damaged` is the expected failure.

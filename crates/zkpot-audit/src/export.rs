@@ -188,7 +188,7 @@ impl Export {
         for digest in digests {
             let path = self.get_benchmark_path(digest);
             if !path.exists() {
-                match client.fetch_whole_benchmark(digest).await {
+                match client.fetch_benchmark(digest).await {
                     Err(ReadError::Absent { .. }) => {}
                     result => result?.write_file(&path, IfExists::Fail)?,
                 }
@@ -226,8 +226,9 @@ impl Export {
             }
             let benchmark = match client.fetch_whole_benchmark(digest).await {
                 Ok(benchmark) => benchmark,
-                // One validator's denial also hides an outage that began after it.
-                Err(_) => match client.fetch_whole_benchmark(digest).await {
+                // Denials also hide a later outage, or a slow download. This request awaits a file
+                // whose manifest f + 1 validators confirm, whatever the others answer.
+                Err(_) => match client.fetch_benchmark(digest).await {
                     Err(ReadError::Absent { .. }) => return Ok(()),
                     result => result?,
                 },

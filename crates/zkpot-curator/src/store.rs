@@ -58,7 +58,10 @@ pub fn open_history(state_directory: &Path) -> Result<History, CuratorError> {
     if !History::lock(state_directory)?.is_complete() {
         Store::open(state_directory)?;
     }
-    Ok(History::lock(state_directory)?)
+    let history = History::lock(state_directory)?;
+    // A running curator has created them, so this changes nothing under it.
+    history.create_subdirectories()?;
+    Ok(history)
 }
 
 pub(crate) struct Store {

@@ -16,12 +16,13 @@ use zkpot_audit::{
 use zkpot_client::RecordReference;
 use zkpot_ledger::testing::derive_key;
 use zkpot_ledger::{
-    Edit, Evaluation, InclusionProof, LedgerState, Round, ScheduledBenchmark, Signer,
+    BenchmarkDigest, Edit, Evaluation, InclusionProof, LedgerState, Round, ScheduledBenchmark,
+    Signer,
 };
 use zkpot_train::SyntheticPopulation;
 
 use crate::forged_history::sign_registration;
-use crate::mock::Behaviour::{Failing, Forging, Substituting};
+use crate::mock::Behaviour::{Failing, Forging, MissingBenchmark, Substituting, Throttled};
 use crate::mock::{MockCluster, sign_change};
 
 const ROUND_COUNT: Round = 60;
@@ -329,8 +330,8 @@ async fn an_interrupted_export_downloads_only_the_remaining_rounds() {
     run_audit(Audit::new(Arc::clone(&cluster.genesis), source, rounds)).await.unwrap();
 }
 
-#[tokio::test]
-async fn an_export_fails_and_resumes_if_the_download_of_a_holdout_without_a_proof_fails() {
+/// Returns a ledger of four rounds, whose holdout of rounds 3 and 4 has no proof.
+async fn start_cluster_with_holdout() -> (MockCluster, BenchmarkDigest) {
     let holdout =
         SyntheticPopulation::new(1, 4).unwrap().generate_benchmark(0, 200, [7; 32]).unwrap();
     let (digest, curator) = (holdout.get_digest().into(), derive_key(1, "curator", 0));
@@ -345,6 +346,36 @@ async fn an_export_fails_and_resumes_if_the_download_of_a_holdout_without_a_proo
     .await;
     (1..=4).for_each(|_| cluster.lock_ledger().append_round(&[]));
     cluster.lock_ledger().benchmark = Some(Arc::new(holdout));
+    (cluster, digest)
+}
+
+/// Exports a holdout that `holder_count` of seven validators store, and the others deny having.
+async fn assert_throttled_holdout_is_exported(holder_count: usize) {
+    let (cluster, digest) = start_cluster_with_holdout().await;
+    let mut behaviours = [MissingBenchmark; 7];
+    behaviours[..holder_count].fill(Throttled);
+    cluster.set_behaviours(&behaviours);
+    let (client, directory) = (cluster.create_client(), tempfile::tempdir().unwrap());
+    let export = export_rounds(&client, directory.path(), 3..=4, StartPoint::Genesis, drop);
+    let path = export.await.unwrap().get_benchmark_path(digest);
+    assert!(path.exists(), "the export lacks the holdout");
+}
+
+#[tokio::test]
+async fn a_slow_export_has_a_holdout_that_more_than_f_validators_store() {
+    assert_throttled_holdout_is_exported(3).await;
+}
+
+/// A known issue: a faulty validator could otherwise delay an export with a file that does not exist.
+#[tokio::test]
+#[should_panic(expected = "the export lacks the holdout")]
+async fn a_slow_export_has_a_holdout_that_one_validator_stores() {
+    assert_throttled_holdout_is_exported(1).await;
+}
+
+#[tokio::test]
+async fn an_export_fails_and_resumes_if_the_download_of_a_holdout_without_a_proof_fails() {
+    let (cluster, digest) = start_cluster_with_holdout().await;
     let (client, directory) = (cluster.create_client(), tempfile::tempdir().unwrap());
     let stop_validators = |round| {
         if round == 4 {

@@ -112,6 +112,7 @@ impl History {
 
     /// A backup can lack the empty ones.
     pub(crate) fn create_subdirectories(&self) -> Result<(), FileError> {
+        self.row_hashes.create_run_directory()?;
         let names =
             [PENDING_DIRECTORY, WITHDRAWN_DIRECTORY, RELEASING_DIRECTORY, SAMPLES_DIRECTORY];
         names.iter().try_for_each(|name| create_private_directory(&self.directory.join(name)))

@@ -483,6 +483,33 @@ fn damaged_samples_or_fingerprints_and_missing_directories_do_not_stop_the_curat
     wait_for_event(&curator, "released", "rows-0000.csv");
 }
 
+#[test]
+fn check_and_withdraw_work_on_a_backup_without_empty_directories() {
+    let cluster = start_cluster_with_backup();
+    let remove_empty_directories = || {
+        let history = cluster.get_path("curator/state/history");
+        let paths = ["withdrawn", "releasing", "row-hashes/runs"].map(|name| history.join(name));
+        paths.iter().filter(|path| path.exists()).for_each(|path| fs::remove_dir(path).unwrap());
+    };
+    remove_empty_directories();
+    write_files(&cluster, "rows", 1..2);
+    let check = format!("curator check incoming/rows-0001.csv {CURATOR} --schema-from public");
+    cluster.run_command(check).unwrap();
+    remove_empty_directories();
+    cluster.run_command(format!("curator withdraw rows-0000.csv {CURATOR}")).unwrap();
+    wait_for_event(&spawn_curator(&cluster, ""), "withdrawn", "rows-0000.csv");
+}
+
+/// A known issue: the repair needs the database, which a running curator locks.
+#[test]
+#[should_panic(expected = "checksum mismatch")]
+fn withdraw_works_although_a_fingerprint_is_damaged() {
+    let cluster = start_cluster_with_backup();
+    let mut entries = fs::read_dir(cluster.get_path("curator/state/history/pending")).unwrap();
+    invert_middle_bit(&entries.next().unwrap().unwrap().path());
+    cluster.run_command(format!("curator withdraw rows-0000.csv {CURATOR}")).unwrap();
+}
+
 /// A known issue: the row hashes cannot be interpreted without their schemas.
 #[test]
 #[should_panic(expected = "checksum mismatch")]
