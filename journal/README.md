@@ -132,6 +132,7 @@ its writing, so [the manual](../README.md#manual) is the authority on today's be
 - [Promise checks of release 0.2](promise-check.md)
 - [Release check of 0.3: formats, old commands and the manual](release-check-0.3.md)
 - [Promise check of release 0.3](promise-check-0.3.md)
+- [A second reading of three exemptions in the simulator's monitor](monitor-exemptions.md)
 - [Leads in the models and the bank's clients that were no bugs](leads-in-models-and-clients.md)
 
 ## Bugs
@@ -207,6 +208,7 @@ its writing, so [the manual](../README.md#manual) is the authority on today's be
 - [XGBoost's number for a missing value was lost](bug-lost-missing-value.md)
 - [A lost period blocked the pruning of all later ones](bug-lost-period-blocks-pruning.md)
 - [An agent trusted a registration that a restore had lost](bug-lost-registration.md)
+- [The manual contradicted itself](bug-manual-contradictions.md)
 - [A validator exceeded 4 GiB on the largest benchmarks](bug-memory-at-the-largest-benchmark.md)
 - [Idle connections to the metrics address stopped the agent](bug-metrics-connections.md)
 - [A threshold applied to twice an ONNX model's raw score](bug-mirrored-raw-score.md)
@@ -216,6 +218,7 @@ its writing, so [the manual](../README.md#manual) is the authority on today's be
 - [The simulator's exemption for deferred requests was too wide](bug-monitor-exempts-deferred-requests.md)
 - [The simulator expected `refused` from a bank that could not know it](bug-monitor-expects-refusal-from-stale-bank.md)
 - [A submission kept waiting at a validator's old address](bug-moved-validator.md)
+- [A new bank's agent proved for, or missed, a holdout round that could not admit it](bug-new-bank-misses-holdout-round.md)
 - [New validators that missed one round stayed restored](bug-new-validators-stay-restored.md)
 - [Damage started no scrub of the shards](bug-no-shard-scrub-after-damage.md)
 - [Removed validators counted as peers](bug-non-members-count-as-peers.md)
@@ -238,8 +241,10 @@ its writing, so [the manual](../README.md#manual) is the authority on today's be
 - [A `binary:logitraw` booster was divided at a margin of 0.5](bug-raw-booster-boundary.md)
 - [One member's reads starved all other reads](bug-read-queue.md)
 - [Readbacks timed out in the queue of a slow uplink](bug-readback-timeout-on-slow-uplinks.md)
+- [A rebuilt validator was ready before it held the open round's proofs](bug-ready-before-open-proofs.md)
 - [A balancer's `/ready` check made a restart permanent](bug-ready-health-check.md)
 - [`/ready` blamed the quorum for other causes](bug-ready-names-wrong-cause.md)
+- [A rolling rebuild lost a holdout without a proof](bug-rebuild-loses-holdout-without-proof.md)
 - [A client with only the genesis accepts a receipt of retired keys (open)](bug-receipt-by-retired-keys.md)
 - [A recorded submission was reported as refused](bug-refused-although-recorded.md)
 - [Refusing a benchmark for one round hid it from all earlier rounds](bug-refused-stored-benchmark.md)
@@ -271,6 +276,7 @@ its writing, so [the manual](../README.md#manual) is the authority on today's be
 - [Three alerts stayed silent](bug-silent-alerts.md)
 - [Silent validators delayed a submission by 5 s each](bug-silent-validators-delay-submit.md)
 - [A benchmark never arrived over a slow link](bug-slow-benchmark-exchange.md)
+- [A slow export omitted a stored holdout](bug-slow-export-omits-holdout.md)
 - [A slow token made submissions fail or hang](bug-slow-token.md)
 - [One slow validator supplied all benchmarks of an export](bug-slow-validator-captures-export.md)
 - [Snapshots from a stall decided reported rounds again](bug-snapshots-from-a-stall.md)
@@ -286,10 +292,12 @@ its writing, so [the manual](../README.md#manual) is the authority on today's be
 - [Strangers could have members' reads of pruned rounds refused](bug-strangers-fill-restorations.md)
 - [With a curator, a submission hung until the deadline](bug-submit-hangs-in-an-outage.md)
 - [A test sent a request before its validator had opened the round](bug-test-sends-before-round-opens.md)
+- [Tests of the validator depended on the machine's speed](bug-tests-depend-on-machine-speed.md)
 - [Rows whose value is an XGBoost threshold changed sides](bug-threshold-value-changes-sides.md)
 - [Token keys crashed at the exit, and services repeated a wrong PIN](bug-token-at-exit.md)
 - [A token's brief failure became a final refusal](bug-token-failure-becomes-refusal.md)
 - [A restored quorum could replace reported rounds](bug-undetected-restores.md)
+- [No test detected the removal of S4's wait for announced admissions](bug-undetected-rule-removal.md)
 - [Three failures contradicted the page of the API](bug-undocumented-failures.md)
 - [Replacing all validators lost the unpruned history](bug-unpruned-history-lost-in-change.md)
 - [An unreadable sector or a missing segment made every start fail](bug-unreadable-log-blocks-start.md)
@@ -302,4 +310,4 @@ its writing, so [the manual](../README.md#manual) is the authority on today's be
 - [Byzantine view timeouts can leave a short round empty (open)](bug-view-timeouts-empty-a-round.md)
 - [Proofs that awaited a benchmark delayed the previous round's report](bug-waiting-proofs-block-report.md)
 - [A withdrawn holdout scored rounds](bug-withdrawal-lost.md)
-- [Two more tests with their fixes disabled](tests-with-disabled-fixes.md)
+- [More tests with their fixes disabled](tests-with-disabled-fixes.md)

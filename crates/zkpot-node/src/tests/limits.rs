@@ -213,7 +213,7 @@ fn stores_the_admission_of_a_client_that_closes_right_after_sending() {
 }
 
 /// Blocks the consensus thread, at its next reading of the clock, while the test holds the lock.
-struct BlockingClock(Arc<dyn WallClock>, parking_lot::Mutex<()>);
+pub struct BlockingClock(pub Arc<dyn WallClock>, pub parking_lot::Mutex<()>);
 
 impl WallClock for BlockingClock {
     fn get_time(&self) -> std::time::SystemTime {
