@@ -10,6 +10,9 @@
 An offer starts a download. At most two run at once, and each ends after eight further queries. Readiness and the backfill do not wait for them.
 The messages are those of the exchange of scheduled benchmarks, and a peer offers only a file that it already serves to banks, so no rows are published earlier.
 
+An independent, model-run test then showed that these downloads delayed that of the open round's benchmark, from 14 s to 24 and 38 s at 4 Mbit/s.
+They now stop while any other download has a source, and start again afterwards (`an_optional_download_waits_while_another_download_has_a_source`).
+
 **Tests.** `a_rebuilt_validator_fetches_a_past_holdout_without_a_proof` and `limits_the_number_and_the_queries_of_optional_downloads_only`.
 
 **Cost.** Each scrub reads every header once more, at most 1,000 a second, and asks each peer once for each holdout that was never uploaded, about 16 a second at most. This was not timed on a long ledger.

@@ -121,3 +121,5 @@ Parts of a fix that are not listed were not disabled.
 | The same | A former member's read of the record | `the_agents_of_a_new_and_a_removed_bank_miss_no_round_outside_the_membership` fails. |
 | [Commands panicked if standard error was on a full disk](bug-panic-on-standard-error.md) | Ignoring a failed write | `a_full_disk_under_standard_error_fails_no_command` fails. |
 | [Models that the manual supports were refused](bug-refused-supported-models.md) | Separate trees for deep leaves | `path_with_too_many_slots_is_merged_by_feature` fails. |
+
+`a_rebuilt_validator_fetches_a_past_holdout_without_a_proof` fails without the scan, `each_round_after_the_covered_one_requires_an_export` with the former two rounds, and `a_transient_failure_denies_no_transaction` with an empty reply.

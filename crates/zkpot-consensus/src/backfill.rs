@@ -109,9 +109,14 @@ impl Backfill {
     /// every member that it has heard. A slow or restarting survivor may be the only holder (rule S6).
     pub fn is_lost(&self, id: &TransactionId, scope: &RoundScope, context: &Context) -> bool {
         let missing = self.rounds.get(&scope.get_round());
+        // A peer deletes the transactions that a final record omits, so its reply then shows no loss.
+        let has_record = |key: &PublicKey| {
+            context.peers.get(key).is_some_and(|peer| peer.get_final_round() >= scope.get_round())
+        };
         let is_lacking = |key: &PublicKey| {
             *key == context.own_key
-                || missing.is_some_and(|entry| entry.denials.has_denied(key, id))
+                || !has_record(key)
+                    && missing.is_some_and(|entry| entry.denials.has_denied(key, id))
         };
         let is_possible_holder = |key: &PublicKey| {
             !is_lacking(key) && context.peers.get(key).is_some_and(|peer| peer.has_heartbeat())

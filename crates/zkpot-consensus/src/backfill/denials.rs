@@ -1,6 +1,6 @@
 //! Which peers have shown that they lack an admitted transaction of an open round (rule S6).
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use zkpot_ledger::{PublicKey, TransactionId};
 
@@ -19,7 +19,10 @@ impl Denials {
     pub fn record_request(&mut self, peer: PublicKey, ids: &[TransactionId]) {
         let counts = self.0.entry(peer).or_default();
         counts.total_count += 1;
-        ids.iter().for_each(|id| *counts.counts_by_id.entry(*id).or_default() += 1);
+        // A request can name an id twice, after a failed verification has queued it again.
+        for id in BTreeSet::from_iter(ids) {
+            *counts.counts_by_id.entry(*id).or_default() += 1;
+        }
     }
 
     pub fn record_empty_reply(&mut self, peer: PublicKey) {
@@ -42,6 +45,16 @@ impl Denials {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_request_that_repeats_an_id_is_no_denial() {
+        let (peer, id) = (PublicKey([1; 32]), TransactionId([2; 32]));
+        let mut denials = Denials::default();
+        denials.record_request(peer, &[id, id]);
+        assert!(!denials.has_denied(&peer, &id));
+        denials.record_empty_reply(peer);
+        assert!(denials.has_denied(&peer, &id));
+    }
 
     #[test]
     fn a_late_reply_to_another_request_denies_nothing() {

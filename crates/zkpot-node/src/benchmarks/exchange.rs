@@ -135,6 +135,9 @@ impl Exchange {
 
     fn start_optional_downloads(&mut self) {
         self.optional.retain_running(|digest| self.downloads.contains_key(digest));
+        if self.optional.suspend_if_link_is_needed(&mut self.downloads) {
+            return;
+        }
         while let Some(digest) = self.optional.start_next() {
             if self.downloads.contains_key(&digest) || !self.is_optional(digest) {
                 self.optional.retain_running(|other| *other != digest);

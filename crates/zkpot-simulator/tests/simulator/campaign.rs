@@ -27,6 +27,21 @@ fn thirty_one_validators_keep_every_promise() {
     assert_no_failure(&run_campaign(0..4, 31..=31, 1));
 }
 
+/// In the first, a request repeats an id. In the second, the peers already have the round's record.
+#[test]
+fn rule_s6_omits_no_acked_transaction_within_the_fault_model() {
+    for seed in [41_010_348, 41_086_500] {
+        assert_no_failure(&run_campaign(seed..seed + 1, 4..=4, 1));
+    }
+}
+
+/// A known issue: two of the four validators that the bank knows are retired, and it does not retry.
+#[test]
+#[should_panic(expected = "but it reached a healthy quorum")]
+fn refusals_of_retired_validators_do_not_end_a_submission_without_retries() {
+    assert_no_failure(&run_campaign(41_034_272..41_034_273, 4..=4, 1));
+}
+
 #[test]
 fn a_seed_determines_the_whole_trace() {
     let record_trace = |seed| run_seed(seed, 7, true).0.get_trace().to_owned();

@@ -10,7 +10,7 @@ use zkpot_ledger::{BenchmarkDigest, PublicKey};
 
 use super::download::Download;
 
-/// The downloads share the link with those that a round waits for.
+/// The downloads share the link with the protocol's messages.
 const MAX_DOWNLOAD_COUNT: usize = 2;
 const MAX_QUERY_COUNT: u32 = 8;
 
@@ -35,6 +35,24 @@ impl OptionalDownloads {
         let digest = self.queued.pop_first()?;
         self.query_counts.insert(digest, 0);
         Some(digest)
+    }
+
+    /// Returns whether another kind of download has a source. If so, it removes the running optional
+    /// ones from `downloads` and queues them again, because a round may be waiting for the other.
+    pub fn suspend_if_link_is_needed(
+        &mut self,
+        downloads: &mut BTreeMap<BenchmarkDigest, Download>,
+    ) -> bool {
+        let is_needed = downloads
+            .iter()
+            .any(|(digest, download)| download.has_source() && !self.is_running(*digest));
+        if is_needed {
+            for digest in std::mem::take(&mut self.query_counts).into_keys() {
+                downloads.remove(&digest);
+                self.queued.insert(digest);
+            }
+        }
+        is_needed
     }
 
     pub fn is_running(&self, digest: BenchmarkDigest) -> bool {
@@ -67,6 +85,24 @@ impl OptionalDownloads {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn an_optional_download_waits_while_another_download_has_a_source() {
+        let [past_digest, needed_digest] = [1, 2].map(|byte| BenchmarkDigest([byte; 32]));
+        let create_entry = |digest| (digest, Download::new(3, Instant::now()));
+        let mut downloads = BTreeMap::from([past_digest, needed_digest].map(create_entry));
+        let mut optional = OptionalDownloads::default();
+        optional.enqueue_digest(past_digest);
+        assert_eq!(optional.start_next(), Some(past_digest));
+        for (digest, expected) in [(past_digest, false), (needed_digest, true)] {
+            let download = downloads.get_mut(&digest).unwrap();
+            download.add_offer(PublicKey([3; 32]), Instant::now());
+            download.poll_request(Instant::now(), |_| false);
+            assert_eq!(optional.suspend_if_link_is_needed(&mut downloads), expected);
+        }
+        assert!(downloads.keys().eq([&needed_digest]));
+        assert_eq!(optional.start_next(), Some(past_digest));
+    }
 
     #[test]
     fn limits_the_number_and_the_queries_of_optional_downloads_only() {
