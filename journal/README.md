@@ -178,6 +178,7 @@ its writing, so [the manual](../README.md#manual) is the authority on today's be
 - [The explorer misreported silent validators and changed keys](bug-explorer-in-outages-and-changes.md)
 - [A resumed export mixed two histories](bug-export-across-fork.md)
 - [An export from a checkpoint was unusable](bug-export-from-checkpoint.md)
+- [Rule S6 omitted an acked transaction within the fault model](bug-false-denials-in-sealing.md)
 - [More than f fast clocks refuse an on-time submission (open)](bug-fast-clocks.md)
 - [A faulty bank can delay a record by the settlement interval (open)](bug-faulty-bank-delays-record.md)
 - [A faulty relay could stall a recovery](bug-faulty-relay-stalls-recovery.md)
@@ -265,6 +266,7 @@ its writing, so [the manual](../README.md#manual) is the authority on today's be
 - [A restored chain used the holdouts of the previous one](bug-restored-chain-reuses-holdouts.md)
 - [A provisional validator skipped the gap check of rule R9](bug-resumed-provisional-validator.md)
 - [A rebuilding validator served holdouts to removed validators](bug-retired-peers-of-a-rebuild.md)
+- [Retired validators end the submission of a client that does not retry](bug-retired-validators-refuse-stale-client.md)
 - [Retired validators did not serve the public benchmarks of old rounds](bug-retired-validators-withhold-benchmark.md)
 - [A rotated key did not work until the next round](bug-rotated-key-in-a-round.md)
 - [A schema change deleted waiting holdouts](bug-schema-change-deletes-holdouts.md)

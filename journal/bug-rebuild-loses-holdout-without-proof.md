@@ -18,5 +18,5 @@ They now stop while any other download has a source, and start again afterwards 
 **Cost.** Each scrub reads every header once more, at most 1,000 a second, and asks each peer once for each holdout that was never uploaded, about 16 a second at most. This was not timed on a long ledger.
 
 **What remains.** An absence has no evidence, so no metric can say that all such files have arrived. A query that is lost is repeated only by the next scrub, and faulty peers that offer files and then stall can occupy both downloads.
-A file is still lost if all its holders are rebuilt in that time. A holdout that was replaced in the schedule before its first round is in no header, and is not fetched.
+A file is still lost if all its holders are rebuilt in that time, or before its download ends; `tests/known_bugs/models/rebuild_outruns_past_holdout.py` is the expected failure. A holdout that was replaced in the schedule before its first round is in no header, and is not fetched.
 The curator is unchanged: it still needs f + 1 holders among the first quorum that answers. A curator that keeps its state directory has the rows, and so does an export from before the rebuild.

@@ -1,7 +1,7 @@
 """Runs the script of each open bug in the README's known issues, which is expected to fail.
 
 A script takes the zkpot binary, and 400 ports from BASE_PORT. It exits with 1 if its bug shows,
-with 0 if not, and with 2 if its harness failed. `--control` leaves its trigger out.
+with 0 if not, with 2 if its harness failed, and with 77 if it lacks a privilege. `--control` leaves its trigger out.
 """
 
 import os
@@ -70,6 +70,8 @@ def test_bug_is_absent(script, tmp_path_factory):
     statuses = []
     while len(statuses) < MAX_RUN_COUNT:
         statuses.append(run_script(script, tmp_path_factory.mktemp("run")))
+        if statuses[-1] == 77:
+            pytest.skip("the script lacks a privilege")
         if statuses[-1] == 1:
             raise BugShownError(script.name)
     assert set(statuses) == {0}, f"the harness failed, with exit statuses {statuses}"
