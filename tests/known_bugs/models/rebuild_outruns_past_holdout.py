@@ -10,6 +10,7 @@ import os
 import shutil
 import subprocess
 import sys
+from functools import partial
 
 from consortium import Consortium, HarnessError, run_script, wait_until
 from holdout_files import add_input_file, list_curator_events
@@ -80,7 +81,7 @@ def run_scenario(consortium, is_control):
         consortium.start_validator(index)
         consortium.wait_until_ready([index])
         round_number = int(consortium.fetch_metrics(index)["reported_round"])
-        wait_until("the backfill is complete", lambda: has_backfilled(consortium, index, round_number))
+        wait_until("the backfill is complete", partial(has_backfilled, consortium, index, round_number))
         if is_control:
             wait_until("the holdout is stored", paths[index].exists)
     wait_until("the holdout is stored", lambda: all(path.exists() for path in paths), 15, False)
@@ -102,10 +103,10 @@ def run_scenario(consortium, is_control):
 
 
 if NAMESPACE_VARIABLE not in os.environ:
-    if subprocess.run("unshare --net tc qdisc add dev lo root htb".split()).returncode:
+    if subprocess.run(["unshare", "--net", "tc", "qdisc", "add", "dev", "lo", "root", "htb"]).returncode:
         print("cannot limit a link in a network namespace")
         sys.exit(77)
     os.execvpe("unshare", ["unshare", "--net", sys.executable, *sys.argv], {**os.environ, NAMESPACE_VARIABLE: "1"})
-subprocess.run("ip link set lo up mtu 1500 gso_max_size 1500".split(), check=True)
+subprocess.run(["ip", "link", "set", "lo", "up", "mtu", "1500", "gso_max_size", "1500"], check=True)
 Consortium.write_rows.__defaults__ = (300, FEATURE_COUNT)
 run_script(run_scenario, 25200)
