@@ -95,6 +95,15 @@ The same test found that XGBoost rows with both the sentinel and empty cells wer
 also is if it occurs over five times, and in each table that has empty cells (`test_missing_value_of_xgboost_keeps_a_sentinel_beside_empty_cells`).
 `test_literal_sentinel_beside_empty_cells_is_applied_or_refused` expected the refusal for files that omit the missing value, and now compares every prediction for them.
 
+**Sentinels in two columns.** An independent, model-run test of the clients found an exact import refused for 46 changes that did not exist. The count of one column compared with a model that lacked the
+sentinels of all columns, so it included the effect of another column's -999. The reference now lacks only that column's mapping (`test_sentinel_of_another_column_is_not_counted_as_a_change`). A row with new
+categories in several columns is also compared with the model without any, because each sentinel can mask the others' change; with three such columns that can still overcount. It costs another copy of the model.
+
+**A sentinel only in the validation rows.** The same test found that an XGBoost import is refused with and without `--missing-value=nan` if the benchmark has empty cells and the validation rows have 9999
+instead. The refusal stays, because both small fixes can be silently wrong, as reading the code shows. Giving 9999 to every unnamed category misreads the new categories of benchmarks that write a missing value as an
+empty cell. Giving it only to empty cells scores the validation rows, which may choose the threshold, as a new category. The error now says to write the number as empty cells in the validation rows.
+`test_sentinel_of_xgboost_only_in_validation_rows_is_imported` is the expected failure.
+
 Two limits stay, as expected failures. A fetched benchmark has one code for -999 and a new category, so no check can tell them apart (`test_stated_sentinel_is_checked_on_a_fetched_benchmark`).
 `--missing-category COLUMN` states that the model has no text for a missing cell, so it discards `nan` when given as the answer about -999 (`test_ordinary_negative_code_keeps_the_text_for_a_missing_cell`).
 The question names `COLUMN=TEXT` for that case; the option's meaning is unchanged.

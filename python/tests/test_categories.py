@@ -519,6 +519,46 @@ def test_new_categories_that_the_sentinel_of_xgboost_changes_are_refused(tmp_pat
     check_refusal(path, benchmark, 'new categories in column "code"', *options)
 
 
+@pytest.mark.parametrize("name", ["lightgbm", "logistic"])
+def test_sentinel_of_another_column_is_not_counted_as_a_change(name):
+    rows = generate_coded_rows([-999, 1, 2, 3])
+    rows["channel"] = pd.Categorical(np.resize([-999, 1, 2, 3], len(rows)))
+    rows["fraud"] |= rows["channel"] == -999
+    columns = ["code", "channel"]
+    encoder = make_column_transformer(
+        (OneHotEncoder(handle_unknown="ignore"), columns), ("passthrough", ["amount"])
+    )
+    classifier = clone(BOOSTERS["lightgbm"])
+    if name == "logistic":
+        classifier = make_pipeline(encoder, LogisticRegression(C=100))
+    classifier.fit(*split_labels(rows))
+    benchmark = Benchmark.from_rows(rows[(rows[columns] != -999).all(axis=1)], "fraud")
+    options = {"missing_categories": dict.fromkeys(columns, "-999"), "weight_bits": 16}
+    # With -999 in `code`, every `channel` is fraud.
+    rows["channel"] = rows["channel"].cat.add_categories(7).mask(rows["code"] == -999, 7)
+    own_benchmark = Benchmark.from_rows(rows, schema_from=benchmark)
+    actual = Model.from_estimator(classifier, own_benchmark, **options).predict(own_benchmark)
+    assert (actual == classifier.predict(split_labels(rows)[0])).all()
+    # With a new category in both columns, either sentinel alone changes the prediction.
+    rows["code"] = rows["code"].cat.rename_categories({-999: 7})
+    own_benchmark = Benchmark.from_rows(rows, schema_from=benchmark)
+    with pytest.raises(InputError, match="new categories in column"):
+        Model.from_estimator(classifier, own_benchmark, **options)
+
+
+@pytest.mark.xfail(raises=AssertionError, strict=True, reason="the two tables need other mappings")
+def test_sentinel_of_xgboost_only_in_validation_rows_is_imported(tmp_path):
+    rows = generate_coded_rows([9999, 1, 2, 3]).astype({"code": int})
+    path = tmp_path / "model.json"
+    clone(BOOSTERS["xgboost"]).fit(*split_labels(rows)).save_model(path)
+    rows.to_csv(tmp_path / "own.csv", index=False)
+    empty_rows = rows.replace({"code": {9999: np.nan}})
+    benchmark = Benchmark.from_rows(empty_rows, "fraud", categorical_columns=["code"])
+    options = ["--missing-category=code=9999", "--missing-value=nan"]
+    check_refusal(path, benchmark, "", "--validation", tmp_path / "own.csv", *options)
+    assert path.with_suffix(".zkm").exists()
+
+
 @pytest.mark.xfail(raises=AssertionError, strict=True, reason="unnamed categories share one code")
 @pytest.mark.parametrize(("code", "missing_value"), [(7, None), (-999, np.nan)])
 def test_stated_sentinel_is_checked_on_a_fetched_benchmark(code, missing_value, tmp_path):

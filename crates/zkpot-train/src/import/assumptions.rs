@@ -39,7 +39,7 @@ pub enum UnstatedFact {
         "column {name:?} has empty cells, so its unnamed categories may be new ones and not the \
          missing value {value}; pass --missing-value=nan to give only the empty cells that category. \
          If benchmarks write both there, import with a benchmark of your own rows (--schema-from) \
-         that has both"
+         that has both. If only the validation rows have {value}, write it as empty cells there"
     )]
     SentinelBesideEmptyCells { name: String, value: f64 },
     #[error(
@@ -163,7 +163,7 @@ impl ImportedModel {
                 let name = get_name(index);
                 return Err(UnstatedFact::SentinelBesideEmptyCells { name, value });
             }
-            let changed_row_count = self.count_sentinel_changes(benchmark, values, index, value);
+            let changed_row_count = self.count_sentinel_changes(benchmark, values, index);
             if changed_row_count > TOLERATED_CHANGE_COUNT {
                 let name = get_name(index);
                 return Err(UnstatedFact::SentinelBesideNewCategories {
@@ -201,35 +201,51 @@ impl ImportedModel {
         Ok(())
     }
 
-    /// Returns how many rows are known to have another unnamed category than `sentinel` in the column
-    /// at `column_index`, and get another prediction because it is read as `sentinel`. The source model
-    /// reads it so too, so the comparison with the integer model does not count them.
+    /// Returns how many rows are known to have another unnamed category than the sentinel in the column
+    /// at `column_index`, and get another prediction because it is read as the sentinel. The source
+    /// model reads it so too, so the comparison with the integer model does not count them.
     fn count_sentinel_changes(
         &self,
         benchmark: &Benchmark,
         values: Option<&OriginalValues>,
         column_index: usize,
-        sentinel: f64,
     ) -> usize {
         let Some(original_source) = self.source_without_sentinels.as_deref() else { return 0 };
-        let rows = OriginalRows::new(benchmark, values, None);
-        let names = benchmark.get_schema().get_columns()[column_index].get_categories();
-        let texts = rows.get_categories(column_index).unwrap_or_default();
-        let unnamed_indexes = names.unwrap_or_default().len() as f64..texts.len() as f64;
-        let sentinel_index =
-            CategoryMatcher::new(texts).find_index(&sentinel.to_string()).map(|index| index as f64);
-        let row_indexes = Vec::from_iter((0..benchmark.get_row_count()).filter(|&row_index| {
-            let index = rows.select_rows(&[row_index])[(0, column_index)];
-            unnamed_indexes.contains(&index) && Some(index) != sentinel_index
-        }));
+        let (own_columns, other_columns): (Vec<_>, Vec<_>) =
+            self.sentinel_columns.iter().copied().partition(|entry| entry.0 == column_index);
+        let all_row_indexes = Vec::from_iter(0..benchmark.get_row_count());
+        let row_indexes =
+            select_new_category_rows(benchmark, values, &own_columns, all_row_indexes);
         if row_indexes.is_empty() {
             return 0;
         }
-        let [expected, actual] = [original_source, &self.source].map(|source| match source {
+        let mut reference_source = original_source.clone();
+        for &(index, value) in &other_columns {
+            let column = &benchmark.get_schema().get_columns()[index];
+            match &mut reference_source {
+                SourceModel::Forest(forest) => forest.apply_sentinel(index, column, value, true),
+                SourceModel::Network(network) => {
+                    if network.apply_sentinel(index, column, value, true).is_err() {
+                        return row_indexes.len();
+                    }
+                }
+            }
+        }
+        let predict_labels = |source: &SourceModel| match source {
             SourceModel::Forest(forest) => forest.predict_labels(benchmark, values),
             SourceModel::Network(network) => network.predict_labels(benchmark, values),
-        });
-        row_indexes.into_iter().filter(|&index| expected[index] != actual[index]).count()
+        };
+        let [expected, actual] = [&reference_source, &self.source].map(predict_labels);
+        let (changed_indexes, unchanged_indexes): (Vec<_>, Vec<_>) =
+            row_indexes.into_iter().partition(|&index| expected[index] != actual[index]);
+        // If a row has new categories in several columns, each sentinel can mask the others' change.
+        let mut masked_indexes =
+            select_new_category_rows(benchmark, values, &other_columns, unchanged_indexes);
+        if !masked_indexes.is_empty() {
+            let original = predict_labels(original_source);
+            masked_indexes.retain(|&index| original[index] != actual[index]);
+        }
+        changed_indexes.len() + masked_indexes.len()
     }
 
     /// Returns whether the model's positive class has the label `false` in `rows`.
@@ -292,6 +308,33 @@ impl ImportedModel {
 fn has_empty_cells(benchmark: &Benchmark, column_index: usize) -> bool {
     let features = view_features(benchmark);
     features.column(column_index).iter().any(|&feature| to_code(feature) == MISSING_CODE)
+}
+
+/// Returns those of `row_indexes` that are known to have another unnamed category than the sentinel
+/// in any of `sentinel_columns`.
+fn select_new_category_rows(
+    benchmark: &Benchmark,
+    values: Option<&OriginalValues>,
+    sentinel_columns: &[(usize, f64)],
+    mut row_indexes: Vec<usize>,
+) -> Vec<usize> {
+    let rows = OriginalRows::new(benchmark, values, None);
+    let columns = Vec::from_iter(sentinel_columns.iter().map(|&(column_index, sentinel)| {
+        let names = benchmark.get_schema().get_columns()[column_index].get_categories();
+        let texts = rows.get_categories(column_index).unwrap_or_default();
+        let unnamed_indexes = names.unwrap_or_default().len() as f64..texts.len() as f64;
+        let sentinel_index =
+            CategoryMatcher::new(texts).find_index(&sentinel.to_string()).map(|index| index as f64);
+        (column_index, unnamed_indexes, sentinel_index)
+    }));
+    row_indexes.retain(|&row_index| {
+        let cells = rows.select_rows(&[row_index]);
+        columns.iter().any(|(column_index, unnamed_indexes, sentinel_index)| {
+            let index = cells[(0, *column_index)];
+            unnamed_indexes.contains(&index) && Some(index) != *sentinel_index
+        })
+    });
+    row_indexes
 }
 
 /// Returns how many cells of the column at `column_index` are known to have the category `text`,

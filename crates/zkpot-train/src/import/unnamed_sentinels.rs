@@ -117,6 +117,11 @@ impl ImportedModel {
             {
                 // Any other stated number applies to the missing cells of a numeric input.
                 forest.apply_sentinel(index, column, value, false);
+                if let Some(SourceModel::Forest(original_forest)) =
+                    self.source_without_sentinels.as_deref_mut()
+                {
+                    original_forest.apply_sentinel(index, column, value, false);
+                }
             }
         }
         Ok(())
