@@ -17,7 +17,9 @@ showed the late submission in two of three runs with a paused agent, and in none
 ## The tests were wrong too
 
 That test and `registers_again_after_another_process_has_replaced_its_registration` assumed that the validators' start and the registrations fit three rounds of 3 s, and that the agent finishes within two given rounds.
-They now check that the registrations preceded the cut-off, and otherwise set up a ledger with a later one. They wait for the agent's events instead of a last round, and assert the same about them.
+They now check that the registrations preceded the cut-off, and otherwise set up a ledger with a later one. They wait for the agent's events instead of a last round.
+A second, model-run reading found that this had dropped checks, which are now relative to observed rounds. The restored bank is included in the round after the new bank's first event, and does not report it as missed.
+The new registration follows the first refusal by at most one round. A second run of each agent, with `--last-round`, exits with status 0.
 
 ## Open: a holdout's last round
 

@@ -162,6 +162,30 @@ fn a_new_bank_neither_proves_nor_misses_a_round_whose_cutoff_has_passed() {
         event["event"] == "awaiting_holdout" && event["cutoff_round"] == cutoff_round
     };
     assert!(events.iter().all(is_awaiting), "{events:?}");
+
+    // Both agents started together, so `first_round + 1` is the latest first whole round of either.
+    assert!(submitted["round"].as_u64().unwrap() <= first_round + 1, "{submitted}");
+    let result = wait_for_event(&restored, "result", first_round + 1);
+    assert_eq!(
+        (&result["round"], &result["status"]),
+        (&(first_round + 1).into(), &"included".into())
+    );
+    let missed = list_events(&restored, "missed_round");
+    assert!(missed.iter().all(|event| event["round"] != first_round + 1), "{missed:?}");
+    drop((new, restored));
+    assert_clean_exit(&cluster, &[0, 1]);
+}
+
+/// Asserts that the agent of each of `bank_indices` exits with status 0 after the next round.
+fn assert_clean_exit(cluster: &Cluster, bank_indices: &[usize]) {
+    let last_round = cluster.get_open_round() + 1;
+    let agents = Vec::from_iter(bank_indices.iter().map(|&index| {
+        let options = format!("--model model-{index} --last-round {last_round}");
+        cluster.spawn_command(format!("agent {} {options}", select_bank(index)))
+    }));
+    for mut agent in agents {
+        assert!(agent.wait_for_exit().success(), "{:?}", agent.read_lines());
+    }
 }
 
 /// Returns the missed rounds of an agent that runs no task from its first step until the deadline of
@@ -277,7 +301,11 @@ fn registers_again_after_another_process_has_replaced_its_registration() {
     let commitments: Vec<_> = agent.read_lines().iter().filter_map(get_commitment).collect();
     assert_eq!(commitments, [expected.unwrap()]);
     // A refused submission has no receipt, so its absence is no broken promise.
-    assert_eq!(wait_for_event(&agent, "result", 1)["status"], "refused");
+    let result = wait_for_event(&agent, "result", 1);
+    assert_eq!(result["status"], "refused");
+    assert!(round <= result["round"].as_u64().unwrap() + 1, "registered in {round}: {result}");
+    drop(agent);
+    assert_clean_exit(&cluster, &[0]);
 }
 
 /// Returns the reader and the writer of a socket whose buffer is full.

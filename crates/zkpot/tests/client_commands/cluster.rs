@@ -50,16 +50,21 @@ impl Process {
         lines.map(|line| serde_json::from_str(line).unwrap()).collect()
     }
 
-    /// Waits for the exit, and returns the last line as `Ok` or `Err` by the exit status.
-    pub fn wait_for_result(&mut self) -> Result<Value, Value> {
+    pub fn wait_for_exit(&mut self) -> std::process::ExitStatus {
         wait_until(&format!("`{}` exits", self.arguments), || {
             self.child.try_wait().unwrap().is_some()
         });
+        self.child.wait().unwrap()
+    }
+
+    /// Waits for the exit, and returns the last line as `Ok` or `Err` by the exit status.
+    pub fn wait_for_result(&mut self) -> Result<Value, Value> {
+        let status = self.wait_for_exit();
         let line = self
             .read_lines()
             .pop()
             .unwrap_or_else(|| panic!("`{}` printed nothing", self.arguments));
-        if self.child.wait().unwrap().success() { Ok(line) } else { Err(line) }
+        if status.success() { Ok(line) } else { Err(line) }
     }
 }
 
