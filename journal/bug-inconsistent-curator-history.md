@@ -70,3 +70,11 @@ A damaged version byte of `curator.redb` made the curator exit, and now counts a
 
 **What remains.** A damaged fingerprint fails both commands, and a damaged sample fails `check`, until the curator has started. Three repairs were rejected on paper. Rewriting the fingerprint needs the database, whose lock would fail a starting curator.
 Skipping it could withdraw the wrong one of two files with one name. Renaming the sample would keep the curator from reporting the loss. `withdraw_works_although_a_fingerprint_is_damaged` is the expected failure.
+
+## `check` and `withdraw` as root stopped the curator
+
+**Found by** an independent, model-run test of the previous fix. **How it showed.** Root ran either command on a backup without empty directories, and the service's curator could then not read them.
+
+**Cause.** The commands created owner-only directories as the calling user. **Fix.** Each directory that they add to the history, and the input directory's `.withdrawn/`, gets the owner of `history/`. Existing ones are not changed. There is no cost.
+
+**Test.** `check_and_withdraw_create_directories_with_the_owner_of_the_history` fails without the fix if it runs as root.

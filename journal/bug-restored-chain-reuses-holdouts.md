@@ -77,3 +77,16 @@ A denial by a faulty validator still hides two consecutive failures of all other
 **Fix.** Only the records that the curator has read count. **Test.** `each_round_after_the_covered_one_requires_an_export`.
 
 **Cost.** A curator that stopped one or two rounds before the restored export's end now needs `--previous-export` once, as one that stopped earlier did.
+
+## The backup of an idle curator used an exported holdout
+
+**Found by** an independent, model-run test of the curator. **How it showed.** A backup of both directories had read the export's last record, which listed a holdout. The curator uploaded it after the backup and before the export was written. The restored chain paid on it.
+
+**Cause.** A record that the curator had read counted as covered, so it asked for no export, and it forgot its announcements on entering the chain.
+
+**Fix.** On entering a restored chain, the curator first adds to the history the rows of each waiting holdout that it last announced up to the predecessor's last round. Those files are then refused as known.
+
+**Test.** `an_idle_curator_does_not_announce_a_holdout_of_the_restored_records_again` fails without the fix.
+
+**Cost.** Such holdouts are refused even if they were never uploaded, and also without a backup, because a backup of both directories equals the original.
+A holdout that was last announced after that round is announced again, as before.

@@ -127,6 +127,9 @@ impl Curator {
         }
         let integrity = curator.verify_hashes()?;
         let trusted = curator.session.get_client().get_chain().get_trusted().clone();
+        if let Some(predecessor) = trusted.predecessor.as_ref() {
+            curator.store.exclude_announced_holdouts(trusted.chain_id, predecessor.round)?;
+        }
         let is_uploaded = |holdout: &Holdout| {
             Marker::Uploaded.has_file(&curator.intake.input_directory, &holdout.file_name)
         };

@@ -32,7 +32,7 @@ impl Marker {
         self.get_directory(input_directory).join(file_name).is_file()
     }
 
-    fn get_directory(self, input_directory: &Path) -> PathBuf {
+    pub fn get_directory(self, input_directory: &Path) -> PathBuf {
         input_directory.join(match self {
             Self::Withdrawn => ".withdrawn",
             Self::Uploaded => ".uploaded",

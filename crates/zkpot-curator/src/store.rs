@@ -180,6 +180,35 @@ impl Store {
         Ok(())
     }
 
+    /// Adds the rows of each holdout that was announced up to `last_round` of the previous chain to
+    /// the history, unless [`Self::enter_chain`] has run for `chain_id`. This directory may be a
+    /// backup, after which they were uploaded, and then an export of those rounds can have them.
+    pub fn exclude_announced_holdouts(
+        &self,
+        chain_id: ChainId,
+        last_round: Round,
+    ) -> Result<(), CuratorError> {
+        if self.has_entered_chain(chain_id)? {
+            return Ok(());
+        }
+        let history = self.lock_history()?;
+        for holdout in self.list_holdouts()? {
+            // `is_exposed` stays unset, or one that the new chain lists would be released unchecked.
+            if !holdout.is_exposed && (1..=last_round).contains(&holdout.announcement_round) {
+                let benchmark = self.load_benchmark(&holdout)?;
+                history.insert_benchmark(holdout.file_name, &benchmark)?;
+            }
+        }
+        Ok(())
+    }
+
+    fn has_entered_chain(&self, chain_id: ChainId) -> Result<bool, Error> {
+        match self.database.begin_read()?.open_table(CHAIN_IDS) {
+            Err(TableError::TableDoesNotExist(_)) => Ok(false),
+            table => Ok(table?.get(chain_id.0)?.is_some()),
+        }
+    }
+
     /// Forgets the rounds of all announcements, the first time that a restored chain is used, and
     /// returns whether it is. `is_uploaded` tells which holdouts were exposed after a backup.
     pub fn enter_chain(

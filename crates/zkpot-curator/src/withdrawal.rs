@@ -46,6 +46,8 @@ pub async fn withdraw_holdout(
     let event = open_history(&state_directory)?.withdraw_holdout(name)?;
     // The state directory may be replaced by a backup before a curator runs on it.
     if let Some(directory) = input_directory {
+        open_history(&state_directory)?
+            .create_owned_directory(&Marker::Withdrawn.get_directory(&directory))?;
         Marker::Withdrawn.create_file(&directory, &file_name)?;
     }
     if let Ok(ReleaseState::Undecided(round)) = state {

@@ -83,13 +83,13 @@ impl HashIndex {
     /// Creates the directories and the first shard, unless they exist.
     pub fn create_missing_files(&self) -> Result<(), FileError> {
         create_private_directory(&self.directory.join("shards"))?;
-        self.create_run_directory()?;
+        create_private_directory(&self.get_run_directory())?;
         let path = self.get_path("shards", 0);
         if path.exists() { Ok(()) } else { write_hashes(&path, &[]) }
     }
 
-    pub fn create_run_directory(&self) -> Result<(), FileError> {
-        create_private_directory(&self.directory.join("runs"))
+    pub fn get_run_directory(&self) -> PathBuf {
+        self.directory.join("runs")
     }
 
     pub fn read_cursor(&self) -> Result<u128, FileError> {

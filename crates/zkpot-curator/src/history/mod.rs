@@ -13,6 +13,7 @@ use std::ffi::OsString;
 use std::fs::{self, File};
 use std::io;
 use std::os::unix::ffi::OsStringExt;
+use std::os::unix::fs::{MetadataExt, lchown};
 use std::path::{Path, PathBuf};
 
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -112,10 +113,31 @@ impl History {
 
     /// A backup can lack the empty ones.
     pub(crate) fn create_subdirectories(&self) -> Result<(), FileError> {
-        self.row_hashes.create_run_directory()?;
+        self.create_owned_directory(&self.row_hashes.get_run_directory())?;
         let names =
             [PENDING_DIRECTORY, WITHDRAWN_DIRECTORY, RELEASING_DIRECTORY, SAMPLES_DIRECTORY];
-        names.iter().try_for_each(|name| create_private_directory(&self.directory.join(name)))
+        names.iter().try_for_each(|name| self.create_owned_directory(&self.directory.join(name)))
+    }
+
+    /// Creates `path` and its missing parents with the history's owner, so that the curator's user
+    /// can use them although root has run the command.
+    pub(crate) fn create_owned_directory(&self, path: &Path) -> Result<(), FileError> {
+        let is_missing = |path: &&Path| !path.as_os_str().is_empty() && !path.exists();
+        let missing_paths = Vec::from_iter(path.ancestors().take_while(is_missing));
+        create_private_directory(path)?;
+        attach_path(path, || {
+            let owner = self.directory.metadata()?;
+            for path in missing_paths {
+                if path.symlink_metadata()?.uid() != owner.uid() {
+                    match lchown(path, Some(owner.uid()), Some(owner.gid())) {
+                        // An unprivileged user cannot change the owner, and keeps the directory.
+                        Err(error) if error.kind() == io::ErrorKind::PermissionDenied => {}
+                        result => result?,
+                    }
+                }
+            }
+            Ok(())
+        })
     }
 
     /// Completes a new history with `schemas`, and with the `sorted_hashes` that are not pending.

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 use std::ffi::OsString;
 use std::fs;
-use std::os::unix::fs::PermissionsExt;
+use std::os::unix::fs::{MetadataExt, PermissionsExt, chown};
 use std::path::Path;
 use std::process::Command;
 use std::thread;
@@ -551,6 +551,52 @@ fn check_and_withdraw_work_on_a_backup_without_empty_directories() {
     remove_empty_directories();
     cluster.run_command(format!("curator withdraw rows-0000.csv {CURATOR}")).unwrap();
     wait_for_event(&spawn_curator(&cluster, ""), "withdrawn", "rows-0000.csv");
+}
+
+#[test]
+fn check_and_withdraw_create_directories_with_the_owner_of_the_history() {
+    let cluster = start_cluster_with_backup();
+    let history = cluster.get_path("curator/state/history");
+    if rustix::process::geteuid().is_root() {
+        chown(&history, Some(65534), Some(65534)).unwrap();
+    }
+    let get_owner = |path: &Path| path.metadata().map(|data| (data.uid(), data.gid())).unwrap();
+    let paths = ["withdrawn", "releasing", "row-hashes/runs"].map(|name| history.join(name));
+    let markers = cluster.get_path("incoming/.withdrawn");
+    fs::remove_dir(&markers).unwrap();
+    write_files(&cluster, "rows", 1..2);
+    for command in ["check incoming/rows-0001.csv --schema-from public", "withdraw rows-0000.csv"] {
+        paths.iter().for_each(|path| fs::remove_dir(path).unwrap());
+        cluster.run_command(format!("curator {command} {CURATOR}")).unwrap();
+        for path in &paths {
+            assert_eq!(get_owner(path), get_owner(&history), "{command}: {path:?}");
+        }
+    }
+    assert_eq!(get_owner(&markers), get_owner(&history));
+}
+
+/// Its directories equal a backup, after which the listed holdouts may have been uploaded.
+#[test]
+fn an_idle_curator_does_not_announce_a_holdout_of_the_restored_records_again() {
+    let mut cluster = start_cluster(1, 2000, 24);
+    let (agent, curator) = (spawn_agent(&cluster), spawn_curator(&cluster, ""));
+    wait_for_event(&curator, "released", "");
+    drop(agent);
+    let index = list_events(&curator, "waiting").len();
+    wait_until("the curator is idle", || list_events(&curator, "waiting").len() > index);
+    let last_round = list_events(&curator, "waiting")[index]["round"].as_u64().unwrap() - 1;
+    let mut announced = list_events(&curator, "announced");
+    announced.retain(|event| event["round"].as_u64().unwrap() <= last_round);
+    drop(curator);
+    cluster.read_record(last_round);
+    let command = format!("ledger export {AUDITOR} --last-round {last_round} --output export");
+    cluster.run_command(command).unwrap();
+    restore_chain(&mut cluster, "");
+    write_files(&cluster, "rows", 24..25);
+    let _agent = spawn_agent(&cluster);
+    let curator = spawn_curator(&cluster, "--previous-export export");
+    let digest = &wait_for_event(&curator, "announced", "")["digest"];
+    assert!(announced.iter().all(|event| event["digest"] != *digest), "{digest} is reused");
 }
 
 /// A known issue: the repair needs the database, which a running curator locks.
