@@ -13,6 +13,9 @@ The messages are those of the exchange of scheduled benchmarks, and a peer offer
 An independent, model-run test then showed that these downloads delayed that of the open round's benchmark, from 14 s to 24 and 38 s at 4 Mbit/s.
 They now stop while any other download has a source, and start again afterwards (`an_optional_download_waits_while_another_download_has_a_source`).
 
+The same test showed that a rebuilt validator downloaded 11 to 15 of 15 pruned holdouts whole, if one peer had a long retention time, because it had not written their packs yet.
+The scan now omits the skipped rounds until the last of them has its pack, and then starts again (`skipped_rounds_are_scanned_only_once_they_have_packs`).
+
 **Tests.** `a_rebuilt_validator_fetches_a_past_holdout_without_a_proof` and `limits_the_number_and_the_queries_of_optional_downloads_only`.
 
 **Cost.** Each scrub reads every header once more, at most 1,000 a second, and asks each peer once for each holdout that was never uploaded, about 16 a second at most. This was not timed on a long ledger.

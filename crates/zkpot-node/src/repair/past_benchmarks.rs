@@ -21,11 +21,24 @@ pub(super) struct BenchmarkScan {
     last_digests: BTreeSet<BenchmarkDigest>,
     /// Whether the scan returns to round 1 once it has reached the backfill.
     pub is_restart_due: bool,
+    /// Whether it has omitted rounds because their packs were not written yet.
+    is_awaiting_packs: bool,
 }
 
 impl BenchmarkScan {
     pub fn new(last_round: Round) -> Self {
-        Self { last_round, last_digests: BTreeSet::new(), is_restart_due: false }
+        let last_digests = BTreeSet::new();
+        Self { last_round, last_digests, is_restart_due: false, is_awaiting_packs: false }
+    }
+
+    /// Postpones the rounds up to `skipped_round` until `has_packs`. Only their packs show which
+    /// holdouts the shards have replaced, and a peer with a longer retention time offers those too.
+    fn postpone_unpacked_rounds(&mut self, skipped_round: Round, has_packs: bool) {
+        if has_packs {
+            self.is_restart_due |= self.is_awaiting_packs;
+        } else if self.last_round < skipped_round {
+            (self.last_round, self.is_awaiting_packs) = (skipped_round, true);
+        }
     }
 }
 
@@ -33,6 +46,9 @@ impl Repairer {
     /// Continues the scan by one step. The scrub reports and repairs the records that it cannot read.
     pub(super) fn query_past_benchmarks(&mut self) {
         let backfilled_round = self.store.get_backfilled_round();
+        let skipped_round = self.store.get_skipped_round();
+        let has_packs = skipped_round == 0 || self.archive.has_pack(skipped_round);
+        self.benchmark_scan.postpone_unpacked_rounds(skipped_round, has_packs);
         let first_round = self.benchmark_scan.last_round + 1;
         let mut query_count = 0;
         for round in (first_round..=backfilled_round).take(MAX_STEP_ROUND_COUNT) {
@@ -75,4 +91,19 @@ fn list_digests(header: &RecordHeader) -> BTreeSet<BenchmarkDigest> {
         .filter(|entry| entry.get_cutoff_round().is_none_or(|cutoff| cutoff <= header.round))
         .map(|entry| entry.digest)
         .collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn skipped_rounds_are_scanned_only_once_they_have_packs() {
+        let mut scan = BenchmarkScan::new(0);
+        let states = [(0, true), (8, false), (8, true)].map(|(skipped_round, has_packs)| {
+            scan.postpone_unpacked_rounds(skipped_round, has_packs);
+            (scan.last_round, scan.is_restart_due)
+        });
+        assert_eq!(states, [(0, false), (8, false), (8, true)]);
+    }
 }
