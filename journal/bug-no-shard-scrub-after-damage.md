@@ -8,7 +8,7 @@
 
 **Fix.** New damage of either kind starts both scrubs, and a damaged shard starts a census at once. A validator checks each piece that it serves.
 
-**Test.** `damage_starts_a_scrub_of_all_shards`.
+**Tests.** `damage_starts_a_scrub_of_all_shards`, whose read may be repeated after its restart, and `the_first_read_of_a_round_with_a_damaged_own_shard_succeeds`.
 
 **Cost.** One more read of all shards after damage, at 32 MiB/s.
 

@@ -22,4 +22,5 @@ The scan now omits the skipped rounds until the last of them has its pack, and t
 
 **What remains.** An absence has no evidence, so no metric can say that all such files have arrived. A query that is lost is repeated only by the next scrub, and faulty peers that offer files and then stall can occupy both downloads.
 A file is still lost if all its holders are rebuilt in that time, or before its download ends; `tests/known_bugs/models/rebuild_outruns_past_holdout.py` is the expected failure. A holdout that was replaced in the schedule before its first round is in no header, and is not fetched.
+By reading, an interrupted download starts from its beginning, so a slow link may never finish one, and these downloads do not respect the disk reserve of the shards.
 The curator is unchanged: it still needs f + 1 holders among the first quorum that answers. A curator that keeps its state directory has the rows, and so does an export from before the rebuild.

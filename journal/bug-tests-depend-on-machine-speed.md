@@ -17,3 +17,12 @@ The log suggests that the client had sent all uploads promptly, so the delay wou
 A version that repeated timed-out uploads was undone, because a second reader showed that it would tolerate such a stall of the validator.
 
 **Not changed.** The tests in `saturation.rs` that use the real clock need their validator and their proofs within a few seconds.
+
+**The black-box checker is not changed either.** Four of about 19 runs of `tests/faults/checker/check_promises.py` with new seeds failed. By the testers' reading, none shows a bug of the current programs, but none was proved harmless.
+
+| Seed | Failure | Probable cause |
+| --- | --- | --- |
+| 94102 | A planted violation of `repeated_requests` was not detected. | Excused cases count as exercised. |
+| 94104 | Two late votes and a wrong `round_not_open`, from a validator of release 0.3 | Its known bug after a suspension |
+| 94106 | `served_again` | The check does not excuse the wait of rule R9. |
+| 95109 | A validator was ready for 1.4 s while its outbound links were cut. | The firewall rule by group id leaks a few kilobytes. It was not reproduced. |

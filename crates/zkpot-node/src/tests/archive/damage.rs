@@ -68,6 +68,18 @@ fn old_shards_are_deleted_only_after_damaged_new_ones_are_written_again() {
 }
 
 #[test]
+fn the_first_read_of_a_round_with_a_damaged_own_shard_succeeds() {
+    let mut fixture = ArchiveCluster::create_without_scrubs();
+    fixture.start_nodes(0..4);
+    fixture.create_history();
+    fixture.expire_history(0..4);
+    for period in 0..2 {
+        fixture.damage_shard(0, &format!("{period:06}.shard-0-of-4"));
+    }
+    assert!(fixture.fetch_body(0, "/v1/records/1/transactions").is_some());
+}
+
+#[test]
 fn damage_starts_a_scrub_of_all_shards() {
     let mut fixture = ArchiveCluster::create_without_scrubs();
     fixture.start_nodes(0..4);
