@@ -78,3 +78,6 @@ Skipping it could withdraw the wrong one of two files with one name. Renaming th
 **Cause.** The commands created owner-only directories as the calling user. **Fix.** Each directory that they add to the history, and the input directory's `.withdrawn/`, gets the owner of `history/`. Existing ones are not changed. There is no cost.
 
 **Test.** `check_and_withdraw_create_directories_with_the_owner_of_the_history` fails without the fix if it runs as root.
+
+**Open, and no fix was tried for lack of time.** Files still get the calling user. `curator check` as root writes some if the history lacks a `--schema-from`, its lock file, or a first start.
+`tests/known_bugs/models/root_check_writes_unreadable_files.py` is the expected failure.

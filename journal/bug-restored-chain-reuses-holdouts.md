@@ -90,3 +90,9 @@ A denial by a faulty validator still hides two consecutive failures of all other
 
 **Cost.** Such holdouts are refused even if they were never uploaded, and also without a backup, because a backup of both directories equals the original.
 A holdout that was last announced after that round is announced again, as before.
+
+An independent, model-run test of that fix found that it also refused the corrected file of a holdout that was withdrawn while the curator was stopped. Withdrawn holdouts are now left out
+(`a_restored_chain_accepts_the_rows_of_a_holdout_that_was_withdrawn_before_its_upload`).
+
+**Open, and no fix was tried for lack of time.** If such a backup's `curator.redb` is damaged, the announcement rounds are lost while the covered round survives. The curator then asks for no export, and reuses the holdout.
+A fix must store that the database was replaced. `tests/known_bugs/models/damaged_backup_reuses_exported_holdout.py` is the expected failure.

@@ -194,7 +194,10 @@ impl Store {
         let history = self.lock_history()?;
         for holdout in self.list_holdouts()? {
             // `is_exposed` stays unset, or one that the new chain lists would be released unchecked.
-            if !holdout.is_exposed && (1..=last_round).contains(&holdout.announcement_round) {
+            if !holdout.is_exposed
+                && !history.is_withdrawn(holdout.digest)
+                && (1..=last_round).contains(&holdout.announcement_round)
+            {
                 let benchmark = self.load_benchmark(&holdout)?;
                 history.insert_benchmark(holdout.file_name, &benchmark)?;
             }

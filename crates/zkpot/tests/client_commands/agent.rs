@@ -173,19 +173,25 @@ fn a_new_bank_neither_proves_nor_misses_a_round_whose_cutoff_has_passed() {
     let missed = list_events(&restored, "missed_round");
     assert!(missed.iter().all(|event| event["round"] != first_round + 1), "{missed:?}");
     drop((new, restored));
-    assert_clean_exit(&cluster, &[0, 1]);
+    let missed = assert_clean_exit(&cluster, &[0, 1]);
+    assert!(missed.is_empty(), "{missed:?}");
 }
 
-/// Asserts that the agent of each of `bank_indices` exits with status 0 after the next round.
-fn assert_clean_exit(cluster: &Cluster, bank_indices: &[usize]) {
-    let last_round = cluster.get_open_round() + 1;
+/// Asserts that the agent of each of `bank_indices` exits with status 0 after the second next round.
+/// Returns their `missed_round` events for that round.
+fn assert_clean_exit(cluster: &Cluster, bank_indices: &[usize]) -> Vec<serde_json::Value> {
+    let last_round = cluster.get_open_round() + 2;
     let agents = Vec::from_iter(bank_indices.iter().map(|&index| {
         let options = format!("--model model-{index} --last-round {last_round}");
         cluster.spawn_command(format!("agent {} {options}", select_bank(index)))
     }));
+    let mut missed = Vec::new();
     for mut agent in agents {
         assert!(agent.wait_for_exit().success(), "{:?}", agent.read_lines());
+        missed.extend(list_events(&agent, "missed_round"));
     }
+    missed.retain(|event| event["round"] == last_round);
+    missed
 }
 
 /// Returns the missed rounds of an agent that runs no task from its first step until the deadline of

@@ -16,7 +16,7 @@ use zkpot_ledger::BenchmarkDigest;
 use zkpot_train::SyntheticPopulation;
 
 use super::{spawn_agent, wait_for_event};
-use crate::cluster::{AUDITOR, Cluster, PROGRAM, Workspace, wait_until};
+use crate::cluster::{AUDITOR, Cluster, PROGRAM, Process, Workspace, wait_until};
 use crate::holdout::CURATOR;
 use crate::rolling::{is_ranked, list_events, spawn_curator, start_cluster, write_files};
 
@@ -597,6 +597,33 @@ fn an_idle_curator_does_not_announce_a_holdout_of_the_restored_records_again() {
     let curator = spawn_curator(&cluster, "--previous-export export");
     let digest = &wait_for_event(&curator, "announced", "")["digest"];
     assert!(announced.iter().all(|event| event["digest"] != *digest), "{digest} is reused");
+}
+
+#[test]
+fn a_restored_chain_accepts_the_rows_of_a_holdout_that_was_withdrawn_before_its_upload() {
+    let mut cluster = start_cluster(1, 5000, 1);
+    let (agent, curator) = (spawn_agent(&cluster), spawn_curator(&cluster, ""));
+    let last_round = wait_for_event(&curator, "announced", "")["round"].as_u64().unwrap();
+    drop((curator, agent));
+    cluster.run_command(format!("curator withdraw rows-0000.csv {CURATOR}")).unwrap();
+    cluster.read_record(last_round);
+    let command = format!("ledger export {AUDITOR} --last-round {last_round} --output export");
+    cluster.run_command(command).unwrap();
+    restore_chain(&mut cluster, "");
+    write_files(&cluster, "corrected", 0..1);
+    let curator = spawn_curator(&cluster, "--previous-export export");
+    assert_eq!(wait_for_verdict(&curator, "corrected-0000.csv")["event"], "accepted");
+}
+
+/// Returns the `accepted` or `refused` event that names `file_name`.
+fn wait_for_verdict(curator: &Process, file_name: &str) -> Value {
+    let find_event = || {
+        let mut events =
+            ["accepted", "refused"].into_iter().flat_map(|name| list_events(curator, name));
+        events.find(|event| event["file_name"].as_str().unwrap().ends_with(file_name))
+    };
+    wait_until(&format!("{file_name} is read"), || find_event().is_some());
+    find_event().unwrap()
 }
 
 /// A known issue: the repair needs the database, which a running curator locks.
