@@ -7,8 +7,10 @@ With --missing-lock it gets no second one, but the backup lacks the empty `histo
 """
 
 import os
+import shutil
 import subprocess
 import sys
+import tempfile
 
 from consortium import run_script, wait_until
 from holdout_files import add_input_file, list_curator_events
@@ -76,6 +78,13 @@ def run_scenario(consortium, is_control):
 
 
 if __name__ == "__main__":
-    if os.geteuid() != 0:
-        sys.exit(77)
-    run_script(run_scenario, 28400)
+    # The service's user may be unable to enter TMPDIR and the binary's directory.
+    with tempfile.TemporaryDirectory(dir="/tmp") as parent_directory:
+        os.chmod(parent_directory, 0o755)
+        tempfile.tempdir, sys.argv[1] = parent_directory, shutil.copy(sys.argv[1], parent_directory)
+        try:
+            subprocess.run([sys.argv[1], "--version"], user=SERVICE_USER_ID, extra_groups=[], check=True)
+        except OSError as error:
+            print(f"cannot run as user {SERVICE_USER_ID}: {error}")
+            sys.exit(77)
+        run_script(run_scenario, 28400)
