@@ -8,7 +8,7 @@ use zkpot_model::ProofVersion;
 use crate::{Round, Settings};
 
 /// The newest rules that this release implements. A new genesis starts with them.
-pub const NEWEST_RULES_VERSION: u32 = 3;
+pub const NEWEST_RULES_VERSION: u32 = 4;
 
 /// Marks a structure with the fields of a later version. It precedes an optional field, whose tag is
 /// 0 or 1, so an earlier decoder rejects it.
@@ -47,9 +47,18 @@ impl Settings {
         self.rules_version >= 3
     }
 
+    /// Returns whether `rules_version` is 4 or later.
+    pub fn has_version_4_rules(&self) -> bool {
+        self.rules_version >= 4
+    }
+
     /// Returns the only proof version that these rules admit.
     pub fn get_proof_version(&self) -> ProofVersion {
-        if self.has_version_2_rules() { ProofVersion::V2 } else { ProofVersion::V1 }
+        match self.rules_version {
+            ..=1 => ProofVersion::V1,
+            2 | 3 => ProofVersion::V2,
+            4.. => ProofVersion::V3,
+        }
     }
 }
 

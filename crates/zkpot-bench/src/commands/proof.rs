@@ -162,7 +162,7 @@ fn build_context(bank_id: u32) -> ProofContext {
         round: 1,
         bank_id,
         bank_key: [2; 32],
-        proof_version: ProofVersion::V2,
+        proof_version: ProofVersion::V3,
     }
 }
 

@@ -128,7 +128,7 @@ impl Costs {
             round: 0,
             bank_id: 0,
             bank_key: [0; 32],
-            proof_version: ProofVersion::V2,
+            proof_version: ProofVersion::V3,
         };
         let prover = Prover::new(dataset.benchmark.clone());
         let verifier = Verifier::new(dataset.benchmark.clone());
