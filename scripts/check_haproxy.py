@@ -2,7 +2,7 @@
 """Runs four validators and two banks, with deploy/haproxy.cfg in front of each validator.
 
 It runs in a mount namespace of its own, whose /etc/hosts resolves the validators' names to
-loopback. With --old, two of the validators and one bank run release 0.2.
+loopback.
 """
 
 import argparse
@@ -36,32 +36,27 @@ REFUSAL_MESSAGE = "refused a peer connection"
 
 
 class ProxiedConsortium(LocalConsortium):
-    def __init__(self, directory: Path, program: Path, old_program: Path | None) -> None:
+    def __init__(self, directory: Path, program: Path) -> None:
         super().__init__(directory, VALIDATOR_COUNT, bank_count=2)
-        self.program, self.old_program = program, old_program
-        self.programs = [program, old_program or program] * 2
+        self.program = program
 
     def get_public_addresses(self, index: int) -> tuple[str, str]:
         port = FIRST_PROXY_PORT + index
         return f"peers.v{index}.test:{port}", f"https://api.v{index}.test:{port}"
 
     def write_proxy_configuration(self, index: int) -> None:
-        # Both versions of the protocol are in use, with health checks. Release 0.2 knows neither.
+        # Both versions of the protocol are in use, with health checks.
         options = ["send-proxy-v2", "send-proxy"][index // 2] + " check inter 200ms rise 1"
         replacements = {
             "bind :443": f"bind {self.host}:{FIRST_PROXY_PORT + index}",
             "north.example": f"v{index}.test",
             "127.0.0.1:7000": f"{self.host}:{FIRST_PEER_PORT + index} source {self.host}",
             "127.0.0.1:7001": f"{self.host}:{FIRST_API_PORT + index} source {self.host}",
-            "send-proxy-v2": options if self.programs[index] == self.program else "",
+            "send-proxy-v2": options,
             "maxconn 8000": "maxconn 400",
-        }
-        if self.old_program is None:
             # A connection then reaches a validator only with a server name and ALPN.
-            replacements["default_backend peers"] = ""
-            replacements["accept if { req.ssl_hello_type 1 }"] = (
-                "reject unless { req.ssl_alpn -m found }"
-            )
+            "accept if { req.ssl_hello_type 1 }": "reject unless { req.ssl_alpn -m found }",
+        }
         text = TEMPLATE_PATH.read_text()
         for original, replacement in replacements.items():
             assert original in text, f"{TEMPLATE_PATH} lacks {original!r}"
@@ -75,7 +70,7 @@ class ProxiedConsortium(LocalConsortium):
             self.processes[name] = subprocess.Popen(command, stdout=log_file, stderr=log_file)
 
     def start_all(self) -> None:
-        indexes, program = range(VALIDATOR_COUNT), self.old_program or self.program
+        indexes, program = range(VALIDATOR_COUNT), self.program
         names = [f"{port}.v{index}.test" for port in ("peers", "api") for index in indexes]
         self.write_file("hosts", "\n".join(f"{self.host} {name}" for name in names))
         subprocess.run(["mount", "--bind", self.directory / "hosts", "/etc/hosts"], check=True)
@@ -88,12 +83,11 @@ class ProxiedConsortium(LocalConsortium):
         schedule = '[[benchmarks]]\nevaluation = "public"\nfile = "public.zkb"\nfirst_round = 1'
         self.create_genesis(program, ROUND_SECONDS, schedule)
         for index in indexes:
-            if self.programs[index] == self.program:
-                with (self.directory / f"validator-{index}.toml").open("a") as file:
-                    file.write(f'trusted_proxies = ["{self.host}"]\nallow_late_start = true\n')
+            with (self.directory / f"validator-{index}.toml").open("a") as file:
+                file.write(f'trusted_proxies = ["{self.host}"]\nallow_late_start = true\n')
             self.write_proxy_configuration(index)
             self.start_proxy(index)
-            self.start_validator(self.programs[index], index)
+            self.start_validator(program, index)
         self.wait_until_connected()
 
     def wait_until_connected(self) -> None:
@@ -107,10 +101,10 @@ class ProxiedConsortium(LocalConsortium):
             self.wait_until_ready(index)
 
     def check_submissions(self) -> None:
-        for bank, program in enumerate(self.programs[:2]):
+        for bank in range(self.bank_count):
             self.sleep_until_open(self.get_open_round() + 1)
             report = self.run_command(
-                program, f"submit --config bank-{bank}.toml --model model.zkm"
+                self.program, f"submit --config bank-{bank}.toml --model model.zkm"
             )
             command = f"ledger show {AUDITOR} --round {report['round']} --wait"
             entries = self.run_command(self.program, command)["entries"]
@@ -160,8 +154,7 @@ class ProxiedConsortium(LocalConsortium):
 
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("--old", type=Path, help="the zkpot binary of release 0.2")
-    parser.add_argument("--new", type=Path, default=Path("target/release/zkpot"))
+    parser.add_argument("--program", type=Path, default=Path("target/release/zkpot"))
     parser.add_argument("--in-namespace", action="store_true", help=argparse.SUPPRESS)
     arguments = parser.parse_args()
     if not arguments.in_namespace:
@@ -169,8 +162,7 @@ def main() -> None:
         os.execvp("unshare", ["unshare", "--map-root-user", "--mount", *command])
     directory = Path(tempfile.mkdtemp(prefix="zkpot-haproxy-"))
     print(f"the logs are in {directory}, which is removed if all checks pass", flush=True)
-    old_program = arguments.old and arguments.old.resolve()
-    with ProxiedConsortium(directory, arguments.new.resolve(), old_program) as consortium:
+    with ProxiedConsortium(directory, arguments.program.resolve()) as consortium:
         consortium.run_checks()
     shutil.rmtree(directory)
     print("all checks passed")

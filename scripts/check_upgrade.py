@@ -1,9 +1,10 @@
 #!/usr/bin/env python3
-"""Upgrades a running consortium from an old release, and checks that no bank loses a round.
+"""Upgrades a running consortium from the previous release, and checks that no bank loses a round.
 
 That release creates all files and runs the validators and one agent per bank. All banks but one are
-upgraded first, and then the validators, one at a time while others are down. After release 0.2, the
-operators then activate rules version 3. After 0.3, the old bank and its reads must keep working.
+upgraded first, and then the validators, one at a time while others are down. The operators then
+activate the newest rules. The remaining bank and its reads must work until then. Afterwards its
+agent must report an error in each round, and its reads must be complete or fail.
 """
 
 import argparse
@@ -11,7 +12,6 @@ import json
 import random
 import shutil
 import signal
-import subprocess
 import sys
 import tempfile
 from pathlib import Path
@@ -24,6 +24,9 @@ ROW_COUNT = 500
 OPERATOR = "--config operator-0.toml"
 # The rounds from a holdout's cut-off to its first use, in which the curator releases it.
 RELEASE_ROUND_COUNT = 3
+NEW_RULES_VERSION = 4
+RULES_EDIT = f"[[edits]]\nset_rules_version = {NEW_RULES_VERSION}"
+MODEL_OPTIONS = ["", "--hidden 4", "--trees 3 --leaves 4"]
 
 
 class Upgrade:
@@ -31,8 +34,6 @@ class Upgrade:
         self.consortium = consortium
         self.old_program: Path = arguments.old.resolve()
         self.new_program: Path = arguments.new.resolve()
-        version = subprocess.check_output([self.old_program, "--version"], text=True)
-        self.has_old_rules = version.split()[-1].startswith("0.2.")
         self.down_count: int = arguments.down
         self.generator = random.Random(arguments.seed)
         self.bank_names = [f"bank-{index}" for index in range(consortium.bank_count)]
@@ -66,9 +67,8 @@ class Upgrade:
             "new-holdout.zkb": f"benchmark create {holdout_options}",
         }
         for index, name in enumerate(self.bank_names):
-            commands[f"{name}.zkm"] = (
-                "model train --benchmark public.zkb" + index % 2 * " --hidden 4"
-            )
+            options = MODEL_OPTIONS[index % len(MODEL_OPTIONS)]
+            commands[f"{name}.zkm"] = f"model train --benchmark public.zkb {options}"
         for seed, (output, command) in enumerate(commands.items()):
             write_rows(consortium.directory / "rows.csv", ROW_COUNT, FEATURE_COUNT, seed)
             consortium.run_command(program, f"{command} rows.csv --output {output}")
@@ -118,12 +118,12 @@ class Upgrade:
         self.report_progress(f"upgraded validator {index} while {down_indexes} were down")
 
     def check_early_activation(self, old_index: int) -> None:
-        self.consortium.write_file("early.toml", "[[edits]]\nset_rules_version = 3")
+        self.consortium.write_file("early.toml", RULES_EDIT)
         command = f"change propose early.toml {OPERATOR} --output early.change"
         exit_status, report = self.consortium.try_command(self.new_program, command)
         self.check_condition(
             exit_status != 0 and f"validator-{old_index}" in str(report),
-            f"`change propose` did not name validator {old_index}, which runs 0.2: {report}",
+            f"`change propose` did not name validator {old_index}, which is not upgraded: {report}",
         )
 
     def upgrade_banks(self) -> None:
@@ -149,6 +149,9 @@ class Upgrade:
     def read_record(self, round_number: int) -> Any:
         command = f"ledger show {AUDITOR} --round {round_number} --wait"
         return self.consortium.run_command(self.new_program, command)
+
+    def read_records(self, last_round: int) -> list[Any]:
+        return [self.read_record(number) for number in range(1, last_round + 1)]
 
     def check_bank(self, name: str, records: list[Any], activation_round: int) -> None:
         lines = (self.consortium.directory / f"{name}.out").read_text().splitlines()
@@ -186,13 +189,21 @@ class Upgrade:
                 entry["rank"] is not None and (1, entry["commitment"]) in registrations
                 for entry in entries
             )
-            may_fail = name == self.bank_names[-1] and record["round"] >= activation_round
-            self.check_condition(
-                is_scored or (may_fail and bool(errors)),
-                f"{prefix}: the registered model is not scored; the agent's errors: {errors}",
-            )
+            if name == self.bank_names[-1] and record["round"] >= activation_round:
+                # The new rules do not admit the previous release's proof version.
+                self.check_condition(
+                    not entries and bool(errors),
+                    f"{prefix}: expected only an error, but got {entries} and the errors {errors}",
+                )
+            else:
+                self.check_condition(
+                    is_scored,
+                    f"{prefix}: the registered model is not scored; the agent's errors: {errors}",
+                )
 
-    def check_reads(self, last_round: int, records: list[Any]) -> None:
+    def check_audit(self, records: list[Any]) -> int:
+        """Returns the total rewards of `records`, which start with round 1."""
+        last_round = len(records)
         consortium, selection = self.consortium, f"{AUDITOR} --last-round {last_round}"
         audit = consortium.run_command(self.new_program, f"audit {selection}")
         proof_count = sum(len(record["entries"]) for record in records)
@@ -200,21 +211,22 @@ class Upgrade:
         actual = (audit["result"], audit["first_round"], audit["proof_count"], audit["record_hash"])
         self.check_condition(actual == expected, f"the audit gave {actual}, expected {expected}")
         print(f"one audit verified {audit['proof_count']} proofs in rounds 1 to {last_round}")
+        return int(audit["total_rewards"])
 
-        rewards = audit["total_rewards"]
+    def check_old_reads(self, records: list[Any], may_fail: bool) -> None:
+        consortium, last_round, rewards = self.consortium, len(records), self.check_audit(records)
         # Without a range, an answer that silently ends at the activation has too low a value.
         for command, field, minimum in [
             ("ledger show", "round", last_round),
             ("ledger balances", "total", rewards),
-            ("ledger payouts --output old-payouts.csv", "total_rewards", rewards),
+            (f"ledger payouts --output payouts-{last_round}.csv", "total_rewards", rewards),
             ("audit", "total_rewards", rewards),
         ]:
             arguments = f"{command} --config {self.bank_names[-1]}.toml"
             exit_status, report = consortium.try_command(self.old_program, arguments)
             has_error = exit_status == 1 and "error" in report and report.get("result") != "failed"
             self.check_condition(
-                (has_error and self.has_old_rules)
-                or (exit_status == 0 and report[field] >= minimum),
+                (has_error and may_fail) or (exit_status == 0 and report[field] >= minimum),
                 f"the old `{command}` exited with {exit_status}: {report}",
             )
             print(f"the old `{command}`: {report.get('error', 'works')}")
@@ -224,13 +236,12 @@ class Upgrade:
         self.start_old_release(round_seconds)
         self.upgrade_banks()
         for index in range(consortium.validator_count):
-            if self.has_old_rules and index == consortium.validator_count - 1:
+            if index == consortium.validator_count - 1:
                 self.check_early_activation(index)
             self.upgrade_validator(index)
-        activation_round = sys.maxsize
-        if self.has_old_rules:
-            activation_round = self.submit_change("rules", "[[edits]]\nset_rules_version = 3")
-            consortium.sleep_until_open(activation_round)
+        self.check_old_reads(self.read_records(consortium.get_open_round()), may_fail=False)
+        activation_round = self.submit_change("rules", RULES_EDIT)
+        consortium.sleep_until_open(activation_round)
         cutoff_round = consortium.get_open_round() + 3
         self.submit_change("holdout", self.describe_holdout("new-holdout", cutoff_round))
         self.release_holdout(self.new_program, "new-holdout")
@@ -241,15 +252,15 @@ class Upgrade:
             self.check_condition(process.poll() is None, f"{name} exited by itself")
         for name in self.bank_names:
             consortium.stop_process(name, signal.SIGTERM)
-        records = [self.read_record(number) for number in range(1, last_round + 1)]
+        records = self.read_records(last_round)
         for name in self.bank_names:
             self.check_bank(name, records, activation_round)
-        self.check_reads(last_round, records)
+        self.check_old_reads(records, may_fail=True)
 
 
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("--old", type=Path, required=True, help="the binary of release 0.2 or 0.3")
+    parser.add_argument("--old", type=Path, required=True, help="the previous release's binary")
     parser.add_argument("--new", type=Path, default=Path("target/release/zkpot"))
     parser.add_argument("--validators", type=int, default=31)
     parser.add_argument("--down", type=int, default=5, help="other validators down in each step")

@@ -35,7 +35,6 @@ run_commands() {
 
 run_faults() {
   local script status=0
-  scripts/build-old-release.sh 0.3 || return
   for script in tests/faults/checker/check_{promises,recovery}.py; do
     python3 "$script" target/release/zkpot --seed "$RANDOM" || status=1
   done
@@ -46,10 +45,8 @@ run_faults() {
 }
 
 run_upgrade() {
-  local version
-  for version in 0.2 0.3; do
-    scripts/build-old-release.sh $version && scripts/check_upgrade.py --old target/release-$version/zkpot || return
-  done
+  local old_binary
+  old_binary=$(scripts/build-old-release.sh) && scripts/check_upgrade.py --old "$old_binary"
 }
 
 run_campaign() {

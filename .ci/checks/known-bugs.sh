@@ -7,8 +7,6 @@ directory=$(mktemp --directory)
 trap 'rm -rf "$directory"' EXIT
 export PATH=$PATH:/usr/sbin PIP_ROOT_USER_ACTION=ignore PYTHONPATH=$directory/package
 .ci/install-packages faketime haproxy iproute2 opensc prometheus softhsm2 strace
-scripts/build-old-release.sh 0.2
-scripts/build-old-release.sh 0.3
 python3 -m venv "$directory/environment"
 source "$directory/environment/bin/activate"
 pip install --quiet --no-compile --constraint .ci/requirements.txt \

@@ -1,9 +1,8 @@
 #!/usr/bin/env bash
-# Upgrades a small running consortium from release 0.2, and one from release 0.3.
+# Upgrades a small running consortium from the previous release, whose binary ZKPOT_OLD_BINARY may supply,
+# and activates the newest rules.
 set -euo pipefail
 cd "$(dirname "$0")/../.."
 
-for version in 0.2 0.3; do
-  scripts/build-old-release.sh $version
-  scripts/check_upgrade.py --old target/release-$version/zkpot --validators 7 --down 1 --banks 6 --round-seconds 2
-done
+old_binary=${ZKPOT_OLD_BINARY:-$(scripts/build-old-release.sh)}
+scripts/check_upgrade.py --old "$old_binary" --validators 7 --down 1 --banks 7 --round-seconds 2

@@ -1,8 +1,6 @@
 """Like check_recovery.py, for committees of 1 to 7, rolling holdouts, and removed validators that keep running.
 
 Usage: check_membership.py ZKPOT_BINARY [--seed N] [--steps N] [--validators N]
-
-With $GENESIS_BINARY (release 0.2), the ledger is 1,410 rounds old and starts with rules version 2.
 """
 
 import os
@@ -18,14 +16,7 @@ create_genesis = Consortium.create_genesis
 
 def create_curated_genesis(consortium, validator_count, bank_count, round_seconds, settings):
     tables = f'[[curators]]\nname = "curator"\npublic_key = "{consortium.create_client("curator")}"'
-    if old_binary := os.environ.get("GENESIS_BINARY"):
-        binary, consortium.binary = consortium.binary, old_binary
-        create_genesis(consortium, validator_count, bank_count, round_seconds, "", tables, -1410)
-        consortium.binary = binary
-        for index in range(validator_count):
-            consortium.run_command(f"validator confirm --config validator-{index}.toml --last-round 0")
-    else:
-        create_genesis(consortium, validator_count, bank_count, round_seconds, settings, tables)
+    create_genesis(consortium, validator_count, bank_count, round_seconds, settings, tables)
     (consortium.directory / "incoming").mkdir()
     consortium.validator_settings += "\nscrub_interval_seconds = 5\n[parameters]\nmax_replay_round_count = 4"
     consortium.start_process(
@@ -102,14 +93,8 @@ class MembershipScenario(Scenario):
             consortium.stop_validator(new)
             self.start_validator(old)
 
-    has_newest_rules = "GENESIS_BINARY" not in os.environ
-
     def run_step(self, _):
         consortium = self.consortium
-        if not self.has_newest_rules and consortium.get_open_round() > 1435 and self.random.random() < 0.4:
-            self.log_step("activate rules version 3")
-            self.has_newest_rules = bool(self.submit_change(["set_rules_version = 3"]))
-            consortium.sleep_until_open(consortium.get_open_round() + 2)
         kind = self.random.choice(
             [
                 "remove",

@@ -36,10 +36,6 @@ def parse_options():
     parser.add_argument("--jump-rate", type=float, default=0.15, help="short jumps of all clocks")
     parser.add_argument("--flood", action="store_true", help="one member exceeds its quotas")
     parser.add_argument("--latency-ms", type=int, default=0, help="the maximum one-way delay")
-    parser.add_argument(
-        "--old-binary", type=lambda text: Path(text).resolve(),
-        help="validators start on this release, and half of their restarts upgrade them",
-    )  # fmt: skip
     parser.add_argument("--faulty-peers", type=int, default=0, help="see faulty_peer.py")
     parser.add_argument("--packet-loss", type=int, default=0, help="dropped packets per thousand")
     parser.add_argument("--public", action="store_true", help="validators have public access")

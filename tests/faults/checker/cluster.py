@@ -66,7 +66,6 @@ class Member:
     base_offset_seconds: float = 0
     is_faulty: bool = False
     is_retired: bool = False
-    binary: Path = None
     settings: str = ""
     suspended_seconds: float = 0
     proxy_address: str = ""
@@ -164,7 +163,7 @@ class Cluster:
         prefix = ["setpriv", "--regid", str(member.group_id), "--keep-groups"] if member else []
         with ((member.directory if member else self.directory) / "stderr.log").open("ab") as log:
             process = await asyncio.create_subprocess_exec(
-                *prefix, member and member.binary or self.binary, "--json", *arguments.split(),
+                *prefix, self.binary, "--json", *arguments.split(),
                 stdin=subprocess.DEVNULL, stdout=subprocess.PIPE, stderr=log,
                 env=environment, limit=1 << 22,
             )  # fmt: skip
@@ -296,10 +295,7 @@ class Cluster:
         arguments = f"validator --config {validator.directory}/validator.toml"
         validator.process = await self.start_process(validator, arguments)
         key, offset = validator.key.public_key, validator.base_offset_seconds
-        self.record_event(
-            "start", validator=key, name=validator.directory.name, offset=offset,
-            is_old_release=bool(validator.binary),
-        )  # fmt: skip
+        self.record_event("start", validator=key, name=validator.directory.name, offset=offset)
 
     async def start_latency_proxy(self, max_delay_ms):
         script, self.listen_host = Path(__file__).with_name("latency_proxy.py"), "127.0.0.2"

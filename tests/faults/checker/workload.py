@@ -153,7 +153,6 @@ retry_interval = "{choose([20, 200, 500])}ms"
             arguments = Path(__file__).with_name("faulty_peer.py"), cluster.directory / "routes.json", options.seed
             cluster.processes.add(await asyncio.create_subprocess_exec(sys.executable, *map(str, arguments)))
         for validator in cluster.validators:
-            validator.binary = options.old_binary if self.random.random() < 0.7 else None
             await self.launch_validator(validator)
 
     async def restart_faulty_peer(self, validator):
@@ -327,8 +326,6 @@ retry_interval = "{choose([20, 200, 500])}ms"
         kind, deadline = draw.choice(DIRECT_KINDS), cluster.get_deadline(round_number)
         if not self.options.bank_fault_rate:
             kind = draw.choice(["plain", "late", "invalid"])
-        if kind == "lapsed_notice" and self.options.old_binary:
-            kind = "notice"  # A notice never lapses in release 0.3.
         _, transaction = await self.prove_model(bank, round_number)
         if not transaction:
             return
@@ -487,8 +484,6 @@ retry_interval = "{choose([20, 200, 500])}ms"
                 await cluster.stop_process(target, has_failed_sync=True)
             elif kind == "suspend":
                 target.add_suspended_time(max(0, duration - 0.05))
-            if not target.process and draw.random() < 0.5:
-                target.binary = None
             target.set_sync_fault()
             target.set_clock_offset(0)
             target.send_signal(signal.SIGCONT)

@@ -23,7 +23,8 @@ def create_tls_context(protocol):
     return context
 
 
-OLD_PROGRAM = str(Path(__file__).resolve().parents[3] / "target/release-0.3/zkpot")
+BUILD_SCRIPT = Path(__file__).resolve().parents[3] / "scripts/build-old-release.sh"
+OLD_PROGRAM = subprocess.check_output([BUILD_SCRIPT, "642c637"], text=True).strip()
 HTTP_CONTEXT = create_tls_context("http/1.1")
 PUBLIC_SCHEDULE = '[[benchmarks]]\nevaluation = "public"\nfile = "public.zkb"\nfirst_round = 1\n'
 
