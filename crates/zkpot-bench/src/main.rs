@@ -6,6 +6,7 @@ mod faults;
 mod model_kind;
 mod network;
 mod population;
+mod progress;
 mod proof_cache;
 mod requests;
 mod run;

@@ -3,7 +3,7 @@
 use std::fmt;
 
 use serde::Deserialize;
-use zkpot_model::{Architecture, ModelShape};
+use zkpot_model::{Architecture, Forest, Model, ModelShape, Node, Tree};
 use zkpot_train::ForestSize;
 
 #[derive(Clone, Debug)]
@@ -14,6 +14,15 @@ pub enum ModelKind {
 }
 
 impl ModelKind {
+    /// Returns a name that no later release changes, because cached files are named by it.
+    pub fn get_cache_name(&self) -> String {
+        let (family, dimensions) = match self {
+            Self::Network(widths) => ("network", widths.clone()),
+            Self::Forest(size) => ("forest", vec![size.tree_count, size.leaf_count, size.depth]),
+        };
+        dimensions.iter().fold(family.to_owned(), |name, length| format!("{name}-{length}"))
+    }
+
     /// Returns the largest shape of such a model.
     pub fn to_shape(&self, feature_count: usize) -> anyhow::Result<ModelShape> {
         Ok(match self {
@@ -37,7 +46,35 @@ impl fmt::Display for ModelKind {
 #[serde(try_from = "ModelFields")]
 pub struct ModelShare {
     pub kind: ModelKind,
+    /// Only this many of a forest's trees are trained. The others are single leaves of value 0, which
+    /// make a proof as long as trained ones do.
+    trained_tree_count: Option<usize>,
     pub share: f64,
+}
+
+impl ModelShare {
+    /// Returns the kind of the model that is trained.
+    pub fn get_trained_kind(&self) -> ModelKind {
+        match (&self.kind, self.trained_tree_count) {
+            (&ModelKind::Forest(size), Some(tree_count)) => {
+                ModelKind::Forest(ForestSize { tree_count, ..size })
+            }
+            (kind, _) => kind.clone(),
+        }
+    }
+
+    /// Adds the trees that are not trained.
+    pub fn pad_model(&self, model: &mut Model) -> anyhow::Result<()> {
+        if let (Model::Forest(forest), ModelKind::Forest(size), Some(_)) =
+            (model, &self.kind, self.trained_tree_count)
+        {
+            let mut trees = forest.get_trees().to_vec();
+            trees.resize(size.tree_count, Tree::new(vec![Node::Leaf(0)])?);
+            *forest =
+                Forest::new(forest.get_shape().get_feature_count(), trees, forest.get_bias())?;
+        }
+        Ok(())
+    }
 }
 
 #[derive(Deserialize)]
@@ -45,6 +82,7 @@ pub struct ModelShare {
 struct ModelFields {
     hidden: Option<Vec<usize>>,
     trees: Option<usize>,
+    trained_trees: Option<usize>,
     leaves: Option<usize>,
     depth: Option<usize>,
     share: f64,
@@ -75,6 +113,11 @@ impl TryFrom<ModelFields> for ModelShare {
                 );
             }
         };
-        Ok(Self { kind, share: fields.share })
+        let trained_tree_count = fields.trained_trees;
+        if trained_tree_count.is_some_and(|count| !(1..=fields.trees.unwrap_or(0)).contains(&count))
+        {
+            return Err("expected trained_trees between 1 and trees");
+        }
+        Ok(Self { kind, trained_tree_count, share: fields.share })
     }
 }

@@ -2,6 +2,7 @@
 
 use anyhow::ensure;
 use rand::{Rng, RngExt};
+use sha2::{Digest, Sha256};
 use zkpot_model::Benchmark;
 use zkpot_train::table::{TableOptions, read_dataset, read_quantized_dataset};
 use zkpot_train::{
@@ -19,7 +20,7 @@ const SAMPLING_DIVISOR: usize = 10;
 /// The source of the benchmarks and of the banks' private rows.
 pub enum Population {
     Synthetic { population: SyntheticPopulation, row_count: usize },
-    Files { benchmark: Box<Benchmark>, training_rows: QuantizedDataset, seed: u64 },
+    Files { benchmark: Box<Benchmark>, training_rows: QuantizedDataset, seed: u64, name: String },
 }
 
 impl Population {
@@ -41,7 +42,21 @@ impl Population {
         let schema = rows.fit_schema()?;
         let (training_rows, _) = read_quantized_dataset(training, &schema, label_column, &options)?;
         let benchmark = rows.to_benchmark(&schema, Benchmark::PUBLIC_SALT)?;
-        Ok(Self::Files { benchmark: benchmark.into(), training_rows, seed })
+        let mut hasher = Sha256::new_with_prefix(schema.get_digest());
+        training_rows.features.for_each(|value| hasher.update(value.to_le_bytes()));
+        training_rows.labels.iter().for_each(|&label| hasher.update([label.into()]));
+        let name = hex::encode(hasher.finalize());
+        Ok(Self::Files { benchmark: benchmark.into(), training_rows, seed, name })
+    }
+
+    /// Returns a name that, with the seed, determines the banks' private rows.
+    pub fn get_cache_name(&self) -> String {
+        match self {
+            Self::Synthetic { population, .. } => {
+                format!("synthetic-{}", population.get_schema().get_feature_count())
+            }
+            Self::Files { name, .. } => name.clone(),
+        }
     }
 
     pub fn create_public_benchmark(&self) -> anyhow::Result<Benchmark> {
@@ -85,7 +100,7 @@ impl Population {
                     population.train_bank_forest(bank, size, forest_weight)?
                 }
             }),
-            Self::Files { benchmark, training_rows, seed } => {
+            Self::Files { benchmark, training_rows, seed, .. } => {
                 let mut rng = create_rng(*seed, "training rows", bank.into());
                 let rows = training_rows.sample_rows(SAMPLING_DIVISOR, &mut rng);
                 let schema = benchmark.get_schema();

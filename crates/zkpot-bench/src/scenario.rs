@@ -72,7 +72,7 @@ pub struct Scenario {
     pub gateways: Vec<ValidatorIndex>,
     /// Each bank's index in `workload.models`.
     pub model_indexes: Vec<usize>,
-    /// Where the models of generated rows are kept between runs.
+    /// Where the models are kept between runs.
     pub model_directory: Option<PathBuf>,
     population: Population,
 }
@@ -169,11 +169,26 @@ impl Scenario {
         }
     }
 
+    /// Returns the index of the model of `bank`, which may be a non-member, in `workload.models`.
+    pub fn get_model_index(&self, bank: usize) -> usize {
+        self.model_indexes[bank % self.model_indexes.len()]
+    }
+
+    /// Returns all inputs of [`Self::train_model`]. Cached files are named by them.
+    pub fn describe_model(&self, bank: usize, variant: u64) -> String {
+        let model = &self.workload.models[self.get_model_index(bank)];
+        let (seed, rows) = (self.workload.seed, self.population.get_cache_name());
+        let [kind, trained_kind] =
+            [&model.kind, &model.get_trained_kind()].map(ModelKind::get_cache_name);
+        format!("{seed}/{rows}/{kind}/{trained_kind}/{bank}/{variant}")
+    }
+
     /// Trains one of a bank's models. Variant 0 is that of its honest submissions.
     pub fn train_model(&self, bank: usize, variant: u64) -> anyhow::Result<PrivateModel> {
-        let model_index = self.model_indexes[bank % self.model_indexes.len()];
-        let kind = &self.workload.models[model_index].kind;
-        let mut model = self.obtain_model_file(bank as u32, kind, variant)?.into_private_model();
+        let share = &self.workload.models[self.get_model_index(bank)];
+        let file = self.obtain_model_file(bank, &share.get_trained_kind(), variant)?;
+        let mut model = file.into_private_model();
+        share.pad_model(&mut model.model)?;
         let mut rng = create_rng(self.workload.seed, &format!("blinding/{variant}"), bank as u64);
         model.blinding_seed = rng.random();
         Ok(model)
@@ -181,14 +196,13 @@ impl Scenario {
 
     fn obtain_model_file(
         &self,
-        bank: u32,
+        bank: usize,
         kind: &ModelKind,
         variant: u64,
     ) -> anyhow::Result<ModelFile> {
-        let Workload { seed, feature_count, data, .. } = &self.workload;
-        let train_model = || self.population.train_model(bank, kind, variant);
-        let (Some(directory), None) = (&self.model_directory, data) else { return train_model() };
-        let inputs = format!("{seed}/{feature_count}/{kind:?}/{bank}/{variant}");
+        let train_model = || self.population.train_model(bank as u32, kind, variant);
+        let Some(directory) = &self.model_directory else { return train_model() };
+        let inputs = self.describe_model(bank, variant);
         let path = directory.join(hex::encode(Sha256::digest(inputs)));
         ModelFile::read_file(&path).or_else(|_| {
             let file = train_model()?;
@@ -203,6 +217,25 @@ impl Scenario {
 mod tests {
     use super::*;
     use crate::workload::tests::parse_workload;
+
+    #[test]
+    fn untrained_trees_enlarge_the_shape_and_keep_the_margins() {
+        let train_forest = |keys: &str| {
+            let mut workload = parse_workload("").unwrap();
+            workload.models[0] = toml::from_str(&format!("share = 1.0\n{keys}")).unwrap();
+            let scenario = Scenario::new(workload).unwrap();
+            let zkpot_model::Model::Forest(forest) = &scenario.train_model(0, 0).unwrap().model
+            else {
+                panic!("expected a forest");
+            };
+            let margins = forest.compute_margins(scenario.public_benchmark.get_features());
+            (forest.get_shape().get_tree_count(), margins)
+        };
+        assert_eq!(
+            train_forest("trees = 1000\ntrained_trees = 2"),
+            (1024, train_forest("trees = 2").1)
+        );
+    }
 
     #[test]
     fn a_cached_model_equals_the_trained_one_even_with_a_damaged_file() {

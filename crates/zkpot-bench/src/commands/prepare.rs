@@ -9,7 +9,7 @@ use serde::Serialize;
 use zkpot_output::Output;
 
 use super::options::{CacheOptions, WorkloadOptions};
-use crate::proof_cache::obtain_proofs;
+use crate::proof_cache::{CacheContents, obtain_proofs};
 use crate::schedule::build_shard_schedule;
 
 #[derive(Args)]
@@ -24,11 +24,17 @@ pub struct Arguments {
     /// This machine's shard, from 0: the proofs that the load generator of that index sends.
     #[arg(long, value_name = "INDEX", default_value_t = 0)]
     shard_index: usize,
+    /// Make no proof, and fail unless the cache has all of them and this build verifies them.
+    #[arg(long)]
+    check: bool,
 }
 
 #[derive(Serialize)]
 struct Report {
     proof_count: usize,
+    missing_count: usize,
+    /// The missing proofs that have a file which this build rejects.
+    stale_count: usize,
     cache_directory: PathBuf,
 }
 
@@ -43,15 +49,30 @@ impl Arguments {
         let scenario = self.workload.load_scenario(Some(&cache_directory))?;
         let schedule = build_shard_schedule(&scenario, shard_index, shard_count);
         let specs = schedule.iter().filter_map(|request| request.proof).collect();
-        let proof_count = obtain_proofs(&scenario, specs, &cache_directory)?.len();
-        output.print_report(&Report { proof_count, cache_directory })?;
-        Ok(true)
+        let (proof_count, missing_count, stale_count) = if self.check {
+            let contents = CacheContents::read(&scenario, specs, &cache_directory);
+            (contents.proofs.len(), contents.count_missing(), contents.count_stale())
+        } else {
+            (obtain_proofs(&scenario, specs, &cache_directory)?.len(), 0, 0)
+        };
+        output.print_report(&Report {
+            proof_count,
+            missing_count,
+            stale_count,
+            cache_directory,
+        })?;
+        Ok(missing_count == 0)
     }
 }
 
 impl fmt::Display for Report {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         let (count, directory) = (self.proof_count, self.cache_directory.display());
-        write!(formatter, "{count} proofs are in {directory}")
+        write!(formatter, "{count} proofs are in {directory}")?;
+        let Self { missing_count, stale_count, .. } = self;
+        if *missing_count > 0 {
+            write!(formatter, "; {missing_count} are missing, of which {stale_count} are stale")?;
+        }
+        Ok(())
     }
 }
