@@ -8,7 +8,7 @@ use std::str::FromStr;
 use std::sync::Arc;
 
 use zkpot_api::AdmissionProof;
-use zkpot_client::{Client, RecordReference, can_retired_keys_sign, verify_admission};
+use zkpot_client::{LedgerReader, RecordReference, can_retired_keys_sign, verify_admission};
 use zkpot_ledger::{
     ChainError, Configuration, ConfigurationChain, ConfigurationHash, Ed25519, LedgerState, Record,
     RecordHash, Round, TransactionId,
@@ -115,14 +115,14 @@ impl Evidence {
         self.add_fact(round, Fact::Receipt(proof));
     }
 
-    /// Adds the records and configurations up to `last_round` that `client` has verified.
-    pub fn add_verified_history(&mut self, client: &Client, last_round: Round) {
-        self.newest_configuration = Some(Arc::clone(client.get_chain().get_newest()));
-        let records = client.list_confirmed_records().into_iter();
+    /// Adds the records and configurations up to `last_round` that `reader` has verified.
+    pub fn add_verified_history(&mut self, reader: &LedgerReader, last_round: Round) {
+        self.newest_configuration = Some(Arc::clone(reader.get_chain().get_newest()));
+        let records = reader.list_confirmed_records().into_iter();
         for record in records.take_while(|record| record.round <= last_round) {
             self.add_fact(record.round, Fact::LinkedRecord(record.hash));
         }
-        let chain = client.get_chain();
+        let chain = reader.get_chain();
         let trusted = (chain.get_trusted().activation_round, chain.get_trusted().get_hash());
         for (round, hash) in chain.get_history().iterate_hashes().chain([trusted]) {
             if round <= last_round {
@@ -199,8 +199,8 @@ impl Evidence {
     ) -> Result<Option<RecordReference>, AuditError> {
         let mut round = state.get_round();
         let result = match source {
-            Source::Network(client) => {
-                self.check_linked_records(client, start_round, &mut round).await
+            Source::Network(reader) => {
+                self.check_linked_records(reader, start_round, &mut round).await
             }
             Source::Export(_)
                 if let Some((&round, _)) = self.facts.range(..=start_round).next() =>
@@ -232,18 +232,18 @@ impl Evidence {
     /// Sets `round` to the last round that was checked.
     async fn check_linked_records(
         &mut self,
-        client: &Client,
+        reader: &LedgerReader,
         start_round: Round,
         round: &mut Round,
     ) -> Result<(), AuditErrorKind> {
         if !self.hashes_without_round.is_empty() {
-            let final_round = client.fetch_final_round().await?.value;
+            let final_round = reader.fetch_final_round().await?.value;
             for other_round in (*round + 1..=final_round).chain(1..=start_round) {
                 if self.hashes_without_round.is_empty() {
                     break;
                 }
                 *round = other_round.max(*round);
-                let hash = client.fetch_record_hash(other_round).await?;
+                let hash = reader.fetch_record_hash(other_round).await?;
                 self.remove_hash_without_round(RecordReference { round: other_round, hash });
             }
         }
@@ -251,8 +251,8 @@ impl Evidence {
             && let Some((&next_round, _)) = self.facts.first_key_value()
         {
             *round = next_round;
-            let final_record = client.fetch_record(next_round).await?;
-            self.check_record(&client.get_configuration(next_round), &final_record.record)?;
+            let final_record = reader.fetch_record(next_round).await?;
+            self.check_record(&reader.get_configuration(next_round), &final_record.record)?;
         }
         Ok(())
     }

@@ -20,7 +20,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use futures::StreamExt;
 use futures::future::try_join_all;
 use zkpot_client::tasks::spawn_blocking_task;
-use zkpot_client::{Client, ReadError};
+use zkpot_client::{LedgerReader, ReadError};
 use zkpot_files::{
     Access, FileError, FileErrorKind, FileFormat, IfExists, create_directory, describe_io,
     list_directory,
@@ -149,14 +149,14 @@ impl Export {
 
     /// Returns the last round that an interrupted export has written without a gap, and removes the
     /// later ones. It removes all of them if the members have abandoned their history since.
-    async fn remove_unlinked_rounds(&self, client: &Client) -> Result<Round, ExportError> {
+    async fn remove_unlinked_rounds(&self, reader: &LedgerReader) -> Result<Round, ExportError> {
         let ExportManifest { state_round, last_round, .. } = self.manifest;
         // A file appears atomically, and a round's file after its benchmark's.
         let rounds =
             (state_round + 1..=last_round).take_while(|r| self.get_round_path(*r).exists());
         let mut kept_round = state_round;
         if let Some(round) = rounds.last() {
-            let expected = client.fetch_record_hash(round).await;
+            let expected = reader.fetch_record_hash(round).await;
             let expected = expected.map_err(|error| AuditError::new(round, error))?;
             let data = RoundData::read_file(&self.get_round_path(round));
             if data.is_ok_and(|data| data.final_record.record.header.compute_hash() == expected) {
@@ -176,11 +176,11 @@ impl Export {
 
     /// Writes each public benchmark that the rounds after the export's are scheduled to use, unless no
     /// validator has it.
-    async fn write_later_benchmarks(&self, client: &Client) -> Result<(), AuditErrorKind> {
+    async fn write_later_benchmarks(&self, reader: &LedgerReader) -> Result<(), AuditErrorKind> {
         let last_round = self.manifest.last_round;
         let mut digests = BTreeSet::new();
         for round in last_round + 1..=last_round + ACTIVATION_DELAY {
-            let configuration = client.get_configuration(round);
+            let configuration = reader.get_configuration(round);
             let entries = configuration.get_benchmarks_from(round).iter();
             let public_entries = entries.filter(|entry| entry.evaluation == Evaluation::Public);
             digests.extend(public_entries.map(|entry| entry.digest));
@@ -188,7 +188,7 @@ impl Export {
         for digest in digests {
             let path = self.get_benchmark_path(digest);
             if !path.exists() {
-                match client.fetch_benchmark(digest).await {
+                match reader.fetch_benchmark(digest).await {
                     Err(ReadError::Absent { .. }) => {}
                     result => result?.write_file(&path, IfExists::Fail)?,
                 }
@@ -198,25 +198,25 @@ impl Export {
     }
 
     /// Writes the holdouts that banks can already download, although later rounds are to use them.
-    async fn write_later_holdouts(&self, client: &Client) -> Result<(), AuditErrorKind> {
+    async fn write_later_holdouts(&self, reader: &LedgerReader) -> Result<(), AuditErrorKind> {
         if self.get_rounds().is_empty() {
             return Ok(());
         }
         let header = self.read_last_header()?;
-        let configuration = client.get_configuration(header.round + ACTIVATION_DELAY);
+        let configuration = reader.get_configuration(header.round + ACTIVATION_DELAY);
         let scheduled = configuration.get_benchmarks_from(header.round).iter();
         let is_readable = |round| round <= header.round;
         let holdouts = scheduled.filter(|entry| entry.get_cutoff_round().is_some_and(is_readable));
         let mut digests = list_readable_digests(&header);
         digests.extend(holdouts.map(|entry| entry.digest));
-        self.write_stored_benchmarks(client, digests).await
+        self.write_stored_benchmarks(reader, digests).await
     }
 
     /// Writes the benchmarks of `digests` that any validator serves. An export must be possible
     /// without a quorum, so one is left out if a validator denies having it, and none supplies it.
     async fn write_stored_benchmarks(
         &self,
-        client: &Client,
+        reader: &LedgerReader,
         digests: BTreeSet<BenchmarkDigest>,
     ) -> Result<(), AuditErrorKind> {
         let writes = digests.into_iter().map(|digest| async move {
@@ -224,11 +224,11 @@ impl Export {
             if path.exists() {
                 return Ok(());
             }
-            let benchmark = match client.fetch_whole_benchmark(digest).await {
+            let benchmark = match reader.fetch_whole_benchmark(digest).await {
                 Ok(benchmark) => benchmark,
                 // Denials also hide a later outage, or a slow download. This request awaits a file
                 // whose manifest f + 1 validators confirm, whatever the others answer.
-                Err(_) => match client.fetch_benchmark(digest).await {
+                Err(_) => match reader.fetch_benchmark(digest).await {
                     Err(ReadError::Absent { .. }) => return Ok(()),
                     result => result?,
                 },
@@ -250,7 +250,7 @@ impl Export {
     /// `previous_digests` that the round no longer lists, and then the round.
     async fn start_round_write(
         &self,
-        client: &Client,
+        reader: &LedgerReader,
         data: RoundData,
         previous_digests: &Mutex<BTreeSet<BenchmarkDigest>>,
     ) -> Result<impl Future<Output = Result<(), AuditErrorKind>>, AuditErrorKind> {
@@ -258,7 +258,7 @@ impl Export {
             && let path = self.get_benchmark_path(digest)
             && !path.exists()
         {
-            let source = Source::Network(client.clone());
+            let source = Source::Network(reader.clone());
             source.load_benchmark(digest).await?.write_file(&path, IfExists::Replace)?;
         }
         let header = &data.final_record.record.header;
@@ -271,7 +271,7 @@ impl Export {
         }
         let path = self.get_round_path(header.round);
         Ok(async move {
-            self.write_stored_benchmarks(client, removed_digests).await?;
+            self.write_stored_benchmarks(reader, removed_digests).await?;
             Ok(spawn_blocking_task(move || data.write_file(&path, IfExists::Replace)).await?)
         })
     }
@@ -357,35 +357,35 @@ fn has_prefix(path: &Path, prefix: &str) -> bool {
 /// Balances and registrations depend on all earlier rounds, and `start_point` selects how the export
 /// includes those. `report_progress` is called after each downloaded round.
 pub async fn export_rounds(
-    client: &Client,
+    reader: &LedgerReader,
     directory: &Path,
     rounds: RangeInclusive<Round>,
     start_point: StartPoint,
     report_progress: impl Fn(Round),
 ) -> Result<Export, ExportError> {
-    check_genesis(client.get_chain().get_trusted())?;
+    check_genesis(reader.get_chain().get_trusted())?;
     let (first_round, last_round) = rounds.into_inner();
-    let start = Start::fetch_before(client, first_round, start_point).await?;
+    let start = Start::fetch_before(reader, first_round, start_point).await?;
     let state_round = start.as_ref().map_or(0, |start| start.state.get_round());
     let manifest = ExportManifest { first_round, last_round, state_round };
-    let genesis_hash = client.get_chain().get_trusted().get_hash();
+    let genesis_hash = reader.get_chain().get_trusted().get_hash();
     let _lock = prepare_directory(directory, ExportPlan { genesis_hash, manifest })?;
     if let Some(Start { state, .. }) = start {
-        let exported = ExportedState::fetch_evidence(client, state).await;
+        let exported = ExportedState::fetch_evidence(reader, state).await;
         let exported = exported.map_err(|error| AuditError::new(state_round, error))?;
         exported.write_file(&directory.join(STATE_FILE), IfExists::Replace)?;
     }
     let export = Export { directory: directory.to_owned(), manifest };
-    let kept_round = export.remove_unlinked_rounds(client).await?;
-    let round_count = compute_concurrent_round_count(client.get_chain().get_newest());
-    let source = Source::Network(client.clone());
+    let kept_round = export.remove_unlinked_rounds(reader).await?;
+    let round_count = compute_concurrent_round_count(reader.get_chain().get_newest());
+    let source = Source::Network(reader.clone());
     let previous_digests = Mutex::new(export.read_readable_digests(kept_round)?);
     let writes = source
         .load_rounds(kept_round + 1..=last_round, first_round, round_count)
         .then(async |(round, data)| {
             (
                 round,
-                async { export.start_round_write(client, data?, &previous_digests).await }.await,
+                async { export.start_round_write(reader, data?, &previous_digests).await }.await,
             )
         })
         .map(async |(round, write)| (round, async { write?.await }.await))
@@ -397,8 +397,8 @@ pub async fn export_rounds(
     }
     drop(writes);
     let result = async {
-        export.write_later_benchmarks(client).await?;
-        export.write_later_holdouts(client).await
+        export.write_later_benchmarks(reader).await?;
+        export.write_later_holdouts(reader).await
     }
     .await;
     result.map_err(|kind| AuditError { round: last_round, kind })?;

@@ -117,9 +117,9 @@ impl AuditLog {
         ]
         .map(|entry| entry.map(|(round, _)| *round));
         match source {
-            Source::Network(client) => {
+            Source::Network(reader) => {
                 for round in earlier_round.into_iter().chain(later_round) {
-                    let hash = client.fetch_record_hash(round).await;
+                    let hash = reader.fetch_record_hash(round).await;
                     let hash = hash.map_err(|error| AuditError::new(round, error))?;
                     self.check_record(RecordReference { round, hash })?;
                 }

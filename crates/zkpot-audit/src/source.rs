@@ -7,7 +7,7 @@ use std::sync::Arc;
 use borsh::{BorshDeserialize, BorshSerialize};
 use futures::{FutureExt, Stream, StreamExt, stream};
 use zkpot_client::tasks::{spawn_blocking_task, spawn_task};
-use zkpot_client::{Client, Downloader};
+use zkpot_client::{Downloader, LedgerReader};
 use zkpot_files::FileFormat;
 use zkpot_ledger::{BenchmarkDigest, Body, Configuration, FinalRecord, Header, Round, Transaction};
 use zkpot_model::Benchmark;
@@ -19,7 +19,7 @@ use crate::{AuditError, AuditErrorKind, Export, StartPoint};
 #[derive(Clone, Debug)]
 pub enum Source {
     /// The validators.
-    Network(Client),
+    Network(LedgerReader),
     /// A directory from [`export_rounds`](crate::export_rounds).
     Export(Export),
 }
@@ -71,7 +71,7 @@ impl Source {
         start_point: StartPoint,
     ) -> Result<Start, AuditError> {
         let start = match self {
-            Self::Network(client) => Start::fetch_before(client, first_round, start_point).await?,
+            Self::Network(reader) => Start::fetch_before(reader, first_round, start_point).await?,
             Self::Export(export) => export.read_start(genesis, first_round, start_point)?,
         };
         Ok(start.unwrap_or_else(|| Start::from_genesis(Arc::clone(genesis))))
@@ -87,8 +87,8 @@ impl Source {
     ) -> impl Stream<Item = (Round, Result<RoundData, AuditErrorKind>)> + use<> {
         let (source, mut downloader) = (self.clone(), None);
         let mut load_round = move |round, is_in_range| match &source {
-            Self::Network(client) => {
-                let create_downloader = || Arc::new(Downloader::new(client.clone()));
+            Self::Network(reader) => {
+                let create_downloader = || Arc::new(Downloader::new(reader.clone()));
                 let downloader = Arc::clone(downloader.get_or_insert_with(create_downloader));
                 download_round(downloader, round, is_in_range).left_future()
             }
@@ -109,7 +109,7 @@ impl Source {
         digest: BenchmarkDigest,
     ) -> Result<Benchmark, AuditErrorKind> {
         let benchmark = match self {
-            Self::Network(client) => client.fetch_whole_benchmark(digest).await?,
+            Self::Network(reader) => reader.fetch_whole_benchmark(digest).await?,
             Self::Export(export) => Benchmark::read_file(&export.get_benchmark_path(digest))?,
         };
         if benchmark.get_digest() != digest.0 {

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use futures::{StreamExt, stream};
-use zkpot_client::{Client, ReadError, follow_change};
+use zkpot_client::{LedgerReader, ReadError, follow_change};
 use zkpot_files::FileFormat;
 use zkpot_ledger::{
     ACTIVATION_DELAY, ChainError, Configuration, ConfigurationChain, Ed25519, FinalHeader,
@@ -40,7 +40,7 @@ impl Start {
 
     /// Returns the state before `first_round`, or `None` if the replay must start at the genesis.
     pub async fn fetch_before(
-        client: &Client,
+        reader: &LedgerReader,
         first_round: Round,
         start_point: StartPoint,
     ) -> Result<Option<Self>, AuditError> {
@@ -49,13 +49,13 @@ impl Start {
         }
         let round = first_round - 1;
         let describe_failure = |error| AuditError::new(round, error);
-        if client.fetch_header(round).await.map_err(describe_failure)?.header.commitments.is_none()
+        if reader.fetch_header(round).await.map_err(describe_failure)?.header.commitments.is_none()
         {
             return Ok(None);
         }
-        let mut state = fetch_period_state(client, round).await.map_err(describe_failure)?;
+        let mut state = fetch_period_state(reader, round).await.map_err(describe_failure)?;
         let mut records = stream::iter(state.get_round() + 1..=round)
-            .map(|round| async move { (round, client.fetch_record(round).await) })
+            .map(|round| async move { (round, reader.fetch_record(round).await) })
             .buffered(CONCURRENT_RECORD_COUNT);
         while let Some((round, record)) = records.next().await {
             let record = record.map_err(|error| AuditError::new(round, error))?;
@@ -63,9 +63,9 @@ impl Start {
             let next = state.apply_record(&record.record);
             state = next.map_err(|error| AuditError::new(round, error))?;
         }
-        client.synchronize().await.map_err(describe_failure)?;
+        reader.synchronize().await.map_err(describe_failure)?;
         // The replay from the genesis finds the round of a change that lacks approvals.
-        Ok(Some(Self { state, chain: client.get_chain() }).filter(Self::is_approved))
+        Ok(Some(Self { state, chain: reader.get_chain() }).filter(Self::is_approved))
     }
 
     /// Returns whether operators approved the configurations of the next two rounds. A quorum of
@@ -81,12 +81,12 @@ impl Start {
 }
 
 /// Returns a state at the end of a period up to `round`, normally the last one, or else the genesis.
-async fn fetch_period_state(client: &Client, round: Round) -> Result<LedgerState, ReadError> {
-    let genesis = Arc::clone(client.get_chain().get_trusted());
+async fn fetch_period_state(reader: &LedgerReader, round: Round) -> Result<LedgerState, ReadError> {
+    let genesis = Arc::clone(reader.get_chain().get_trusted());
     let periods = genesis.get_periods();
     let (mut period_count, mut step) = (periods.count_complete(round), 1);
     while let last_round @ 1.. = period_count * periods.get_round_count() {
-        match client.fetch_state(last_round).await {
+        match reader.fetch_state(last_round).await {
             // Validators derive these states in the background, oldest first.
             Err(ReadError::Absent { .. } | ReadError::Unconfirmed { .. }) => {}
             result => return result,
@@ -112,10 +112,13 @@ impl FileFormat for ExportedState {
 }
 
 impl ExportedState {
-    pub async fn fetch_evidence(client: &Client, state: LedgerState) -> Result<Self, ReadError> {
+    pub async fn fetch_evidence(
+        reader: &LedgerReader,
+        state: LedgerState,
+    ) -> Result<Self, ReadError> {
         let round = state.get_round();
-        let changes = client.fetch_approved_changes(round + ACTIVATION_DELAY).await?;
-        Ok(Self { changes, final_header: client.fetch_header(round).await?.into_inner(), state })
+        let changes = reader.fetch_approved_changes(round + ACTIVATION_DELAY).await?;
+        Ok(Self { changes, final_header: reader.fetch_header(round).await?.into_inner(), state })
     }
 
     /// Checks that this is the certified state after `round`.

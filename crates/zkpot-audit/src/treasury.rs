@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use futures::{StreamExt, stream};
 use serde::Serialize;
-use zkpot_client::{BankRound, Client, ReadError, format_time};
+use zkpot_client::{BankRound, LedgerReader, ReadError, format_time};
 use zkpot_ledger::{
     BankId, Configuration, Entry, Outcome, Record, RecordHash, RecordHeader, Round,
 };
@@ -58,7 +58,7 @@ pub struct Totals {
 /// Writes a report on `rounds` as CSV, for one bank or all. `report_progress` is called once
 /// for each round.
 pub async fn write_report(
-    client: &Client,
+    reader: &LedgerReader,
     kind: ReportKind,
     rounds: RangeInclusive<Round>,
     selected_bank: Option<BankId>,
@@ -68,18 +68,18 @@ pub async fn write_report(
     let mut writer = ReportWriter::new(kind, None, output)?;
     if let Some(bank_id) = selected_bank {
         writer.selection = Some(BankSelection::Id(bank_id));
-        let bank_rounds = client.fetch_bank_rounds(bank_id, rounds, report_progress).await?;
+        let bank_rounds = reader.fetch_bank_rounds(bank_id, rounds, report_progress).await?;
         for BankRound { header, ranked_entry } in bank_rounds {
-            writer.add_entries(&client.get_configuration(header.round), &header, &ranked_entry)?;
+            writer.add_entries(&reader.get_configuration(header.round), &header, &ranked_entry)?;
         }
         return writer.finish_report();
     }
     let mut records = stream::iter(rounds)
-        .map(|round| client.fetch_record(round))
+        .map(|round| reader.fetch_record(round))
         .buffered(CONCURRENT_DOWNLOAD_COUNT);
     while let Some(final_record) = records.next().await {
         let record = &final_record?.record;
-        writer.add_record(&client.get_configuration(record.header.round), record)?;
+        writer.add_record(&reader.get_configuration(record.header.round), record)?;
         report_progress(record.header.round);
     }
     writer.finish_report()

@@ -34,7 +34,7 @@ impl AccountScope {
         rounds: RangeInclusive<Round>,
         bank_name: Option<&str>,
     ) -> Result<Self, ScopeError> {
-        let chain = session.get_client().get_chain();
+        let chain = session.get_reader().get_chain();
         let bank_id = bank_name.map(|name| find_bank(chain.get_newest(), name)).transpose()?;
         let Some(member) = find_former_membership(session) else {
             return Ok(Self { rounds, bank_id });
@@ -57,7 +57,7 @@ pub fn find_bank(configuration: &Configuration, name: &str) -> Result<BankId, Sc
 
 /// Returns the ended membership of the key of `session`, unless that key has another role.
 fn find_former_membership(session: &Session) -> Option<FormerMember> {
-    let (chain, key) = (session.get_client().get_chain(), session.get_key().ok()?.get_public_key());
+    let (chain, key) = (session.get_reader().get_chain(), session.get_key().ok()?.get_public_key());
     if chain.get_newest().is_participant(&key) {
         return None;
     }

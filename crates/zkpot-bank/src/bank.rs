@@ -7,7 +7,7 @@ use std::sync::atomic::AtomicU64;
 use std::time::Duration;
 
 use tokio::sync::Mutex;
-use zkpot_client::{Client, ReadError, Session, SessionError};
+use zkpot_client::{LedgerReader, ReadError, Session, SessionError, Submitter};
 use zkpot_files::FileError;
 use zkpot_ledger::{BankId, Commitment, Round, Signer, Transaction};
 use zkpot_model::PrivateModel;
@@ -107,9 +107,14 @@ impl Bank {
         &self.session
     }
 
-    /// Returns the session's client.
-    pub fn get_client(&self) -> &Client {
-        self.session.get_client()
+    /// Returns the session's reader.
+    pub fn get_reader(&self) -> &LedgerReader {
+        self.session.get_reader()
+    }
+
+    /// Returns the session's submitter.
+    pub fn get_submitter(&self) -> &Submitter {
+        self.session.get_submitter()
     }
 
     /// Learns the configuration changes. If no validator answers, the stored ones apply, and the
@@ -146,7 +151,7 @@ impl Bank {
 
     pub(crate) fn get_id(&self, round: Round) -> Result<BankId, BankError> {
         let key = self.session.get_key()?.get_public_key();
-        let bank_id = self.get_client().get_configuration(round).find_bank_id(&key);
+        let bank_id = self.get_reader().get_configuration(round).find_bank_id(&key);
         bank_id.ok_or(BankError::UnknownBank { key, round })
     }
 
@@ -156,7 +161,7 @@ impl Bank {
         model: &PrivateModel,
     ) -> Result<(), BankError> {
         let shape = model.model.get_shape();
-        let result = self.get_client().get_configuration(round).check_model_size(&shape);
+        let result = self.get_reader().get_configuration(round).check_model_size(&shape);
         result.map_err(|cause| BankError::ModelTooLarge { round, cause })
     }
 }

@@ -8,12 +8,12 @@ use crate::BankError;
 
 /// Returns the benchmark of `round`. Without curators, a local file needs no validator.
 pub async fn fetch_benchmark(session: &Session, round: Round) -> Result<Benchmark, BankError> {
-    let client = session.get_client();
-    let scheduled = match client.get_configuration(round) {
+    let reader = session.get_reader();
+    let scheduled = match reader.get_configuration(round) {
         configuration if !configuration.has_curators() => configuration.get_benchmark(round),
         _ => {
-            client.check_benchmark_source(round).await?;
-            client.fetch_round_benchmark(round).await?.map(|benchmark| benchmark.scheduled)
+            reader.check_benchmark_source(round).await?;
+            reader.fetch_round_benchmark(round).await?.map(|benchmark| benchmark.scheduled)
         }
     };
     Ok(session.load_benchmark(scheduled.ok_or(BankError::NoBenchmark(round))?.digest).await?)
@@ -28,7 +28,7 @@ pub async fn fetch_current_benchmark(
     match fetch_benchmark(session, round).await {
         Err(BankError::NoBenchmark(_)) => {
             let schema_digest =
-                session.get_client().get_configuration(round).get_schema_digest(round);
+                session.get_reader().get_configuration(round).get_schema_digest(round);
             Ok((None, fetch_schema_benchmark(session, schema_digest).await?))
         }
         result => Ok((Some(round), result?)),
@@ -37,7 +37,7 @@ pub async fn fetch_current_benchmark(
 
 /// Returns the public benchmark of the feature schema that is scheduled for a later round.
 pub async fn fetch_next_schema_benchmark(session: &Session) -> Result<Benchmark, BankError> {
-    let chain = session.get_client().get_chain();
+    let chain = session.get_reader().get_chain();
     let next = chain.get_newest().get_next_schema(session.get_next_round());
     fetch_schema_benchmark(session, next.ok_or(BankError::NoNextSchema)?.schema_digest).await
 }
@@ -46,7 +46,7 @@ async fn fetch_schema_benchmark(
     session: &Session,
     schema_digest: Digest,
 ) -> Result<Benchmark, BankError> {
-    match session.get_client().find_schema_benchmark(schema_digest).await {
+    match session.get_reader().find_schema_benchmark(schema_digest).await {
         Err(ReadError::Absent { .. }) => Err(BankError::NoSchemaBenchmark(schema_digest)),
         digest => Ok(session.load_benchmark(digest?).await?),
     }

@@ -3,7 +3,7 @@
 use std::fmt;
 
 use serde::Serialize;
-use zkpot_client::{Client, ReadError, Session, format_time};
+use zkpot_client::{LedgerReader, ReadError, Session, format_time};
 use zkpot_ledger::{
     ACTIVATION_DELAY, ChangeResult, Entry, FinalRecord, Header, Metric, Outcome, RecordHash,
     RecordHeader, Round, TransactionId,
@@ -53,41 +53,41 @@ pub async fn explain_transaction(
     session: &Session,
     header: &Header,
 ) -> Result<Explanation, ReadError> {
-    let client = session.get_client();
-    let Some(FinalRecord { record, .. }) = fetch_record_if_final(client, header.round).await?
+    let reader = session.get_reader();
+    let Some(FinalRecord { record, .. }) = fetch_record_if_final(reader, header.round).await?
     else {
-        return Ok(describe_pending(client, header));
+        return Ok(describe_pending(reader, header));
     };
     let index = record.find_entry_index(header.compute_id());
     let outcome = index.map(|index| record.entries[index].outcome);
-    Ok(describe_final(client, header, &record.header, outcome, Some(&record.entries)))
+    Ok(describe_final(reader, header, &record.header, outcome, Some(&record.entries)))
 }
 
 /// Returns the record of `round`, or `None` if more than f validators answer and none has reported it.
 pub async fn fetch_record_if_final(
-    client: &Client,
+    reader: &LedgerReader,
     round: Round,
 ) -> Result<Option<FinalRecord>, ReadError> {
-    match client.fetch_record(round).await {
+    match reader.fetch_record(round).await {
         Err(ReadError::Absent { .. }) => {}
         result => return Ok(Some(result?.into_inner())),
     }
-    if client.fetch_final_round().await?.require_confirmation()?.value < round {
+    if reader.fetch_final_round().await?.require_confirmation()?.value < round {
         return Ok(None);
     }
-    Ok(Some(client.fetch_record(round).await?.into_inner()))
+    Ok(Some(reader.fetch_record(round).await?.into_inner()))
 }
 
 /// Waits until the round of `header` is final, and reads only that transaction's entry.
 pub(crate) async fn explain_result(
-    client: &Client,
+    reader: &LedgerReader,
     header: &Header,
 ) -> Result<Explanation, ReadError> {
-    let proof = match client.wait_for_result(header).await {
+    let proof = match reader.wait_for_result(header).await {
         // A former member may not poll for an entry.
         Err(denial @ ReadError::Denied(_)) => {
-            client.wait_for_round(header.round).await?;
-            client.fetch_result(header).await.map_err(|error| match error {
+            reader.wait_for_round(header.round).await?;
+            reader.fetch_result(header).await.map_err(|error| match error {
                 ReadError::Failed { cause, .. }
                     if cause.get_code() == Some(zkpot_api::ErrorCode::Unauthorized) =>
                 {
@@ -99,12 +99,12 @@ pub(crate) async fn explain_result(
         result => result?,
     };
     let outcome = proof.map(|proof| proof.entry.outcome);
-    let final_header = client.fetch_header(header.round).await?;
-    Ok(describe_final(client, header, &final_header.header, outcome, None))
+    let final_header = reader.fetch_header(header.round).await?;
+    Ok(describe_final(reader, header, &final_header.header, outcome, None))
 }
 
-fn describe_pending(client: &Client, header: &Header) -> Explanation {
-    let (round, configuration) = (header.round, client.get_configuration(header.round));
+fn describe_pending(reader: &LedgerReader, header: &Header) -> Explanation {
+    let (round, configuration) = (header.round, reader.get_configuration(header.round));
     let deadline = format_time(configuration.timing.get_deadline_ms(round));
     Explanation {
         status: Status::Pending,
@@ -120,7 +120,7 @@ fn describe_pending(client: &Client, header: &Header) -> Explanation {
 
 /// `outcome` is `None` if the record lacks the transaction. `entries` are all of the record's.
 fn describe_final(
-    client: &Client,
+    reader: &LedgerReader,
     header: &Header,
     record: &RecordHeader,
     outcome: Option<Outcome>,
@@ -131,7 +131,7 @@ fn describe_final(
         score: describe_score(header, record.metric),
         record_hash: Some(record.compute_hash()),
         explanation: "The final record does not contain it.".to_owned(),
-        ..describe_pending(client, header)
+        ..describe_pending(reader, header)
     };
     let Some(outcome) = outcome else { return absent };
     let (rank, reward) = match outcome {

@@ -229,7 +229,7 @@ impl Bank {
         }
         // This state directory may be old, restored or one of several.
         let (round, bank_id) = (situation.round, self.get_id(situation.round)?);
-        match (self.get_client().fetch_admitted_commitment(round, bank_id).await, unrefuted) {
+        match (self.get_reader().fetch_admitted_commitment(round, bank_id).await, unrefuted) {
             (Ok(Some(commitment)), _) => admit(commitment),
             (Ok(None), _) => Ok(AdmittedModel::Unregistered { cutoff_round }),
             // The outcome of that submission is the answer, also while no validator is reachable.
@@ -251,7 +251,7 @@ impl Bank {
         round: Round,
         model: &PrivateModel,
     ) -> Result<RegistrationStatus, BankError> {
-        let configuration = self.get_client().get_chain().get_newest().clone();
+        let configuration = self.get_reader().get_chain().get_newest().clone();
         let upcoming = configuration.schedule.iter().filter(|entry| entry.first_round > round);
         let last_cutoff_round = match configuration.has_curators() {
             true => Some(Round::MAX),
@@ -266,7 +266,7 @@ impl Bank {
 
     /// Waits until `round` has closed. The deadline of round 0 is the ledger's start.
     async fn wait_for_deadline(&self, round: Round) -> Result<(), BankError> {
-        let deadline_ms = self.get_client().get_configuration(round).timing.get_deadline_ms(round);
+        let deadline_ms = self.get_reader().get_configuration(round).timing.get_deadline_ms(round);
         let Some(remaining_ms) = deadline_ms.checked_sub(get_time_ms()) else { return Ok(()) };
         tokio::time::sleep(Duration::from_millis(remaining_ms)).await;
         self.try_synchronize().await

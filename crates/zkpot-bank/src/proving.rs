@@ -7,7 +7,9 @@ use std::time::Duration;
 use tokio::task::spawn_blocking;
 use tokio::time::{Instant, sleep, sleep_until};
 use zkpot_api::ErrorCode;
-use zkpot_client::{ReadError, SessionError, TransactionKind, get_time_ms, prove_submission};
+use zkpot_client::{
+    ReadError, SessionError, TransactionKind, get_time_ms, prove_submission, wait_for_download_time,
+};
 use zkpot_files::lock_path;
 use zkpot_ledger::{
     BenchmarkDigest, Commitment, Header, PublicKey, RecordHash, Round, RoundBenchmark, Signer,
@@ -65,13 +67,13 @@ impl Bank {
         round: Option<Round>,
     ) -> Result<Transaction, BankError> {
         let prove = |round| async move {
-            let check = self.get_client().check_benchmark_source(round).await;
+            let check = self.get_reader().check_benchmark_source(round).await;
             check.map_err(|error| self.explain_read_error(error, round))?;
             let benchmark = self.fetch_round_benchmark(round).await?;
             Ok(self.create_submission(round, benchmark, model).await?.0)
         };
         let Some(round) = round else {
-            let timing = self.get_client().get_chain().get_newest().timing;
+            let timing = self.get_reader().get_chain().get_newest().timing;
             let proof =
                 prove_before_deadline(timing, SUBMIT_MARGIN_MS, &*self.report_progress, prove);
             return self.run_synchronized(proof).await;
@@ -93,7 +95,7 @@ impl Bank {
             commitment: self.compute_commitment(round, model)?,
             benchmark_digest: benchmark.scheduled.digest,
             cutoff_record_hash: benchmark.cutoff_record_hash,
-            proof_version: self.get_client().get_configuration(round).get_proof_version(),
+            proof_version: self.get_reader().get_configuration(round).get_proof_version(),
         };
         let send_log = self.session.get_send_log();
         let stored = send_log.list_transactions(TransactionKind::Submission, round)?;
@@ -108,7 +110,7 @@ impl Bank {
         }
         let (transaction, release_time) = self.create_submission(round, benchmark, model).await?;
         // A proof that ends before its round opens needs no delay, and none may make it late.
-        let timing = self.get_client().get_configuration(round).timing;
+        let timing = self.get_reader().get_configuration(round).timing;
         let [opening_time, last_time] =
             [(round - 1, 0), (round, RELEASE_MARGIN_MS.min(timing.round_duration_ms / 4))].map(
                 |(round, margin_ms)| {
@@ -153,11 +155,11 @@ impl Bank {
 
     /// Downloads and stores the benchmark that `round`, the next one, starts to use.
     pub(crate) async fn prefetch_benchmark(&self, round: Round) -> Result<(), BankError> {
-        let Some(digest) = self.get_client().wait_for_download_time(round).await? else {
+        let Some(digest) = wait_for_download_time(self.get_reader(), round).await? else {
             return Ok(());
         };
         loop {
-            let timing = self.get_client().get_configuration(round).timing;
+            let timing = self.get_reader().get_configuration(round).timing;
             let result = self.session.load_benchmark(digest).await;
             let remaining_ms = timing.get_deadline_ms(round - 1).saturating_sub(get_time_ms());
             match result {
@@ -175,7 +177,7 @@ impl Bank {
         &self,
         round: Round,
     ) -> Result<RoundBenchmark, BankError> {
-        let result = self.get_client().fetch_round_benchmark(round).await;
+        let result = self.get_reader().fetch_round_benchmark(round).await;
         result
             .map_err(|error| self.explain_read_error(error, round))?
             .ok_or(BankError::NoBenchmark(round))
@@ -223,7 +225,7 @@ impl Bank {
         check_prover_memory(&model.model.get_shape(), row_count)?;
         (self.report_progress)(ProgressEvent::Proving { round, row_count });
         let (prover, start_time) = (Prover::new(Arc::new(benchmark)), Instant::now());
-        let configuration = self.get_client().get_configuration(round);
+        let configuration = self.get_reader().get_configuration(round);
         let transaction = prove_submission(&prover, key, &configuration, round, model)?;
         (self.report_progress)(ProgressEvent::Proved { duration: start_time.elapsed() });
         Ok(transaction)

@@ -39,7 +39,7 @@ impl Bank {
     /// Removes what no later round needs from the state directory, in at most two seconds. The next call
     /// makes up for a failure. The clock may be ahead, so only a saved `report` shows that a round opened.
     pub async fn try_prune_state(&self, report: &SendReport) {
-        let opened_round = report.header.round.min(self.get_client().get_open_round());
+        let opened_round = report.header.round.min(self.get_reader().get_open_round());
         let round = opened_round.saturating_sub(ACTIVATION_DELAY);
         if round > 0 && report.outcome == OutcomeName::Saved {
             let _ = tokio::time::timeout(PRUNE_TIMEOUT, self.prune_state(round)).await;
@@ -74,9 +74,9 @@ impl Bank {
         copies: &mut Copies,
         final_round: Round,
     ) -> Result<BTreeSet<String>, BankError> {
-        let client = self.get_client();
+        let reader = self.get_reader();
         let needed =
-            self.list_needed_models(&client.fetch_header(final_round).await?.header).await?;
+            self.list_needed_models(&reader.fetch_header(final_round).await?.header).await?;
         copies.retain(|name, _| !needed.contains(name));
         let ModelUsage { foreign, unregistered } =
             self.classify_models(copies.keys().cloned().collect())?;
@@ -87,7 +87,7 @@ impl Bank {
         // This directory may be old, restored or one of several, so only the ledger can tell.
         let bank_id =
             self.get_id(self.session.get_next_round()).or_else(|_| self.get_id(final_round))?;
-        match client.fetch_admissible_commitments(final_round, bank_id).await {
+        match reader.fetch_admissible_commitments(final_round, bank_id).await {
             // Release 0.3 lacks the route.
             Err(ReadError::Absent { .. } | ReadError::Unconfirmed { .. }) => copies.clear(),
             commitments => {
@@ -103,7 +103,7 @@ impl Bank {
     /// transaction that another process is about to store.
     pub(crate) fn list_models_before(&self, round: Round) -> Result<Copies, FileError> {
         let opening_ms =
-            self.get_client().get_configuration(round).timing.get_deadline_ms(round - 1);
+            self.get_reader().get_configuration(round).timing.get_deadline_ms(round - 1);
         let (directory, mut copies) = (self.session.get_state_path(MODEL_DIRECTORY), Copies::new());
         attach_path(&directory, || {
             for entry in ignore_absence(fs::read_dir(&directory))?.into_iter().flatten() {
@@ -126,7 +126,7 @@ impl Bank {
         &self,
         header: &RecordHeader,
     ) -> Result<BTreeSet<String>, BankError> {
-        let (chain, round) = (self.get_client().get_chain(), header.round);
+        let (chain, round) = (self.get_reader().get_chain(), header.round);
         let configuration = chain.get_newest();
         let mut benchmarks = configuration.get_benchmarks_from(round).to_vec();
         benchmarks.extend(header.benchmark);
@@ -159,7 +159,7 @@ impl Bank {
 
     fn classify_models(&self, mut names: BTreeSet<String>) -> Result<ModelUsage, BankError> {
         let (send_log, mut unregistered) = (self.session.get_send_log(), BTreeSet::new());
-        let configuration = self.get_client().get_chain().get_newest().clone();
+        let configuration = self.get_reader().get_chain().get_newest().clone();
         let schemas = configuration.schema_changes.iter().map(|change| change.schema_digest);
         for schema_digest in schemas.chain([configuration.schema_digest]) {
             for name in self.format_schema_model_names(schema_digest) {

@@ -4,17 +4,17 @@ use std::fmt;
 
 use serde::Serialize;
 use zkpot_api::AdmissionProof;
-use zkpot_client::{Client, Session, verify_admission};
+use zkpot_client::{LedgerReader, Session, verify_admission};
 use zkpot_ledger::{CertificateError, ChainError, Header};
 
 use crate::{BankError, Explanation, Status, count_signatures, explain_transaction};
 
 /// Checks the signatures of `proof`, and returns the header that it shows to be saved.
 pub fn verify_receipt<'a>(
-    client: &Client,
+    reader: &LedgerReader,
     proof: &'a AdmissionProof,
 ) -> Result<&'a Header, BankError> {
-    verify_admission(&client.get_chain(), proof).map_err(|error| match error {
+    verify_admission(&reader.get_chain(), proof).map_err(|error| match error {
         ChainError::BeforeCheckpoint { .. } => BankError::ReceiptBeforeCheckpoint(error),
         ChainError::WrongChain { .. } => BankError::ReceiptOfOtherChain(error),
         _ => BankError::InvalidReceipt(error),
@@ -27,11 +27,11 @@ pub async fn confirm_receipt<'a>(
     proof: &'a AdmissionProof,
 ) -> Result<&'a Header, BankError> {
     if let Err(ChainError::InvalidCertificate(CertificateError::WrongConfiguration { .. })) =
-        verify_admission(&session.get_client().get_chain(), proof)
+        verify_admission(&session.get_reader().get_chain(), proof)
     {
         session.confirm_configuration().await?;
     }
-    verify_receipt(session.get_client(), proof)
+    verify_receipt(session.get_reader(), proof)
 }
 
 /// A verified receipt, and what the record made of its transaction.
@@ -54,7 +54,7 @@ impl ReceiptReport {
     ) -> Result<Self, BankError> {
         let header = confirm_receipt(session, proof).await?;
         let explanation = explain_transaction(session, header).await?;
-        let has_retired_quorum = session.get_client().has_retired_quorum(header.round);
+        let has_retired_quorum = session.get_reader().has_retired_quorum(header.round);
         let warning = (explanation.status == Status::Absent).then_some(if has_retired_quorum {
             "A quorum broke its promise, or its keys signed after their retirement."
         } else {

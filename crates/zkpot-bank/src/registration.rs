@@ -132,7 +132,7 @@ impl Bank {
         round: Round,
         model: &PrivateModel,
     ) -> Result<Round, BankError> {
-        let configuration = self.get_client().get_configuration(round);
+        let configuration = self.get_reader().get_configuration(round);
         let (expected, actual) =
             (configuration.get_schema_digest(round), Digest(model.schema_digest));
         match configuration.get_next_schema(round) {
@@ -176,7 +176,7 @@ impl Bank {
     ) -> Result<Option<(Round, Commitment)>, BankError> {
         let send_log = self.session.get_send_log();
         let rounds = send_log.list_rounds(TransactionKind::Registration)?;
-        let configuration = self.get_client().get_configuration(last_round);
+        let configuration = self.get_reader().get_configuration(last_round);
         let is_for_last_round = |header: &Header| {
             let changes = configuration.schema_changes.iter();
             let later_rounds = header.round + 1..=last_round;
@@ -187,7 +187,7 @@ impl Bank {
             };
             adopted.map(|change| change.schema_digest).eq(advance_schema)
         };
-        let readable_rounds = self.get_client().get_chain().get_trusted().activation_round
+        let readable_rounds = self.get_reader().get_chain().get_trusted().activation_round
             ..self.session.get_next_round();
         for round in rounds.into_iter().rev().filter(|round| *round <= last_round) {
             let mut saved = Vec::new();
@@ -250,7 +250,7 @@ impl Bank {
 
     /// Returns the first holdout benchmark whose cut-off is in `round` or later.
     pub fn find_next_holdout(&self, round: Round) -> Option<ScheduledBenchmark> {
-        let chain = self.session.get_client().get_chain();
+        let chain = self.session.get_reader().get_chain();
         chain
             .get_newest()
             .schedule

@@ -43,7 +43,7 @@ impl SendOptions {
         session: &Session,
         body: Body,
     ) -> Result<SendReport, SessionError> {
-        let (key, chain) = (session.get_key()?, session.get_client().get_chain());
+        let (key, chain) = (session.get_key()?, session.get_reader().get_chain());
         let chain_id = chain.get_newest().chain_id;
         let sign_body =
             |round| Transaction::sign(key, chain_id, round, body.clone(), Default::default());

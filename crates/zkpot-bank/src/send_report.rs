@@ -136,7 +136,7 @@ impl SendReport {
     /// Returns whether it was refused because the round closed before validators accepted it. For a
     /// transaction that started on time, the code is then `overloaded`.
     pub(crate) fn has_missed_deadline(&self, session: &Session) -> bool {
-        let timing = session.get_client().get_configuration(self.round).timing;
+        let timing = session.get_reader().get_configuration(self.round).timing;
         let remaining_ms = timing.get_deadline_ms(self.round).saturating_sub(get_time_ms());
         match self.get_error_code() {
             Some(ErrorCode::Late) => true,

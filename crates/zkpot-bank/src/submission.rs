@@ -45,7 +45,7 @@ impl Bank {
                 Err(error) => return self.resend_after_error(error, model, options).await,
             };
             let round = transaction.get_header().round;
-            let get_configuration_hash = || self.get_client().get_configuration(round).get_hash();
+            let get_configuration_hash = || self.get_reader().get_configuration(round).get_hash();
             let configuration_hash = get_configuration_hash();
             let report = options.send_transaction(&self.session, &transaction).await?;
             remaining_count -= 1;
@@ -93,7 +93,7 @@ impl Bank {
             && report.get_error_code() == Some(ErrorCode::UnregisteredCommitment)
             && let Ok(bank_id) = self.get_id(round)
             && let Ok(Some(commitment)) =
-                self.get_client().fetch_admitted_commitment(round, bank_id).await
+                self.get_reader().fetch_admitted_commitment(round, bank_id).await
             && let Some(copy) = self.load_copy(commitment, model)
         {
             return self.submit_model(&copy, options).await;
@@ -154,14 +154,14 @@ impl Bank {
         options: &SendOptions,
         outage: Option<ReadError>,
     ) -> Result<Transaction, BankError> {
-        let client = self.get_client();
+        let reader = self.get_reader();
         // This fills the cache before a validator can measure the time.
         let _ = self.compute_commitment(self.session.get_next_round(), model);
-        let stored = Arc::clone(client.get_chain().get_newest());
+        let stored = Arc::clone(reader.get_chain().get_newest());
         let load_submission = |round: Round| async move {
             let round = round.max(first_round);
             let benchmark = options.limit_read(round, self.fetch_round_benchmark(round)).await?;
-            let deadline_ms = client.get_configuration(round).timing.get_deadline_ms(round);
+            let deadline_ms = reader.get_configuration(round).timing.get_deadline_ms(round);
             let prove = || self.load_submission(round, benchmark, model);
             options.retry_download(round, deadline_ms, prove).await
         };
@@ -176,8 +176,8 @@ impl Bank {
             },
         };
         let round = first_round.max(self.session.get_next_round());
-        client.open_connections(round);
-        if client.get_chain().get_newest().get_hash() != stored.get_hash() {
+        self.get_submitter().open_connections(round);
+        if reader.get_chain().get_newest().get_hash() != stored.get_hash() {
             proof.set(maybe_done(prove()));
         }
         proof.as_mut().await;

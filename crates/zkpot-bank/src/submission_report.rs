@@ -26,7 +26,7 @@ impl SubmissionReport {
     pub fn new(session: &Session, transaction: &Transaction) -> Result<Self, BankError> {
         let header = transaction.get_header();
         let submission = header.get_submission().ok_or(BankError::NotSubmission)?;
-        let configuration = session.get_client().get_configuration(header.round);
+        let configuration = session.get_reader().get_configuration(header.round);
         let bank_id = configuration.find_bank_id(&header.sender);
         Ok(Self {
             round: header.round,

@@ -281,7 +281,7 @@ async fn an_outage_does_not_end_the_wait_for_a_holdout() {
         fixture.cluster.set_behaviours(&[Behaviour::Failing; 7]);
         tokio::time::sleep(Duration::from_secs(4)).await;
         fixture.cluster.set_behaviours(&[]);
-        let open_round = bank.get_client().get_open_round();
+        let open_round = bank.get_reader().get_open_round();
         while waits.recv().await <= Some(open_round) {}
     };
     let options = SendOptions::default();

@@ -16,7 +16,9 @@ use rustix::time::{ClockId, clock_gettime};
 use tokio::net::TcpListener;
 use tokio::runtime::Builder;
 use tokio::task::JoinSet;
-use zkpot_client::{Client, SubmitOptions, SubmitOutcome, get_time_ms};
+use zkpot_client::{
+    ConnectionSet, LedgerReader, SubmitOptions, SubmitOutcome, Submitter, get_time_ms,
+};
 use zkpot_ledger::testing::TestConsortium;
 use zkpot_ledger::{Committee, Ed25519};
 
@@ -74,13 +76,14 @@ async fn submit_repeatedly(
 ) -> Vec<Duration> {
     let (genesis, key) = (consortium.build_genesis(), &consortium.bank_keys[0]);
     let transaction = consortium.sign_submission(0, 1, 90, vec![0; PROOF_LENGTH].into());
-    let create_client = || Client::new(Arc::clone(&genesis), Some(key));
-    let (connected_client, mut durations) = (is_connected.then(create_client), Vec::new());
+    let create_submitter =
+        || Submitter::new(LedgerReader::new(Arc::clone(&genesis), ConnectionSet::new(Some(key))));
+    let (connected_submitter, mut durations) = (is_connected.then(create_submitter), Vec::new());
     for _ in 0..count {
-        let client = connected_client.clone().unwrap_or_else(create_client);
-        let report = client.submit(key, &transaction, &SubmitOptions::default()).await.unwrap();
+        let submitter = connected_submitter.clone().unwrap_or_else(create_submitter);
+        let report = submitter.submit(key, &transaction, &SubmitOptions::default()).await.unwrap();
         assert!(matches!(report.outcome, SubmitOutcome::Saved(_)), "{report:?}");
-        client.wait_for_deliveries().await;
+        submitter.wait_for_deliveries().await;
         durations.push(report.end_time);
     }
     durations

@@ -8,6 +8,7 @@ use zkpot_files::{FileError, FileErrorKind, FormatVersion, read_toml};
 use zkpot_secrets::KeyLocation;
 
 use crate::ProxyUrl;
+use crate::files::get_directory;
 
 /// Where a participant keeps its files. In the file, paths are relative to the file's directory.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -81,11 +82,6 @@ fn remove_credentials(mut error: FileError) -> FileError {
 
 fn get_default_state_directory() -> PathBuf {
     "state".into()
-}
-
-/// Returns the directory that paths in the TOML file at `path` are relative to.
-pub(crate) fn get_directory(path: &Path) -> &Path {
-    path.parent().unwrap_or(Path::new(""))
 }
 
 #[cfg(test)]

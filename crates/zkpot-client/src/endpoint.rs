@@ -31,11 +31,11 @@ use zkpot_tls::Identity;
 
 pub(crate) use self::direct::ChannelLease;
 use crate::connection::{Channel, Connection, ConnectionPool, STALL_TIMEOUT, describe_stall};
-use crate::download::Resource;
-use crate::query::is_network_error;
-use crate::reads::REPORT_WAIT;
+use crate::read_error::is_network_error;
 use crate::{Connector, RequestError, TcpConnector};
 
+/// Validators report a round at slightly different times.
+pub(crate) const REPORT_WAIT: Duration = Duration::from_secs(2);
 /// Bounds the sockets that one paused validator can occupy.
 const MAX_CONCURRENT_REQUESTS: usize = 512;
 /// A read without a response is repeated after this time, which leaves 2 s of the shortest timeout.
@@ -98,6 +98,16 @@ impl Display for RoundSelector {
             Self::Number(round) => round.fmt(formatter),
         }
     }
+}
+
+/// Bytes that are equal on all correct validators.
+#[derive(Clone, Copy, Debug, strum::Display)]
+pub(crate) enum Resource {
+    #[strum(to_string = "benchmark {digest}")]
+    Benchmark { digest: BenchmarkDigest },
+    /// The Borsh encoding of a record, without its certificate.
+    #[strum(to_string = "round {round}")]
+    Record { round: Round },
 }
 
 /// A pool of connections to one validator. An `https` URL is pinned to the validator's key.

@@ -4,7 +4,10 @@ use std::path::Path;
 
 use zkpot_files::{Access, FileError, check_absent, describe_io};
 
-use crate::config::get_directory;
+/// Returns the directory of the file at `path`, which is empty for a bare file name.
+pub fn get_directory(path: &Path) -> &Path {
+    path.parent().unwrap_or(Path::new(""))
+}
 
 /// Fails if `path` exists, and otherwise creates its missing parent directories. A command calls it
 /// before any long work.

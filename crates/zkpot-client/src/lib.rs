@@ -1,57 +1,62 @@
 //! The client of the ledger, for banks, auditors, curators and operators.
 //!
-//! A [`Client`] trusts one configuration, the genesis or a checkpoint, and no validator:
+//! It trusts one configuration, the genesis or a checkpoint, and no validator. Each type uses only those
+//! above it:
 //!
-//! - [`Client::submit`] sends a transaction to all validators, and collects its receipt.
-//! - [`Client::fetch_record`] and the other reads link each record to the newest verified one, and
-//!   follow the configuration changes that operators approved.
-//!
-//! A client writes no file. A [`Session`] adds one participant's key and durable state to it. An
-//! [`Endpoint`] is the unverified API of one validator.
+//! | Type | Job |
+//! | --- | --- |
+//! | [`Endpoint`] | the unverified API of one validator |
+//! | [`ValidatorGroup`] | asks any validator, f + 1 that agree, or a quorum |
+//! | [`ConnectionSet`] | a process's endpoints, with its TLS identity and proxy |
+//! | [`LedgerReader`] | follows approved configuration changes, and links each record to the newest verified one |
+//! | [`Submitter`] | sends a transaction of any sender to all validators, and collects its receipt |
+//! | [`Session`] | one participant's key and durable state; the only one that writes files |
 
-mod bank_results;
-mod client;
+mod clock;
 mod config;
+mod configurations;
 mod connection;
+mod connection_set;
 mod download;
 mod endpoint;
 mod files;
-mod finality;
-pub mod governance;
-mod linking;
+mod pacing;
 mod proving;
 mod query;
-mod reads;
+mod read_error;
+mod reader;
 mod receipt;
-mod record_hashes;
+mod records;
 mod release;
-mod round_benchmark;
 mod round_source;
 mod send_log;
 mod session;
-mod stored_benchmarks;
 mod submit;
 pub mod tasks;
 mod transaction_pages;
-mod transitions;
 
-pub use bank_results::BankRound;
-pub use client::{Client, format_time, get_time_ms};
+pub use clock::{format_time, get_time_ms};
 pub use config::ClientConfig;
-pub use connection::{ByteStream, Connector, ProxyUrl, TcpConnector};
+pub use configurations::{can_retired_keys_sign, follow_change};
+pub use connection::{ByteStream, Connector, ProxyUrl, TcpConnector, normalize_host};
+pub use connection_set::ConnectionSet;
 pub use endpoint::{Endpoint, RoundSelector};
-pub use files::prepare_output_path;
-pub use linking::can_retired_keys_sign;
+pub use files::{get_directory, prepare_output_path};
+pub use pacing::{wait_for_download_time, wait_for_start_time};
 pub use proving::{SubmissionError, prove_submission, verify_submission};
-pub use query::{QuorumRead, ReadError};
+pub use query::{QuorumRead, ValidatorGroup};
+pub use read_error::ReadError;
+pub use reader::{BankRound, LedgerReader};
 pub use receipt::{StoredReceipt, verify_admission};
-pub use record_hashes::RecordReference;
-pub use release::{ReleaseError, ReleaseReport};
+pub use records::RecordReference;
+pub use release::{
+    ReleaseError, ReleaseReport, check_release, find_scheduled_benchmark, release_benchmark,
+    upload_benchmark,
+};
 pub use send_log::{SendLog, TransactionKind};
 pub use session::{Session, SessionError};
-pub use submit::SubmitReport;
+pub use submit::{SubmitReport, Submitter};
 pub use transaction_pages::Downloader;
-pub use transitions::follow_change;
 pub use zkpot_submission::{
     Answer, ON_TIME_MARGIN, RequestError, RequestRecord, SubmissionMachine, SubmitOptions,
     SubmitOutcome, is_invalid,

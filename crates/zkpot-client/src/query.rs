@@ -7,54 +7,24 @@ use futures::stream::FuturesUnordered;
 use futures::{StreamExt, TryFutureExt};
 use rand::seq::SliceRandom;
 use tokio::time::{Instant, sleep, sleep_until};
-use zkpot_api::ErrorCode;
-use zkpot_ledger::{ChainError, RecordHash, Round, Threshold, get_quorum_size};
+use zkpot_ledger::{Threshold, get_quorum_size};
 
 use crate::connection::describe_stall;
-use crate::download::{PROGRESS_TIMEOUT, RETRY_DELAY};
-use crate::reads::HEDGE_DELAY;
-use crate::{Client, Endpoint, RequestError};
+use crate::read_error::{is_absence, is_network_error};
+use crate::{Endpoint, ReadError, RequestError};
 
+/// The silence after which another validator is asked as well.
+pub(crate) const HEDGE_DELAY: Duration = Duration::from_millis(50);
+/// The same for a record or a page, many of which may share the client's link.
+pub(crate) const BULK_HEDGE_DELAY: Duration = Duration::from_secs(1);
+pub(crate) const RETRY_DELAY: Duration = Duration::from_secs(1);
+/// A download continues after an outage of all sources that is shorter than this.
+pub(crate) const PROGRESS_TIMEOUT: Duration = Duration::from_secs(180);
 const MAX_HEDGE_DELAY: Duration = Duration::from_secs(5);
 /// How long to wait for a quorum once f + 1 validators, so at least one correct one, have answered.
 const QUORUM_TIMEOUT: Duration = Duration::from_secs(2);
 /// The longest interval at which two more validators are asked for each answer that an agreement lacks.
 const AGREEMENT_HEDGE_DELAY: Duration = Duration::from_secs(1);
-
-/// Why no validator supplied something.
-#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
-#[allow(missing_docs, reason = "the messages document the variants")]
-pub enum ReadError {
-    #[error("{resource} is not available: {cause}")]
-    Absent { resource: String, cause: RequestError },
-    #[error("no validator supplied {resource}; {validator}: {cause}")]
-    Failed { resource: String, validator: String, cause: RequestError },
-    #[error("the validators do not serve the ledger to the configured key: {0}")]
-    Denied(RequestError),
-    #[error(
-        "only {answer_count} of {validator_count} validators gave a valid answer, and that many \
-         may all be faulty"
-    )]
-    Unconfirmed { answer_count: usize, validator_count: usize },
-    #[error(
-        "only {answer_count} of {validator_count} validators gave a valid answer, which is no quorum"
-    )]
-    NoQuorum { answer_count: usize, validator_count: usize },
-    #[error(
-        "validators contradict this client's configurations; try again, or use a recent \
-         checkpoint; {validator}: {cause}"
-    )]
-    Contradicted { validator: String, cause: RequestError },
-    #[error(
-        "a quorum of validator keys signed two histories: round {round} has record {first} in the \
-         one verified first, and {second} in the other"
-    )]
-    Fork { round: Round, first: RecordHash, second: RecordHash },
-    #[error("the record of round {round} does not link to the certified record before it")]
-    BrokenLink { round: Round },
-    #[error(transparent)]
-    Chain(#[from] ChainError),
-}
 
 /// The result of asking all validators.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -100,22 +70,36 @@ impl<T> QuorumRead<T> {
     }
 }
 
-impl Client {
+/// The endpoints of one configuration's validators, in the order of their indexes.
+#[derive(Clone, Debug)]
+pub struct ValidatorGroup {
+    endpoints: Vec<Arc<Endpoint>>,
+}
+
+impl ValidatorGroup {
+    pub(crate) fn new(endpoints: Vec<Arc<Endpoint>>) -> Self {
+        Self { endpoints }
+    }
+
+    pub(crate) fn into_endpoints(self) -> Vec<Arc<Endpoint>> {
+        self.endpoints
+    }
+
     /// Returns the validators in random order, with those that answered their last read first.
     pub(crate) fn order_endpoints(&self) -> Vec<Arc<Endpoint>> {
-        let mut endpoints = self.get_endpoints();
+        let mut endpoints = self.endpoints.clone();
         endpoints.shuffle(&mut rand::rng());
         endpoints.sort_by_cached_key(|endpoint| endpoint.get_response_time().is_none());
         endpoints
     }
 
     /// Asks all validators, and returns the successful answers once there is a quorum of them.
-    pub(crate) async fn query_quorum<T, F: Future<Output = Result<T, RequestError>>>(
+    pub async fn query_quorum<T, F: Future<Output = Result<T, RequestError>>>(
         &self,
         resource: &str,
         fetch: impl Fn(Arc<Endpoint>) -> F,
     ) -> Result<QuorumRead<Vec<T>>, ReadError> {
-        let endpoints = self.get_endpoints();
+        let endpoints = &self.endpoints;
         let validator_count = endpoints.len();
         let mut requests: FuturesUnordered<_> =
             endpoints.iter().map(|endpoint| name_failure(endpoint, &fetch)).collect();
@@ -150,7 +134,7 @@ impl Client {
         resource: String,
         fetch: impl Fn(Arc<Endpoint>) -> F,
     ) -> Result<T, ReadError> {
-        let mut endpoints = self.get_endpoints();
+        let mut endpoints = self.endpoints.clone();
         endpoints.shuffle(&mut rand::rng());
         let (validator_count, required_count) =
             (endpoints.len(), Threshold::OneCorrect.get_required_count(endpoints.len()));
@@ -200,7 +184,7 @@ impl Client {
         Err(summarize_failures(resource, failures))
     }
 
-    /// Runs [`Client::query_any`] for a `resource` that is known to exist, so it is never absent.
+    /// Runs [`Self::query_any`] for a `resource` that is known to exist, so it is never absent.
     pub(crate) async fn query_existing<T, F: Future<Output = Result<T, RequestError>>>(
         &self,
         resource: String,
@@ -222,13 +206,12 @@ impl Client {
         min_hedge_delay: Duration,
         fetch: impl Fn(Arc<Endpoint>) -> F,
     ) -> Result<T, ReadError> {
-        self.query_in_order(&self.order_endpoints(), resource, min_hedge_delay, fetch).await
+        Self::query_in_order(&self.order_endpoints(), resource, min_hedge_delay, fetch).await
     }
 
-    /// Like [`Client::query_any`], but asks `endpoints` in their order. After a stalled download, it
+    /// Like [`Self::query_any`], but asks `endpoints` in their order. After a stalled download, it
     /// asks again for [`PROGRESS_TIMEOUT`] while at most f validators are reachable.
     pub(crate) async fn query_in_order<T, F: Future<Output = Result<T, RequestError>>>(
-        &self,
         endpoints: &[Arc<Endpoint>],
         resource: String,
         min_hedge_delay: Duration,
@@ -343,15 +326,4 @@ fn summarize_failures(resource: String, failures: Vec<Failure>) -> ReadError {
     } else {
         ReadError::Failed { resource, validator, cause }
     }
-}
-
-pub(crate) fn is_network_error(error: &RequestError) -> bool {
-    matches!(error, RequestError::NotSent(_) | RequestError::Unanswered(_))
-}
-
-pub(crate) fn is_absence(error: &RequestError) -> bool {
-    matches!(
-        error.get_code(),
-        Some(ErrorCode::NotFinal | ErrorCode::NotFound | ErrorCode::BenchmarkUnavailable)
-    )
 }

@@ -16,7 +16,7 @@ use zkpot_ledger::{
 use zkpot_model::Benchmark;
 
 use crate::query::receive_until;
-use crate::{Client, Endpoint, ReadError, RequestError};
+use crate::{Endpoint, LedgerReader, ReadError, RequestError};
 
 /// How long a validator that is down or behind is retried, from its first failure.
 const RETRY_TIMEOUT: Duration = Duration::from_secs(10);
@@ -75,101 +75,97 @@ pub struct ReleaseReport {
     pub validator_count: usize,
 }
 
-impl Client {
-    /// Returns the entry of `digest` in the newest known schedule.
-    pub fn find_scheduled_benchmark(
-        &self,
-        digest: BenchmarkDigest,
-    ) -> Result<ScheduledBenchmark, ReleaseError> {
-        let chain = self.get_chain();
-        let scheduled = chain.get_newest().schedule.iter().find(|entry| entry.digest == digest);
-        scheduled.copied().ok_or(ReleaseError::NotScheduled(digest))
-    }
+/// Returns the entry of `digest` in the newest known schedule.
+pub fn find_scheduled_benchmark(
+    reader: &LedgerReader,
+    digest: BenchmarkDigest,
+) -> Result<ScheduledBenchmark, ReleaseError> {
+    let chain = reader.get_chain();
+    let scheduled = chain.get_newest().schedule.iter().find(|entry| entry.digest == digest);
+    scheduled.copied().ok_or(ReleaseError::NotScheduled(digest))
+}
 
-    /// Uploads a scheduled benchmark, and returns once a quorum has stored it.
-    ///
-    /// A faulty validator would pass the rows on, so no byte of a holdout benchmark is sent before
-    /// a certificate shows its cut-off round to be final.
-    pub async fn release_benchmark(
-        &self,
-        curator: &dyn Signer,
-        benchmark: &Benchmark,
-    ) -> Result<ReleaseReport, ReleaseError> {
-        let scheduled = self.check_release(curator, benchmark).await?;
-        self.upload_benchmark(curator, benchmark, scheduled).await
-    }
+/// Uploads a scheduled benchmark, and returns once a quorum has stored it.
+///
+/// A faulty validator would pass the rows on, so no byte of a holdout benchmark is sent before
+/// a certificate shows its cut-off round to be final.
+pub async fn release_benchmark(
+    reader: &LedgerReader,
+    curator: &dyn Signer,
+    benchmark: &Benchmark,
+) -> Result<ReleaseReport, ReleaseError> {
+    let scheduled = check_release(reader, curator, benchmark).await?;
+    upload_benchmark(reader, curator, benchmark, scheduled).await
+}
 
-    /// Returns the entry of `benchmark` in the schedule, if `curator` may upload it now.
-    pub async fn check_release(
-        &self,
-        curator: &dyn Signer,
-        benchmark: &Benchmark,
-    ) -> Result<ScheduledBenchmark, ReleaseError> {
-        let final_round = self.fetch_final_round().await?.require_confirmation()?.value;
-        let digest = BenchmarkDigest(benchmark.get_digest());
-        let scheduled = self.find_scheduled_benchmark(digest)?;
-        let expected = self.get_chain().get_newest().get_benchmark_schema(&scheduled);
-        let actual = Digest(benchmark.get_schema().get_digest());
+/// Returns the entry of `benchmark` in the schedule, if `curator` may upload it now.
+pub async fn check_release(
+    reader: &LedgerReader,
+    curator: &dyn Signer,
+    benchmark: &Benchmark,
+) -> Result<ScheduledBenchmark, ReleaseError> {
+    let final_round = reader.fetch_final_round().await?.require_confirmation()?.value;
+    let digest = BenchmarkDigest(benchmark.get_digest());
+    let scheduled = find_scheduled_benchmark(reader, digest)?;
+    let expected = reader.get_chain().get_newest().get_benchmark_schema(&scheduled);
+    let actual = Digest(benchmark.get_schema().get_digest());
+    if actual != expected {
+        return Err(ReleaseError::WrongSchema { expected, actual });
+    }
+    if let Evaluation::Holdout { cutoff_round, curator: expected } = scheduled.evaluation {
+        let actual = curator.get_public_key();
         if actual != expected {
-            return Err(ReleaseError::WrongSchema { expected, actual });
+            return Err(ReleaseError::WrongCurator { expected, actual });
         }
-        if let Evaluation::Holdout { cutoff_round, curator: expected } = scheduled.evaluation {
-            let actual = curator.get_public_key();
-            if actual != expected {
-                return Err(ReleaseError::WrongCurator { expected, actual });
-            }
-            if !benchmark.is_salted() {
-                return Err(ReleaseError::NotSalted);
-            }
-            if final_round < cutoff_round {
-                return Err(ReleaseError::TooEarly { cutoff_round, final_round });
-            }
+        if !benchmark.is_salted() {
+            return Err(ReleaseError::NotSalted);
         }
-        Ok(scheduled)
+        if final_round < cutoff_round {
+            return Err(ReleaseError::TooEarly { cutoff_round, final_round });
+        }
     }
+    Ok(scheduled)
+}
 
-    /// Uploads the rows of `scheduled` without any check, and returns once a quorum has stored them.
-    /// The caller has verified that the cut-off round of a holdout is final.
-    pub async fn upload_benchmark(
-        &self,
-        curator: &dyn Signer,
-        benchmark: &Benchmark,
-        scheduled: ScheduledBenchmark,
-    ) -> Result<ReleaseReport, ReleaseError> {
-        let digest = scheduled.digest;
-        let chain_id = self.get_chain().get_newest().chain_id;
-        let signature = curator.sign_digest(&BenchmarkRelease::compute_digest(chain_id, digest));
-        let release = BenchmarkRelease { signature: Some(signature) };
-        let (endpoints, file) = (self.get_endpoints(), Bytes::from(benchmark.encode_file()));
-        let (slots, timeout_factor) =
-            (Semaphore::new(MAX_CONCURRENT_UPLOAD_COUNT), AtomicU32::new(1));
-        let (validator_count, expected) = (endpoints.len(), get_quorum_size(endpoints.len()));
-        let upload = Upload {
-            digest,
-            release,
-            file,
-            slots,
-            turn_count: AtomicUsize::new(0),
-            next_start_time: watch::Sender::new(Instant::now()),
-            timeout_factor,
-            missing_answer_count: watch::Sender::new(expected),
-        };
-        let mut uploads: FuturesUnordered<_> =
-            endpoints.iter().map(|endpoint| upload.supply_validator(endpoint)).collect();
-        let (mut stored_count, mut failure_count, mut end_time) = (0, 0, None);
-        while let Some(result) = receive_until(&mut uploads, end_time).await {
-            stored_count += usize::from(result.is_ok());
-            failure_count += usize::from(result.is_err());
-            if let Some(cause) = result.err().filter(|_| failure_count > validator_count - expected)
-            {
-                return Err(ReleaseError::NoQuorum { expected, actual: stored_count, cause });
-            }
-            if stored_count >= expected {
-                end_time.get_or_insert_with(|| Instant::now() + STRAGGLER_TIMEOUT);
-            }
+/// Uploads the rows of `scheduled` without any check, and returns once a quorum has stored them.
+/// The caller has verified that the cut-off round of a holdout is final.
+pub async fn upload_benchmark(
+    reader: &LedgerReader,
+    curator: &dyn Signer,
+    benchmark: &Benchmark,
+    scheduled: ScheduledBenchmark,
+) -> Result<ReleaseReport, ReleaseError> {
+    let digest = scheduled.digest;
+    let chain_id = reader.get_chain().get_newest().chain_id;
+    let signature = curator.sign_digest(&BenchmarkRelease::compute_digest(chain_id, digest));
+    let release = BenchmarkRelease { signature: Some(signature) };
+    let (endpoints, file) = (reader.get_endpoints(), Bytes::from(benchmark.encode_file()));
+    let (slots, timeout_factor) = (Semaphore::new(MAX_CONCURRENT_UPLOAD_COUNT), AtomicU32::new(1));
+    let (validator_count, expected) = (endpoints.len(), get_quorum_size(endpoints.len()));
+    let upload = Upload {
+        digest,
+        release,
+        file,
+        slots,
+        turn_count: AtomicUsize::new(0),
+        next_start_time: watch::Sender::new(Instant::now()),
+        timeout_factor,
+        missing_answer_count: watch::Sender::new(expected),
+    };
+    let mut uploads: FuturesUnordered<_> =
+        endpoints.iter().map(|endpoint| upload.supply_validator(endpoint)).collect();
+    let (mut stored_count, mut failure_count, mut end_time) = (0, 0, None);
+    while let Some(result) = receive_until(&mut uploads, end_time).await {
+        stored_count += usize::from(result.is_ok());
+        failure_count += usize::from(result.is_err());
+        if let Some(cause) = result.err().filter(|_| failure_count > validator_count - expected) {
+            return Err(ReleaseError::NoQuorum { expected, actual: stored_count, cause });
         }
-        Ok(ReleaseReport { scheduled, stored_count, validator_count })
+        if stored_count >= expected {
+            end_time.get_or_insert_with(|| Instant::now() + STRAGGLER_TIMEOUT);
+        }
     }
+    Ok(ReleaseReport { scheduled, stored_count, validator_count })
 }
 
 /// The distribution of one file.

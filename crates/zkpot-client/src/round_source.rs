@@ -9,7 +9,7 @@ use std::time::Duration;
 use tokio::time::{Instant, sleep};
 use zkpot_api::ErrorCode;
 
-use crate::{Client, Endpoint, ReadError, RequestError};
+use crate::{Endpoint, ReadError, RequestError, ValidatorGroup};
 
 /// A validator serves a round for this long and [`TURN_PER_TRANSACTION`] at most, so that one which
 /// answers each request just before its hedge delay cannot slow a whole round down.
@@ -22,7 +22,6 @@ const RETRY_DELAY: Duration = Duration::from_secs(1);
 /// The order in which all requests for one round ask the validators.
 #[derive(Debug)]
 pub(crate) struct RoundSource {
-    client: Client,
     turn_duration: Duration,
     order: Mutex<Order>,
 }
@@ -36,14 +35,14 @@ struct Order {
 }
 
 impl RoundSource {
-    pub fn new(client: Client, transaction_count: usize) -> Self {
-        let endpoints = client.order_endpoints().into();
+    pub fn new(validators: &ValidatorGroup, transaction_count: usize) -> Self {
+        let endpoints = validators.order_endpoints().into();
         let order = Mutex::new(Order { endpoints, turn_start: None, has_answered: false });
         let turn_duration = MIN_TURN + TURN_PER_TRANSACTION.mul_f64(transaction_count as f64);
-        Self { client, turn_duration, order }
+        Self { turn_duration, order }
     }
 
-    /// Runs [`Client::query_any`], starting with the validator that has answered last.
+    /// Runs [`ValidatorGroup::query_any`], starting with the validator that has answered last.
     pub async fn query_pinned<T, F: Future<Output = Result<T, RequestError>>>(
         &self,
         resource: String,
@@ -64,8 +63,12 @@ impl RoundSource {
         let mut retry_count = 0;
         loop {
             let endpoints = self.list_endpoints();
-            let query =
-                self.client.query_in_order(&endpoints, resource.clone(), min_hedge_delay, &fetch);
+            let query = ValidatorGroup::query_in_order(
+                &endpoints,
+                resource.clone(),
+                min_hedge_delay,
+                &fetch,
+            );
             match query.await {
                 Ok((answer, endpoint)) => {
                     self.record_answer(&endpoints[0], &endpoint);
@@ -123,14 +126,15 @@ mod tests {
     use zkpot_ledger::testing::TestConsortium;
 
     use super::*;
+    use crate::ConnectionSet;
 
     /// Returns the index, in the first order, of the validator that answers each of `count` queries.
     async fn run_queries(
         count: usize,
         answer: impl Fn(usize) -> Result<Duration, ErrorCode>,
     ) -> Result<Vec<usize>, ReadError> {
-        let client = Client::new(TestConsortium::new(1, 7, 1).build_genesis(), None);
-        let source = RoundSource::new(client, 0);
+        let validators = TestConsortium::new(1, 7, 1).settings.validators;
+        let source = RoundSource::new(&ConnectionSet::new(None).get_group(&validators), 0);
         let (endpoints, mut indexes) = (source.list_endpoints(), Vec::new());
         let fetch = async |endpoint: Arc<Endpoint>| {
             let index = endpoints.iter().position(|other| Arc::ptr_eq(other, &endpoint)).unwrap();

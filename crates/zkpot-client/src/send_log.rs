@@ -92,7 +92,7 @@ impl<'a> SendLog<'a> {
         if header.sender != key.get_public_key() {
             return self.settle_other_sender(header, timeout).await;
         }
-        let was_closed = header.round < self.session.get_client().get_open_round();
+        let was_closed = header.round < self.session.get_reader().get_open_round();
         key.check_signature(&transaction.signed_header.signature)?;
         self.store_transaction(transaction)?;
         let nonce: u64 = rand::rng().random();
@@ -100,7 +100,7 @@ impl<'a> SendLog<'a> {
         write_atomically(&marker_path, &[], Access::Public, IfExists::Fail)?;
 
         let signer = TrackedSigner::new(key);
-        let result = self.session.get_client().submit(&signer, transaction, options).await;
+        let result = self.session.get_submitter().submit(&signer, transaction, options).await;
         let signing_result = signer.check_signatures();
         match result.as_ref().map(|report| (&report.outcome, report.is_settled_by_record)) {
             Ok((SubmitOutcome::Saved(proof), _)) => self.store_receipt(header, proof)?,
@@ -167,7 +167,7 @@ impl<'a> SendLog<'a> {
         }
         let (expected, actual) = (self.session.get_key()?.get_public_key(), header.sender);
         let may_precede_key = || !self.is_participant(header.round, &expected);
-        if header.round <= self.session.get_client().get_open_round() && may_precede_key() {
+        if header.round <= self.session.get_reader().get_open_round() && may_precede_key() {
             self.session.synchronize().await?;
             if may_precede_key()
                 && let Some(proof) = self.settle_transaction(header).await?
@@ -179,7 +179,7 @@ impl<'a> SendLog<'a> {
     }
 
     fn is_participant(&self, round: Round, key: &PublicKey) -> bool {
-        self.session.get_client().get_configuration(round).is_participant(key)
+        self.session.get_reader().get_configuration(round).is_participant(key)
     }
 
     /// Returns whether `header` has an unanswered attempt or a receipt file, valid or not.
@@ -219,8 +219,8 @@ impl<'a> SendLog<'a> {
         &self,
         header: &Header,
     ) -> Result<Option<InclusionProof>, SessionError> {
-        let client = self.session.get_client();
-        let proof = client.fetch_result(header).await?;
+        let reader = self.session.get_reader();
+        let proof = reader.fetch_result(header).await?;
         let proof = proof.map(|proof| proof.into_inner());
         if let Some(proof) = proof.clone()
             && !matches!(self.find_receipt(header), Ok(Some(_)))
@@ -242,7 +242,7 @@ impl<'a> SendLog<'a> {
 
     /// Returns the id of the bank that sent `header`, if a known configuration has its key.
     pub fn find_sender_id(&self, header: &Header) -> Option<BankId> {
-        let configuration = self.session.get_client().get_configuration(header.round);
+        let configuration = self.session.get_reader().get_configuration(header.round);
         (configuration.find_bank_id(&header.sender))
             .or_else(|| self.session.find_bank_id(&header.sender))
     }
@@ -287,7 +287,7 @@ impl<'a> SendLog<'a> {
         kind: TransactionKind,
         round: Round,
     ) -> Result<Vec<Transaction>, FileError> {
-        let chain_id = self.session.get_client().get_configuration(round).chain_id;
+        let chain_id = self.session.get_reader().get_configuration(round).chain_id;
         Ok(list_directory(&self.get_directory(kind, round))?
             .iter()
             .filter(|path| path.extension().is_some_and(|name| name == TRANSACTION_EXTENSION))
@@ -309,7 +309,7 @@ impl<'a> SendLog<'a> {
             if path.extension().is_some_and(|name| name == RECEIPT_EXTENSION)
                 && headers.iter().all(|header| self.get_receipt_path(header) != path)
                 && let Ok(StoredReceipt(proof)) = StoredReceipt::read_file(&path)
-                && let Ok(header) = verify_admission(&self.session.get_client().get_chain(), &proof)
+                && let Ok(header) = verify_admission(&self.session.get_reader().get_chain(), &proof)
                 && !self.is_from_other_bank(header)
             {
                 headers.push(header.clone());
@@ -325,7 +325,7 @@ impl<'a> SendLog<'a> {
         }
         let (path, round) = (self.get_receipt_path(header), header.round);
         let StoredReceipt(proof) = StoredReceipt::read_file(&path)?;
-        let cause = match verify_admission(&self.session.get_client().get_chain(), &proof) {
+        let cause = match verify_admission(&self.session.get_reader().get_chain(), &proof) {
             Ok(actual) if actual == header => return Ok(Some(proof)),
             Ok(_) => ChainError::HashMismatch { part: "transaction", round },
             Err(cause) => cause,

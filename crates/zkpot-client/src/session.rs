@@ -25,8 +25,8 @@ use zkpot_secrets::{KeyError, KeyLocation, Keyring, MemberKey, TokenError};
 use self::history_files::{load_history, store_history};
 use crate::connection::ProxyConnector;
 use crate::files::create_directory;
-use crate::record_hashes::RecordHashes;
-use crate::{Client, ClientConfig, QuorumRead, ReadError, SendLog};
+use crate::records::RecordHashes;
+use crate::{ClientConfig, ConnectionSet, LedgerReader, QuorumRead, ReadError, SendLog, Submitter};
 
 /// Rolling holdouts bring a benchmark in every round. Validators keep them all.
 const CACHED_BENCHMARK_COUNT: usize = 8;
@@ -69,14 +69,14 @@ fn get_revision(history: &ConfigurationHistory) -> HistoryRevision {
     (history.iterate_hashes().len(), history.find_unapproved_round())
 }
 
-/// A [`Client`] with the files that a [`ClientConfig`] names.
+/// A [`LedgerReader`] and a [`Submitter`] with the files that a [`ClientConfig`] names.
 #[derive(Debug)]
 pub struct Session {
     config: ClientConfig,
     genesis: Arc<Configuration>,
     key: Option<MemberKey>,
     keyring: Keyring,
-    client: Client,
+    submitter: Submitter,
     stored_revision: Mutex<HistoryRevision>,
 }
 
@@ -116,17 +116,17 @@ impl Session {
     ) -> Result<Self, SessionError> {
         let genesis = Arc::new(Configuration::read_file(&config.genesis)?);
         let connector = ProxyConnector::new(config.proxy.as_ref(), &config.no_proxy);
-        let client = Client::new(Arc::clone(&genesis), None)
-            .with_identity(key.as_ref().map(MemberKey::create_identity).transpose()?)
-            .with_connector(Arc::new(connector));
+        let identity = key.as_ref().map(MemberKey::create_identity).transpose()?;
+        let connections = ConnectionSet::with_identity(identity, Arc::new(connector));
+        let submitter = Submitter::new(LedgerReader::new(Arc::clone(&genesis), connections));
         let (chain_id, stored_revision) = (genesis.chain_id, Mutex::default());
-        let session = Self { config, genesis, key, keyring, client, stored_revision };
+        let session = Self { config, genesis, key, keyring, submitter, stored_revision };
         let is_foreign = |stored: RecordHashes| stored.chain_id != chain_id;
         let path = select_owned_path(session.get_chain_path("records.zkh"), chain_id, is_foreign);
-        session.client.links.attach_file(path);
+        session.get_reader().records.attach_file(path);
         let chain = session.load_chain()?;
         *session.lock_stored_revision() = get_revision(chain.get_history());
-        session.client.update_chain(|known| *known = chain);
+        session.get_reader().configurations.update_chain(|known| *known = chain);
         Ok(session)
     }
 
@@ -154,9 +154,14 @@ impl Session {
         &self.genesis
     }
 
-    /// Returns the client.
-    pub fn get_client(&self) -> &Client {
-        &self.client
+    /// Returns the reader.
+    pub fn get_reader(&self) -> &LedgerReader {
+        self.submitter.get_reader()
+    }
+
+    /// Returns the submitter.
+    pub fn get_submitter(&self) -> &Submitter {
+        &self.submitter
     }
 
     /// Returns the participant's key.
@@ -166,7 +171,7 @@ impl Session {
 
     /// Returns the id of the bank that has, or has had, `key` in a known configuration.
     pub fn find_bank_id(&self, key: &PublicKey) -> Option<BankId> {
-        let chain = self.client.get_chain();
+        let chain = self.get_reader().get_chain();
         let find_earlier =
             || chain.iterate_configurations().find_map(|known| known.find_bank_id(key));
         chain.get_newest().find_bank_id(key).or_else(find_earlier)
@@ -195,7 +200,7 @@ impl Session {
     /// Returns the path of a file whose content depends on the chain. A restored chain repeats the
     /// round numbers of its predecessor, so it has its own directory.
     pub fn get_chain_path(&self, name: impl AsRef<Path>) -> PathBuf {
-        let chain = self.client.get_chain();
+        let chain = self.get_reader().get_chain();
         match chain.get_trusted() {
             trusted if trusted.predecessor.is_none() => self.get_state_path(name),
             trusted => self.get_state_path(format!("chain-{:.16}", trusted.chain_id)).join(name),
@@ -204,7 +209,7 @@ impl Session {
 
     /// Returns the round with the next deadline: the open round, or round 1 before it opens.
     pub fn get_next_round(&self) -> Round {
-        self.client.get_open_round().max(1)
+        self.get_reader().get_open_round().max(1)
     }
 
     /// Writes `value` durably to `path`, a result of [`Session::get_state_path`].
@@ -216,10 +221,10 @@ impl Session {
     /// Learns and stores the configuration changes that a quorum knows of, so that the current
     /// validators can still be found after those of the trusted configuration have retired.
     pub async fn synchronize(&self) -> Result<QuorumRead<()>, SessionError> {
-        let read = self.client.synchronize().await;
+        let read = self.get_reader().synchronize().await;
         if read.is_ok() {
             // This only stores the result. After a failure, each read of the ledger checks again.
-            let _ = self.client.check_stored_approvals().await;
+            let _ = self.get_reader().configurations.check_stored_approvals().await;
             // Only reads of the rounds before the checkpoint need this, and they report its failure.
             let _ = self.link_genesis().await;
         }
@@ -236,8 +241,8 @@ impl Session {
 
     /// Learns the changes from the genesis to the configured checkpoint, unless they are known.
     pub async fn link_genesis(&self) -> Result<(), SessionError> {
-        if self.client.get_chain().get_trusted().get_hash() != self.genesis.get_hash() {
-            Box::pin(self.client.prepend_ancestor(&self.genesis)).await?;
+        if self.get_reader().get_chain().get_trusted().get_hash() != self.genesis.get_hash() {
+            Box::pin(self.get_reader().configurations.prepend_ancestor(&self.genesis)).await?;
             self.store_transitions(None)?;
         }
         Ok(())
@@ -245,7 +250,7 @@ impl Session {
 
     /// Calls [`Session::link_genesis`] if `round` precedes the first known configuration.
     pub async fn link_round(&self, round: Round) -> Result<(), SessionError> {
-        if round < self.client.get_chain().get_trusted().activation_round {
+        if round < self.get_reader().get_chain().get_trusted().activation_round {
             self.link_genesis().await?;
         }
         Ok(())
@@ -254,12 +259,13 @@ impl Session {
     /// Stores the configuration changes that any request has learned since the last call: all if more
     /// than f validators confirm the newest one, and else those up to the round of a verified receipt.
     pub(crate) fn store_transitions(&self, receipt_round: Option<Round>) -> Result<(), FileError> {
-        let (mut stored_revision, chain) = (self.lock_stored_revision(), self.client.get_chain());
+        let (mut stored_revision, chain) =
+            (self.lock_stored_revision(), self.get_reader().get_chain());
         if *stored_revision == get_revision(chain.get_history()) {
             return Ok(());
         }
         let mut history = chain.get_history().clone();
-        if !self.client.is_chain_confirmed(&chain) {
+        if !self.get_reader().configurations.is_chain_confirmed(&chain) {
             let rounds = history.iterate_hashes().map(|(round, _)| Some(round));
             history.truncate(rounds.take_while(|round| *round <= receipt_round).count());
         }
@@ -291,7 +297,7 @@ impl Session {
         if let Some(benchmark) = self.find_benchmark(digest)? {
             return Ok(benchmark);
         }
-        let benchmark = self.client.fetch_benchmark(digest).await?;
+        let benchmark = self.get_reader().fetch_benchmark(digest).await?;
         self.store_file(&self.get_benchmark_path(digest), &benchmark)?;
         self.remove_old_benchmarks();
         Ok(benchmark)

@@ -11,11 +11,11 @@ use tokio::time::Instant;
 use zkpot_api::TransactionQuery;
 use zkpot_ledger::{Ed25519, FinalRecord, Record, Round, Transaction, TransactionId};
 
-use crate::query::is_absence;
-use crate::reads::{BULK_HEDGE_DELAY, check_answer};
+use crate::query::BULK_HEDGE_DELAY;
+use crate::read_error::{check_answer, is_absence};
 use crate::round_source::RoundSource;
 use crate::tasks::{spawn_blocking_task, spawn_task};
-use crate::{Client, Endpoint, ReadError, RequestError};
+use crate::{Endpoint, LedgerReader, ReadError, RequestError};
 
 const CONCURRENT_REQUEST_COUNT: usize = 32;
 /// The transactions per page start low enough for a link of 10 Mbit/s, and adapt so that a page
@@ -30,7 +30,7 @@ const CONCURRENT_SINGLE_REQUEST_COUNT: usize = 4;
 /// The request slots that all rounds of one audit or export share, in the order of their requests.
 #[derive(Debug)]
 pub struct Downloader {
-    client: Client,
+    reader: LedgerReader,
     request_slots: Arc<Semaphore>,
     page_length: AtomicUsize,
     /// Held while a round starts its pages, so that one round completes before the next.
@@ -38,11 +38,11 @@ pub struct Downloader {
 }
 
 impl Downloader {
-    /// Creates a downloader that reads through `client`.
-    pub fn new(client: Client) -> Self {
+    /// Creates a downloader that reads through `reader`.
+    pub fn new(reader: LedgerReader) -> Self {
         let request_slots = Arc::new(Semaphore::new(CONCURRENT_REQUEST_COUNT));
         Self {
-            client,
+            reader,
             request_slots,
             page_length: INITIAL_PAGE_LENGTH.into(),
             round_lock: Default::default(),
@@ -52,7 +52,7 @@ impl Downloader {
     /// Returns the verified record of the final `round`.
     pub async fn fetch_record(&self, round: Round) -> Result<FinalRecord, ReadError> {
         let _slot = self.acquire_slot().await;
-        Ok(self.client.fetch_record(round).await?.into_inner())
+        Ok(self.reader.fetch_record(round).await?.into_inner())
     }
 
     /// Returns the authentic transactions of `record`, in the order of its entries.
@@ -67,7 +67,7 @@ impl Downloader {
         if ids.is_empty() {
             return Ok(Vec::new());
         }
-        let source = Arc::new(RoundSource::new(self.client.clone(), ids.len()));
+        let source = Arc::new(RoundSource::new(&self.reader.get_validators(), ids.len()));
         // The first page waits for any reconstruction, so its time says nothing about the link.
         let (slot, page_ids) = (self.acquire_slot().await, self.take_page_ids(&mut ids));
         let hedge_delay =

@@ -8,7 +8,9 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant};
 
-use zkpot_client::{Session, SessionError, SubmitOptions, SubmitOutcome, get_time_ms};
+use zkpot_client::{
+    Session, SessionError, SubmitOptions, SubmitOutcome, get_time_ms, upload_benchmark,
+};
 use zkpot_ledger::{
     ACTIVATION_DELAY, AnnouncedHoldout, Announcement, BenchmarkDigest, Body, HeaderError,
     HoldoutQueue, MAX_PENDING_HOLDOUT_COUNT, RecordHeader, Release, Round, Signer, Transaction,
@@ -126,7 +128,7 @@ impl Curator {
             curator.report_failure(round, Err(CuratorError::DamagedDatabase))?;
         }
         let integrity = curator.verify_hashes()?;
-        let trusted = curator.session.get_client().get_chain().get_trusted().clone();
+        let trusted = curator.session.get_reader().get_chain().get_trusted().clone();
         if let Some(predecessor) = trusted.predecessor.as_ref() {
             curator.store.exclude_announced_holdouts(trusted.chain_id, predecessor.round)?;
         }
@@ -179,7 +181,7 @@ impl Curator {
     /// Returns whether the history has the previous chain's benchmarks, which only the operator can waive.
     fn read_previous_exports(&mut self) -> Result<bool, CuratorError> {
         let history = self.store.lock_history()?;
-        let trusted = self.session.get_client().get_chain().get_trusted().clone();
+        let trusted = self.session.get_reader().get_chain().get_trusted().clone();
         let covered_round = history.read_covered_round()?;
         if !self.has_read_exports {
             self.previous_exports
@@ -255,7 +257,7 @@ impl Curator {
 
     /// The first half of a round waits for the previous record, which may show that banks have stopped.
     fn has_recent_record(&self, round: Round) -> bool {
-        let timing = self.session.get_client().get_configuration(round).timing;
+        let timing = self.session.get_reader().get_configuration(round).timing;
         let is_first_half =
             timing.get_round_at(get_time_ms() + timing.round_duration_ms / 2) <= round;
         round <= self.final_round + if is_first_half { 1 } else { ACTIVATION_DELAY }
@@ -288,14 +290,14 @@ impl Curator {
 
     /// Updates `queue`, and removes the holdouts that need no further transaction.
     async fn read_latest_record(&mut self) -> Result<(), CuratorError> {
-        let (client, round) = (self.session.get_client(), self.session.get_next_round());
+        let (reader, round) = (self.session.get_reader(), self.session.get_next_round());
         let own_key = self.session.get_key()?.get_public_key();
         if self.final_round + 1 < round {
             self.session.synchronize().await?;
-            let latest = client.fetch_latest_header().await?.require_confirmation()?.value;
+            let latest = reader.fetch_latest_header().await?.require_confirmation()?.value;
             let header = latest.map(|latest| latest.into_inner().header);
             if let Some(header) = header.filter(|header| header.round > self.final_round) {
-                let demand = self.activity.fetch_demand(client, &header).await?;
+                let demand = self.activity.fetch_demand(reader, &header).await?;
                 if demand.is_none() && (self.demand.is_some() || self.final_round == 0) {
                     self.unreported_events.push(Event::Waiting { round });
                 }
@@ -331,7 +333,7 @@ impl Curator {
             self.store.remove_holdout(&history, &Holdout { is_exposed: true, ..holdout })?;
             self.unreported_events.push(event);
         }
-        let configuration = client.get_configuration(round);
+        let configuration = reader.get_configuration(round);
         configuration.check_rules_supported().map_err(HeaderError::from)?;
         if !configuration.is_curator(&own_key) {
             return Err(HeaderError::UnknownCurator(own_key).into());
@@ -363,7 +365,7 @@ impl Curator {
         };
         scan.update_history(self.final_header.as_ref(), round).await?;
         if has_previous_chain {
-            let chain_id = self.session.get_client().get_configuration(round).chain_id;
+            let chain_id = self.session.get_reader().get_configuration(round).chain_id;
             self.store.lock_history()?.write_covered_round(chain_id, self.final_round)?;
         }
         self.scanned_round = Some(self.final_round);
@@ -438,10 +440,13 @@ impl Curator {
                 let (key, benchmark) =
                     (self.session.get_key()?, self.store.expose_holdout(&history, holdout)?);
                 drop(history);
-                self.session
-                    .get_client()
-                    .upload_benchmark(key, &benchmark, announced.to_scheduled())
-                    .await?;
+                upload_benchmark(
+                    self.session.get_reader(),
+                    key,
+                    &benchmark,
+                    announced.to_scheduled(),
+                )
+                .await?;
                 self.uploaded_digests.insert(digest);
             }
             if round >= cutoff_round + ACTIVATION_DELAY
@@ -458,7 +463,7 @@ impl Curator {
 
     /// Processes files while the ledger would record another announcement, and `round` is open.
     fn accept_files(&mut self, round: Round) -> Result<(), CuratorError> {
-        let configuration = self.session.get_client().get_configuration(round);
+        let configuration = self.session.get_reader().get_configuration(round);
         let schema_digest = configuration.get_schema_digest(round);
         for holdout in self.list_unannounced_holdouts()? {
             if holdout.schema_digest != schema_digest
@@ -495,7 +500,7 @@ impl Curator {
             return Ok(());
         }
         let schema_digest =
-            self.session.get_client().get_configuration(round).get_schema_digest(round);
+            self.session.get_reader().get_configuration(round).get_schema_digest(round);
         let holdouts = self.store.list_holdouts()?;
         let is_unusable = |holdout: &Holdout| {
             let announced = self.queue.find_holdout(holdout.digest);
@@ -563,11 +568,12 @@ impl Curator {
         action: &'static str,
         body: Body,
     ) -> Result<(), CuratorError> {
-        let (client, key) = (self.session.get_client(), self.session.get_key()?);
-        let chain_id = client.get_configuration(round).chain_id;
+        let (reader, key) = (self.session.get_reader(), self.session.get_key()?);
+        let chain_id = reader.get_configuration(round).chain_id;
         let transaction = Transaction::sign(key, chain_id, round, body, Default::default());
         key.check_signature(&transaction.signed_header.signature).map_err(SessionError::from)?;
-        let report = client.submit(key, &transaction, &SubmitOptions::default()).await;
+        let report =
+            self.session.get_submitter().submit(key, &transaction, &SubmitOptions::default()).await;
         let cause = match report.map_err(SessionError::from)?.outcome {
             SubmitOutcome::Saved(_) => {
                 self.receipt_rounds.insert(holdout.digest, round);

@@ -1,6 +1,6 @@
 //! Finds out from the final records whether any bank would be scored on a new holdout.
 
-use zkpot_client::{Client, ReadError};
+use zkpot_client::{LedgerReader, ReadError};
 use zkpot_ledger::{Outcome, Record, RecordHeader, Round};
 
 /// The most records that a start reads. Banks may have been active before them.
@@ -30,7 +30,7 @@ impl Activity {
     /// is none if no bank has used the current benchmark, or has registered since its cut-off.
     pub async fn fetch_demand(
         &mut self,
-        client: &Client,
+        reader: &LedgerReader,
         latest: &RecordHeader,
     ) -> Result<Option<Demand>, ReadError> {
         // The queue still has an expired holdout.
@@ -40,19 +40,19 @@ impl Activity {
         let current =
             latest.benchmark.or(started.next_back().map(|holdout| holdout.to_scheduled()));
         let cutoff_round = current.and_then(|benchmark| benchmark.get_cutoff_round());
-        let latest_record = &client.fetch_record(latest.round).await?.record;
+        let latest_record = &reader.fetch_record(latest.round).await?.record;
         if cutoff_round.is_some() && has_submission(latest_record) {
             return Ok(Some(Demand { min_cutoff_round: 0, is_continuous: true }));
         }
 
         let first_round = self.scanned_round.max(cutoff_round.unwrap_or(0)) + 1;
-        let first_readable_round = (client.get_chain().get_trusted().activation_round)
+        let first_readable_round = (reader.get_chain().get_trusted().activation_round)
             .max(latest.round.saturating_sub(MAX_SCANNED_ROUND_COUNT));
         if first_round < first_readable_round {
             self.last_submission_round = Some(first_readable_round - 1);
         }
         for round in first_round.max(first_readable_round)..latest.round {
-            self.add_round(&client.fetch_record(round).await?.record);
+            self.add_round(&reader.fetch_record(round).await?.record);
         }
         self.add_round(latest_record);
         self.registration_rounds.retain(|round| Some(*round) > cutoff_round);
@@ -75,7 +75,7 @@ impl Activity {
             self.last_submission_round >= Some(current.map_or(0, |current| current.first_round));
         // Nor can they submit on a benchmark whose rows were never released.
         let is_needed = match latest.benchmark {
-            Some(benchmark) if !is_used => !client.is_benchmark_stored(benchmark.digest).await?,
+            Some(benchmark) if !is_used => !reader.is_benchmark_stored(benchmark.digest).await?,
             _ => has_expired || is_used,
         };
         Ok(is_needed.then_some(Demand { min_cutoff_round: 0, is_continuous: false }))

@@ -6,7 +6,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use zkpot_client::{Client, ReadError, RecordReference, Session};
+use zkpot_client::{LedgerReader, ReadError, RecordReference, Session};
 use zkpot_ledger::{
     BenchmarkDigest, ChainId, Configuration, RecordHash, RecordHeader, Round, ScheduledBenchmark,
 };
@@ -49,7 +49,7 @@ impl LedgerScan<'_> {
         latest: Option<&RecordHeader>,
         last_round: Round,
     ) -> Result<(), CuratorError> {
-        let client = self.session.get_client();
+        let reader = self.session.get_reader();
         let mut stored = self.lock_history()?.read_scan_progress()?;
         let mut progress = stored.clone();
         let mut store_progress = |progress: &ScanProgress| {
@@ -59,7 +59,7 @@ impl LedgerScan<'_> {
             }
             Ok::<_, CuratorError>(())
         };
-        let listed = fetch_listed_benchmarks(client, latest).await?;
+        let listed = fetch_listed_benchmarks(reader, latest).await?;
         let final_round = latest.map_or(0, |header| header.round);
         loop {
             let schemas = self.lock_history()?.list_schemas()?;
@@ -68,7 +68,7 @@ impl LedgerScan<'_> {
             }
             progress.schema_count = schemas.len() as u64;
             if let Some(latest) = latest {
-                progress.add_records(client, latest).await?;
+                progress.add_records(reader, latest).await?;
             }
             listed.keys().for_each(|digest| progress.add_digest(*digest, false));
             for (digest, has_paid) in progress.unread_digests.clone() {
@@ -108,7 +108,7 @@ impl LedgerScan<'_> {
         digest: BenchmarkDigest,
         has_paid: bool,
     ) -> Result<bool, CuratorError> {
-        match fetch_stored_benchmark(self.session.get_client(), digest, has_paid).await? {
+        match fetch_stored_benchmark(self.session.get_reader(), digest, has_paid).await? {
             Some(benchmark) => self.lock_history()?.exclude_benchmarks(&[benchmark])?,
             None => return Ok(false),
         }
@@ -142,7 +142,7 @@ impl ScanProgress {
     /// is of another history.
     async fn add_records(
         &mut self,
-        client: &Client,
+        reader: &LedgerReader,
         latest: &RecordHeader,
     ) -> Result<(), ReadError> {
         let last_record = self.last_record.filter(|(chain_id, ..)| *chain_id == latest.chain_id);
@@ -156,13 +156,13 @@ impl ScanProgress {
         while let Some(header) = page.pop().filter(|header| header.round >= self.first_round) {
             if configuration_hash.replace(header.configuration_hash) != configuration_hash {
                 for entry in
-                    client.get_configuration(header.round).get_benchmarks_from(header.round)
+                    reader.get_configuration(header.round).get_benchmarks_from(header.round)
                 {
                     self.add_digest(entry.digest, false);
                 }
-                if header.configuration_hash != client.get_chain().get_newest().get_hash() {
-                    let configuration = client.get_configuration(header.round);
-                    for digest in fetch_schema_benchmarks(client, &configuration).await? {
+                if header.configuration_hash != reader.get_chain().get_newest().get_hash() {
+                    let configuration = reader.get_configuration(header.round);
+                    for digest in fetch_schema_benchmarks(reader, &configuration).await? {
                         self.add_digest(digest, false);
                     }
                 }
@@ -177,7 +177,7 @@ impl ScanProgress {
             }
             if page.is_empty() {
                 let min_round = if scanned_round < parent.round { scanned_round + 1 } else { 1 };
-                page = client.fetch_linked_headers(parent, min_round).await?;
+                page = reader.fetch_linked_headers(parent, min_round).await?;
             }
         }
         self.last_record = Some((latest.chain_id, latest.round, latest.compute_hash()));
@@ -192,58 +192,58 @@ fn iterate_benchmarks(header: &RecordHeader) -> impl Iterator<Item = ScheduledBe
 
 /// Returns each benchmark that validators accept after `latest`, with the cut-off round of a holdout.
 async fn fetch_listed_benchmarks(
-    client: &Client,
+    reader: &LedgerReader,
     latest: Option<&RecordHeader>,
 ) -> Result<BTreeMap<BenchmarkDigest, Option<Round>>, ReadError> {
     let round = latest.map_or(1, |header| header.round);
     let (current, newest) =
-        (client.get_configuration(round), client.get_chain().get_newest().clone());
+        (reader.get_configuration(round), reader.get_chain().get_newest().clone());
     let scheduled = [&current, &newest].map(|settings| settings.get_benchmarks_from(round));
     let entries = latest.into_iter().flat_map(iterate_benchmarks).chain(scheduled.concat());
     let mut listed = BTreeMap::from_iter(entries.map(|e| (e.digest, e.get_cutoff_round())));
-    let schema_benchmarks = fetch_schema_benchmarks(client, &newest).await?;
+    let schema_benchmarks = fetch_schema_benchmarks(reader, &newest).await?;
     listed.extend(schema_benchmarks.into_iter().map(|digest| (digest, None)));
     Ok(listed)
 }
 
 /// Returns the public benchmarks of the schemas of `configuration`, which no record need name.
 async fn fetch_schema_benchmarks(
-    client: &Client,
+    reader: &LedgerReader,
     configuration: &Configuration,
 ) -> Result<Vec<BenchmarkDigest>, ReadError> {
     let later_schemas = configuration.schema_changes.iter().map(|change| change.schema_digest);
     let mut digests = Vec::new();
     for schema_digest in later_schemas.chain([configuration.schema_digest]) {
-        digests.extend(client.list_schema_benchmarks(schema_digest).await?);
+        digests.extend(reader.list_schema_benchmarks(schema_digest).await?);
     }
     Ok(digests)
 }
 
 /// Returns each benchmark that the ledger names from `first_round` on, and whether it has paid a reward.
 pub(crate) async fn list_ledger_benchmarks(
-    client: &Client,
+    reader: &LedgerReader,
     first_round: Round,
 ) -> Result<BTreeMap<BenchmarkDigest, bool>, ReadError> {
-    let latest = client.fetch_latest_header().await?.require_quorum()?.value;
+    let latest = reader.fetch_latest_header().await?.require_quorum()?.value;
     let latest = latest.as_ref().map(|latest| &latest.header);
     let mut progress = ScanProgress { first_round, ..Default::default() };
     if let Some(latest) = latest {
-        progress.add_records(client, latest).await?;
+        progress.add_records(reader, latest).await?;
     }
-    let listed = fetch_listed_benchmarks(client, latest).await?;
+    let listed = fetch_listed_benchmarks(reader, latest).await?;
     listed.into_keys().for_each(|digest| progress.add_digest(digest, false));
     Ok(progress.unread_digests)
 }
 
 /// Returns `None` if the validators lack the benchmark, which is an error if it `has_paid` a reward.
 pub(crate) async fn fetch_stored_benchmark(
-    client: &Client,
+    reader: &LedgerReader,
     digest: BenchmarkDigest,
     has_paid: bool,
 ) -> Result<Option<Benchmark>, CuratorError> {
     let fetch = async {
-        if has_paid || client.is_benchmark_stored(digest).await? {
-            return client.fetch_whole_benchmark(digest).await.map(Some);
+        if has_paid || reader.is_benchmark_stored(digest).await? {
+            return reader.fetch_whole_benchmark(digest).await.map(Some);
         }
         Ok(None)
     };

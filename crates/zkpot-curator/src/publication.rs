@@ -3,7 +3,7 @@
 
 use std::collections::BTreeSet;
 
-use zkpot_client::Session;
+use zkpot_client::{Session, upload_benchmark};
 use zkpot_ledger::{Digest, Evaluation, Round, ScheduledBenchmark};
 use zkpot_model::Benchmark;
 
@@ -31,8 +31,8 @@ impl Publisher {
         session: &Session,
         round: Round,
     ) -> Result<(), CuratorError> {
-        let client = session.get_client();
-        let configuration = client.get_chain().get_newest().clone();
+        let reader = session.get_reader();
+        let configuration = reader.get_chain().get_newest().clone();
         let current = configuration.get_schema_digest(round);
         let next = configuration.get_next_schema(round).map(|next| next.schema_digest);
         for (benchmark, checked_round) in &mut self.benchmarks {
@@ -40,13 +40,13 @@ impl Publisher {
             if *checked_round == round || ![Some(current), next].contains(&Some(schema_digest)) {
                 continue;
             }
-            if let Err(error) = client.find_schema_benchmark(schema_digest).await {
+            if let Err(error) = reader.find_schema_benchmark(schema_digest).await {
                 let (digest, evaluation) = (benchmark.get_digest().into(), Evaluation::Public);
                 // The rows may be only for comparison, so a failed read must not publish them.
-                if client.is_schema_benchmark_missing(schema_digest, digest).await {
+                if reader.is_schema_benchmark_missing(schema_digest, digest).await {
                     let entry = ScheduledBenchmark { first_round: round, digest, evaluation };
-                    client.upload_benchmark(session.get_key()?, benchmark, entry).await?;
-                } else if !client.is_schema_route_unsupported(schema_digest).await {
+                    upload_benchmark(reader, session.get_key()?, benchmark, entry).await?;
+                } else if !reader.is_schema_route_unsupported(schema_digest).await {
                     return Err(error.into());
                 }
             }

@@ -52,9 +52,9 @@ impl<'a> ReleaseCheck<'a> {
 
     /// Fails if banks know more rows than chance explains. A later call reads only new benchmarks.
     pub async fn compare_benchmarks(&mut self) -> Result<(), CuratorError> {
-        let client = self.session.get_client();
+        let reader = self.session.get_reader();
         // The release is being repeated, and its rows may have been published since.
-        if client.is_benchmark_stored(self.holdout.get_digest().into()).await? {
+        if reader.is_benchmark_stored(self.holdout.get_digest().into()).await? {
             return Ok(());
         }
         for path in list_directory(&self.session.get_state_path(RELEASED_DIRECTORY))? {
@@ -66,7 +66,7 @@ impl<'a> ReleaseCheck<'a> {
                 self.compared_digests.insert(digest);
             }
         }
-        let trusted = client.get_chain().get_trusted().clone();
+        let trusted = reader.get_chain().get_trusted().clone();
         check_previous_chain(&trusted, None, &self.previous_exports, self.ignores_missing_exports)?;
         for path in self.previous_exports.iter().flat_map(|export| &export.benchmark_paths) {
             let benchmark = Benchmark::read_file(path)?;
@@ -76,10 +76,10 @@ impl<'a> ReleaseCheck<'a> {
                 self.compared_digests.insert(digest);
             }
         }
-        for (digest, has_paid) in list_ledger_benchmarks(client, self.first_compared_round).await? {
+        for (digest, has_paid) in list_ledger_benchmarks(reader, self.first_compared_round).await? {
             if digest.0 != self.holdout.get_digest()
                 && !self.compared_digests.contains(&digest)
-                && let Some(benchmark) = fetch_stored_benchmark(client, digest, has_paid).await?
+                && let Some(benchmark) = fetch_stored_benchmark(reader, digest, has_paid).await?
             {
                 self.known_rows.add_benchmark(&benchmark)?;
                 self.compared_digests.insert(digest);
@@ -96,7 +96,7 @@ impl<'a> ReleaseCheck<'a> {
     /// Has the chain id, because only a release on the same chain can be repeated.
     fn get_copy_path(&self) -> PathBuf {
         let digest = BenchmarkDigest::from(self.holdout.get_digest());
-        let chain_id = self.session.get_client().get_chain().get_newest().chain_id;
+        let chain_id = self.session.get_reader().get_chain().get_newest().chain_id;
         self.session.get_state_path(format!("{RELEASED_DIRECTORY}/{digest}.{chain_id}"))
     }
 }

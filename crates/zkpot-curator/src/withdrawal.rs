@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use tokio::time::timeout;
-use zkpot_client::{Client, ReadError, Session, get_time_ms};
+use zkpot_client::{LedgerReader, ReadError, Session, get_time_ms};
 use zkpot_ledger::{ACTIVATION_DELAY, AnnouncedHoldout, BenchmarkDigest, Round};
 
 use crate::markers::Marker;
@@ -32,14 +32,14 @@ pub async fn withdraw_holdout(
     name: &str,
     report_wait: impl FnOnce(Round),
 ) -> Result<Event, CuratorError> {
-    let (client, state_directory) = (session.get_client(), session.get_state_path(""));
+    let (reader, state_directory) = (session.get_reader(), session.get_state_path(""));
     let history = open_history(&state_directory)?;
     let (digest, file_name) = history.find_pending(name)?;
     let is_exposed = history.is_exposed(digest)?;
     let input_directory = history.read_input_directory()?.filter(|path| path.exists());
     drop(history);
     let mut state =
-        run_with_timeout(LEDGER_TIMEOUT, fetch_release_state(client, digest, is_exposed)).await;
+        run_with_timeout(LEDGER_TIMEOUT, fetch_release_state(reader, digest, is_exposed)).await;
     if let Ok(ReleaseState::Released) = state {
         return Err(CuratorError::AlreadyReleased(name.to_owned()));
     }
@@ -52,11 +52,11 @@ pub async fn withdraw_holdout(
     }
     if let Ok(ReleaseState::Undecided(round)) = state {
         report_wait(round);
-        let configuration = client.get_configuration(round);
+        let configuration = reader.get_configuration(round);
         let end_time_ms = configuration.timing.get_deadline_ms(round)
             + configuration.get_settlement_interval_ms();
         let delay = Duration::from_millis(end_time_ms.saturating_sub(get_time_ms()));
-        let wait = wait_for_release_state(client, digest, round);
+        let wait = wait_for_release_state(reader, digest, round);
         state = run_with_timeout(delay + FINALITY_TIMEOUT, wait).await;
     }
     match state {
@@ -76,12 +76,12 @@ async fn run_with_timeout(
 }
 
 async fn fetch_release_state(
-    client: &Client,
+    reader: &LedgerReader,
     digest: BenchmarkDigest,
     is_exposed: bool,
 ) -> Result<ReleaseState, ReadError> {
-    let holdout = client.fetch_holdout_queue().await?.find_holdout(digest);
-    let round = client.get_open_round();
+    let holdout = reader.fetch_holdout_queue().await?.find_holdout(digest);
+    let round = reader.get_open_round();
     Ok(match holdout {
         Some(AnnouncedHoldout { first_round: Some(_), .. }) => ReleaseState::Released,
         Some(holdout) if is_exposed && round < holdout.cutoff_round + ACTIVATION_DELAY => {
@@ -89,7 +89,7 @@ async fn fetch_release_state(
         }
         Some(_) if is_exposed => ReleaseState::Undecided(round),
         // Whoever has uploaded the rows may also have sent a release that is not final yet.
-        _ if client.is_benchmark_stored(digest).await? => ReleaseState::Released,
+        _ if reader.is_benchmark_stored(digest).await? => ReleaseState::Released,
         _ => ReleaseState::Unreleased,
     })
 }
@@ -97,12 +97,12 @@ async fn fetch_release_state(
 /// Returns the state once `round` is final. A holdout leaves the queue both after its use and when a later
 /// release overtakes it, so the last record that lists it decides.
 async fn wait_for_release_state(
-    client: &Client,
+    reader: &LedgerReader,
     digest: BenchmarkDigest,
     round: Round,
 ) -> Result<ReleaseState, ReadError> {
     for round in (1..=round).rev() {
-        let header = client.wait_for_round(round).await?.into_inner().header;
+        let header = reader.wait_for_round(round).await?.into_inner().header;
         match header.upcoming.map(|upcoming| upcoming.holdouts.find_holdout(digest)) {
             Some(None) => {}
             Some(Some(AnnouncedHoldout { first_round: None, .. })) => {

@@ -12,7 +12,7 @@ use zkpot_bank::{
     SendReport, build_leaderboard, confirm_receipt, fetch_benchmark, fetch_current_benchmark,
     fetch_next_schema_benchmark, fetch_record_if_final,
 };
-use zkpot_client::{Client, SessionError, StoredReceipt};
+use zkpot_client::{LedgerReader, SessionError, StoredReceipt};
 use zkpot_files::FileFormat;
 use zkpot_ledger::{Round, Transaction};
 
@@ -95,7 +95,7 @@ impl Bank {
         run_async(py, None, |_| async move {
             bank.get_session().confirm_configuration().await?;
             let configuration =
-                bank.get_client().get_configuration(bank.get_session().get_next_round());
+                bank.get_reader().get_configuration(bank.get_session().get_next_round());
             Ok(configuration.reward_rule.metric.to_string())
         })
     }
@@ -148,16 +148,16 @@ impl Bank {
     ) -> PyResult<String> {
         let bank = self.bank.clone();
         run_async(py, timeout, |logger| async move {
-            let (StoredReceipt(proof), client) =
-                (StoredReceipt::read_file(&path)?, bank.get_client());
+            let (StoredReceipt(proof), reader) =
+                (StoredReceipt::read_file(&path)?, bank.get_reader());
             bank.try_synchronize().await?;
             if wait {
-                client
+                reader
                     .wait_for_round(confirm_receipt(bank.get_session(), &proof).await?.round)
                     .await?;
             }
             let report = ReceiptReport::explain_receipt(bank.get_session(), &proof).await?;
-            warn_if_provisional(client, &logger);
+            warn_if_provisional(reader, &logger);
             Ok(to_json(&report))
         })
     }
@@ -173,22 +173,22 @@ impl Bank {
         let bank = self.bank.clone();
         run_async(py, timeout, |logger| async move {
             bank.try_synchronize().await?;
-            let client = bank.get_client();
+            let reader = bank.get_reader();
             let round = match round {
                 Some(round) => round,
                 None if wait => bank.get_session().get_next_round(),
-                None => fetch_final_round(client, &logger).await?.max(1),
+                None => fetch_final_round(reader, &logger).await?.max(1),
             };
             if wait {
-                client.wait_for_round(round).await?;
+                reader.wait_for_round(round).await?;
             }
-            let final_record = fetch_record_if_final(client, round).await?.ok_or_else(|| {
+            let final_record = fetch_record_if_final(reader, round).await?.ok_or_else(|| {
                 Error::new(ErrorKind::NotFinal, format!("round {round} is not final yet"))
             })?;
-            warn_if_provisional(client, &logger);
+            warn_if_provisional(reader, &logger);
             Ok((
                 round,
-                to_json(&build_leaderboard(&client.get_configuration(round), &final_record.record)),
+                to_json(&build_leaderboard(&reader.get_configuration(round), &final_record.record)),
             ))
         })
     }
@@ -214,14 +214,14 @@ impl Bank {
         };
         let bank = self.bank.clone();
         run_async(py, None, |logger| async move {
-            let (session, client, mut csv) = (bank.get_session(), bank.get_client(), Vec::new());
+            let (session, reader, mut csv) = (bank.get_session(), bank.get_reader(), Vec::new());
             session.synchronize().await?;
-            let final_round = fetch_final_round(client, &logger).await?;
+            let final_round = fetch_final_round(reader, &logger).await?;
             let rounds =
-                range.select_final_rounds(client.get_configuration(1).timing, final_round)?;
+                range.select_final_rounds(reader.get_configuration(1).timing, final_round)?;
             let AccountScope { rounds, bank_id } =
                 AccountScope::new(session, rounds, bank_name.as_deref())?;
-            write_report(client, ReportKind::Statement, rounds, bank_id, &mut csv, drop).await?;
+            write_report(reader, ReportKind::Statement, rounds, bank_id, &mut csv, drop).await?;
             Ok(csv)
         })
     }
@@ -254,23 +254,23 @@ impl Bank {
                     }
                     Err(error) => to_json(&ModelRefusal::from_error(&error).ok_or(error)?),
                 };
-                bank.get_client().wait_for_deliveries().await;
+                bank.get_submitter().wait_for_deliveries().await;
                 Ok(report)
             }
         })
     }
 }
 
-async fn fetch_final_round(client: &Client, logger: &Logger) -> Result<Round, Error> {
-    let read = client.fetch_final_round().await?.require_confirmation()?;
+async fn fetch_final_round(reader: &LedgerReader, logger: &Logger) -> Result<Round, Error> {
+    let read = reader.fetch_final_round().await?.require_confirmation()?;
     if !read.has_quorum() {
         logger.log_message(LogLevel::Warning, "no quorum answered, so later rounds may be final");
     }
     Ok(read.value)
 }
 
-fn warn_if_provisional(client: &Client, logger: &Logger) {
-    if client.is_newest_record_provisional() {
+fn warn_if_provisional(reader: &LedgerReader, logger: &Logger) {
+    if reader.is_newest_record_provisional() {
         logger.log_message(
             LogLevel::Warning,
             "too few validators answered to confirm the latest record",

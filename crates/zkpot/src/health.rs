@@ -10,7 +10,7 @@ use serde::Serialize;
 use tokio::sync::oneshot;
 use zkpot_api::{Availability, ErrorCode, HistoryStatus};
 use zkpot_client::{
-    Client, Endpoint, ReadError, RequestError, RoundSelector, format_time, get_time_ms,
+    Endpoint, LedgerReader, ReadError, RequestError, RoundSelector, format_time, get_time_ms,
 };
 use zkpot_ledger::{
     ACTIVATION_DELAY, Configuration, ConfigurationChain, FinalHeader, Metric, RecordHeader, Round,
@@ -29,14 +29,14 @@ const STALL_THRESHOLD_MS: u64 = 3_000;
 const MAX_HEADER_COUNT: usize = 3;
 
 /// Asks every validator for its status.
-pub async fn collect_report(client: &Client) -> Report {
+pub async fn collect_report(reader: &LedgerReader) -> Report {
     let time_ms = get_time_ms();
-    let (validators, latest) = query_consortium(client).await;
+    let (validators, latest) = query_consortium(reader).await;
     let read_error = latest.as_ref().err().map(ToString::to_string);
     let latest = latest.ok();
     let final_round =
         latest.as_ref().map(|latest| latest.as_ref().map_or(0, |header| header.round));
-    let timing = client.get_chain().get_newest().timing;
+    let timing = reader.get_chain().get_newest().timing;
     let open_round = find_open_round(timing.get_round_at(time_ms), final_round);
     let is_ready = |row: &&ValidatorRow| row.availability == Some(Availability::Ready);
     let ready_count = validators.iter().filter(is_ready).count();
@@ -47,9 +47,9 @@ pub async fn collect_report(client: &Client) -> Report {
     let delayed_round = final_round.map(|round| round + 1).filter(|round| is_overdue(*round, 0));
     let stalled_round = delayed_round.filter(|round| {
         ready_count < quorum_size
-            || is_overdue(*round, client.get_configuration(*round).get_settlement_interval_ms())
+            || is_overdue(*round, reader.get_configuration(*round).get_settlement_interval_ms())
     });
-    let configuration = client.get_configuration(open_round);
+    let configuration = reader.get_configuration(open_round);
     let open_round_terms = (latest.as_ref())
         .and_then(|latest| find_round_terms(&configuration, latest.as_ref(), open_round.max(1)));
     // A new ledger has the same time for its first holdout as for each later one.
@@ -60,7 +60,7 @@ pub async fn collect_report(client: &Client) -> Report {
     let is_benchmark_expired =
         lacks_holdout.map(|is_lacking| is_lacking && ledger_age_seconds > max_age_seconds);
     // A recorded change may already supply the later rounds.
-    let newest = Arc::clone(client.get_chain().get_newest());
+    let newest = Arc::clone(reader.get_chain().get_newest());
     let lacks_benchmark_source =
         final_round.is_some() && !newest.has_curators() && newest.schedule.is_empty();
     let refusal_count = validators.iter().filter(|row| row.is_key_refused).count();
@@ -68,7 +68,7 @@ pub async fn collect_report(client: &Client) -> Report {
     // More witnesses than may lie are needed.
     let witnesses = validators.iter().filter(|row| !row.duplicated_peers.is_empty());
     let has_duplicate = witnesses.count() > validators.len() - quorum_size;
-    let conflicting_round = find_conflicting_round(&client.get_chain(), &validators);
+    let conflicting_round = find_conflicting_round(&reader.get_chain(), &validators);
     let statuses = validators.iter().filter_map(|row| row.history.as_ref());
     let history = HistoryHealth::from_statuses(statuses, validators.len());
     let recovered_rows = (validators.iter())
@@ -108,9 +108,9 @@ pub async fn collect_report(client: &Client) -> Report {
 
 /// Returns each validator's status, and the header of the latest final round.
 async fn query_consortium(
-    client: &Client,
+    reader: &LedgerReader,
 ) -> (Vec<ValidatorRow>, Result<Option<RecordHeader>, ReadError>) {
-    let (endpoints, timer) = (client.get_endpoints(), tokio::time::sleep(STATUS_TIMEOUT));
+    let (endpoints, timer) = (reader.get_endpoints(), tokio::time::sleep(STATUS_TIMEOUT));
     let (validator_count, (count_sender, count_receiver)) = (endpoints.len(), oneshot::channel());
     let queries = async {
         let rows = join_all(endpoints.into_iter().map(query_validator)).await;
@@ -126,7 +126,7 @@ async fn query_consortium(
     };
     let read = async {
         tokio::select! {
-            read = client.fetch_latest_header() => Ok(read?.value.map(|each| each.into_inner().header)),
+            read = reader.fetch_latest_header() => Ok(read?.value.map(|each| each.into_inner().header)),
             Some(error) = timeout => Err(error),
         }
     };

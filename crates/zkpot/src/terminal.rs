@@ -6,7 +6,7 @@ use std::process::ExitCode;
 use indicatif::{ProgressBar, ProgressFinish, ProgressStyle};
 use zkpot_audit::AuditSummary;
 use zkpot_bank::{OutcomeName, SendReport};
-use zkpot_client::{Client, QuorumRead};
+use zkpot_client::{LedgerReader, QuorumRead};
 use zkpot_ledger::Round;
 use zkpot_output::{Output, get_exit_code};
 
@@ -44,9 +44,9 @@ pub fn print_outcome(report: &SendReport, output: Output) -> anyhow::Result<Exit
     Ok(get_exit_code(report.outcome == OutcomeName::Saved))
 }
 
-/// Says if the records that `client` has read rest on validators that may all be faulty.
-pub fn warn_if_provisional(client: &Client) {
-    if client.is_newest_record_provisional() {
+/// Says if the records that `reader` has read rest on validators that may all be faulty.
+pub fn warn_if_provisional(reader: &LedgerReader) {
+    if reader.is_newest_record_provisional() {
         eprintln!("warning: too few validators answered to confirm the latest record");
     }
 }

@@ -41,7 +41,7 @@ async fn run_audit(
     rounds: RangeInclusive<Round>,
     evidence: &Evidence,
 ) -> Result<AuditSummary, AuditError> {
-    let (client, directory) = (cluster.create_client(), tempfile::tempdir().unwrap());
+    let (reader, directory) = (cluster.create_reader(), tempfile::tempdir().unwrap());
     let exported_rounds = *rounds.start()..=cluster.lock_ledger().records.len() as Round;
     let start_point = StartPoint::Genesis;
     let audit_source = |source| {
@@ -49,9 +49,9 @@ async fn run_audit(
         Audit { evidence, start_point, ..Audit::new(genesis, source, rounds.clone()) }
             .check_ledger(|_, _, _| {})
     };
-    let online = audit_source(Source::Network(client.clone())).await;
+    let online = audit_source(Source::Network(reader.clone())).await;
     if let Ok(export) =
-        export_rounds(&client, directory.path(), exported_rounds, start_point, |_| {}).await
+        export_rounds(&reader, directory.path(), exported_rounds, start_point, |_| {}).await
     {
         let offline = audit_source(Source::Export(export)).await;
         assert_eq!(format!("{offline:?}"), format!("{online:?}"));
@@ -65,19 +65,19 @@ async fn run_audit(
 async fn an_export_that_retired_keys_can_sign_needs_a_trusted_record() {
     let (cluster, directory) = (start_with_retired_keys().await, tempfile::tempdir().unwrap());
     let export = export_rounds(
-        &cluster.create_client(),
+        &cluster.create_reader(),
         directory.path(),
         1..=9,
         StartPoint::Genesis,
         |_| {},
     )
     .await;
-    let (client, source) = (cluster.create_client(), Source::Export(export.unwrap()));
-    client.fetch_final_round().await.unwrap();
+    let (reader, source) = (cluster.create_reader(), Source::Export(export.unwrap()));
+    reader.fetch_final_round().await.unwrap();
     for trusted_round in [8, 9] {
         let hash = cluster.lock_ledger().states[trusted_round].get_record_hash();
         let (genesis, mut evidence) = (Arc::clone(&cluster.genesis), Evidence::default());
-        evidence.add_verified_history(&client, 9);
+        evidence.add_verified_history(&reader, 9);
         evidence.add_record(TrustedRecord { round: None, hash });
         let audit = Audit { evidence, ..Audit::new(genesis, source.clone(), 1..=9) };
         let error = audit.check_ledger(|_, _, _| {}).await.err();
@@ -100,27 +100,27 @@ async fn clients_and_range_audits_refuse_a_change_that_lacks_one_approval() {
             ledger.append_round(&[]);
             Arc::clone(ledger.states[2].get_configuration())
         };
-        let (client, is_approved) = (cluster.create_client(), approval_count == 5);
-        client.synchronize().await.unwrap();
+        let (reader, is_approved) = (cluster.create_reader(), approval_count == 5);
+        reader.synchronize().await.unwrap();
         assert_eq!(
-            client.get_chain().get_history().iterate_hashes().len(),
+            reader.get_chain().get_history().iterate_hashes().len(),
             usize::from(is_approved)
         );
         let result = run_audit(&cluster, 2..=2, &Evidence::default()).await;
         let failure = result.err().map(|error| (error.round, error.is_incomplete()));
         assert_eq!(failure, (!is_approved).then_some((1, false)));
-        let source = Source::Network(cluster.create_client());
+        let source = Source::Network(cluster.create_reader());
         let from_state = Audit::new(Arc::clone(&cluster.genesis), source, 2..=2);
         let error = from_state.check_ledger(|_, _, _| {}).await.err();
         assert_eq!(error.map(|error| (error.round, error.is_incomplete())), failure);
 
         // Release 0.1 stored such a transition without checking its approvals.
         cluster.lock_ledger().append_round(&[]);
-        let client = cluster.create_client();
+        let reader = cluster.create_reader();
         let mut history = ConfigurationHistory::default();
         history.push_configuration(configuration);
-        client.restore_history(history).unwrap();
-        assert_eq!(client.fetch_record(3).await.is_ok(), is_approved);
+        reader.restore_history(history).unwrap();
+        assert_eq!(reader.fetch_record(3).await.is_ok(), is_approved);
     }
 }
 
@@ -155,9 +155,9 @@ async fn trusted_hashes_and_receipts_expose_a_rebuilt_history() {
     let mut evidence = [(); 4].map(|()| Evidence::default());
     evidence[0].add_record(format!("3:{hash}").parse().unwrap());
     evidence[1].add_record(TrustedRecord { round: None, hash });
-    let client = cluster.create_client();
-    client.fetch_final_round().await.unwrap();
-    evidence[2].add_verified_history(&client, 3);
+    let reader = cluster.create_reader();
+    reader.fetch_final_round().await.unwrap();
+    evidence[2].add_verified_history(&reader, 3);
     let header = honest.get_header().clone();
     let committee = Committee::new(1, Arc::clone(genesis), &Ed25519);
     let certificate =
@@ -187,7 +187,7 @@ async fn an_export_that_ends_before_a_trusted_record_does_not_pass() {
     let (cluster, directory) = (MockCluster::start(3).await, tempfile::tempdir().unwrap());
     (0..2).for_each(|_| cluster.lock_ledger().append_round(&[]));
     let export = export_rounds(
-        &cluster.create_client(),
+        &cluster.create_reader(),
         directory.path(),
         1..=1,
         StartPoint::Genesis,
@@ -271,7 +271,7 @@ async fn an_export_of_newer_rules_without_an_earlier_registration_is_incomplete(
     cluster.lock_ledger().append_round(&[registration]);
     cluster.lock_ledger().append_round(&[]);
     let export = export_rounds(
-        &cluster.create_client(),
+        &cluster.create_reader(),
         directory.path(),
         2..=2,
         StartPoint::Genesis,
@@ -295,8 +295,8 @@ async fn an_export_of_newer_rules_without_an_earlier_registration_is_incomplete(
 async fn no_report_uses_a_record_that_retired_keys_signed_later() {
     let cluster = start_with_retired_keys().await;
     let records = cluster.lock_ledger().records.clone();
-    let (client, kind) = (cluster.create_client(), ReportKind::Payouts);
-    let totals = write_report(&client, kind, 1..=99, None, Vec::new(), |_| {}).await.unwrap();
+    let (reader, kind) = (cluster.create_reader(), ReportKind::Payouts);
+    let totals = write_report(&reader, kind, 1..=99, None, Vec::new(), |_| {}).await.unwrap();
     let expected_hash = records[98].record.header.compute_hash();
     assert_eq!((totals.total_reported, totals.record_hash), (0, Some(expected_hash)));
 }

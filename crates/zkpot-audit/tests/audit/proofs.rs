@@ -55,7 +55,7 @@ async fn run_audit(
 }
 
 async fn audit_network(cluster: &MockCluster) -> Result<AuditSummary, AuditError> {
-    run_audit(cluster, Source::Network(cluster.create_client()), 1).await
+    run_audit(cluster, Source::Network(cluster.create_reader()), 1).await
 }
 
 #[tokio::test]
@@ -73,7 +73,7 @@ async fn passes_an_honest_ledger_despite_faulty_validators() {
 async fn a_resumed_audit_counts_the_verified_proofs_without_verifying_them_again() {
     let ((cluster, _), directory) = (start_cluster().await, tempfile::tempdir().unwrap());
     let run_logged_audit = || {
-        let source = Source::Network(cluster.create_client());
+        let source = Source::Network(cluster.create_reader());
         let audit = Audit::new(Arc::clone(&cluster.genesis), source, 1..=2);
         let log_path = Some(directory.path().join("audits.zka"));
         Audit { log_path, ..audit }.check_ledger(|_, _, _| {})
@@ -127,7 +127,7 @@ async fn reports_a_changed_byte_of_an_export_with_its_round() {
     let (cluster, transactions) = start_cluster().await;
     cluster.lock_ledger().append_round(&transactions);
     let directory = tempfile::tempdir().unwrap();
-    export_rounds(&cluster.create_client(), directory.path(), 2..=2, StartPoint::Genesis, |_| {})
+    export_rounds(&cluster.create_reader(), directory.path(), 2..=2, StartPoint::Genesis, |_| {})
         .await
         .unwrap();
     cluster.set_behaviours(&[Paused; 7]);
@@ -166,7 +166,7 @@ async fn reports_match_the_balances_and_keep_names_as_text() {
     let create_report = async |kind, bank| {
         let mut csv = Vec::new();
         let totals =
-            write_report(&cluster.create_client(), kind, 1..=2, bank, &mut csv, |_| {}).await;
+            write_report(&cluster.create_reader(), kind, 1..=2, bank, &mut csv, |_| {}).await;
         (totals.unwrap(), String::from_utf8(csv).unwrap())
     };
     let (totals, csv) = create_report(ReportKind::Payouts, None).await;
@@ -205,7 +205,7 @@ async fn downloads_many_transactions_with_and_without_the_page_route() {
     cluster.set_behaviours(&[Forging, Substituting]);
     for has_batch_routes in [false, true] {
         cluster.lock_ledger().has_batch_routes = has_batch_routes;
-        let summary = run_audit(&cluster, Source::Network(cluster.create_client()), 2).await;
+        let summary = run_audit(&cluster, Source::Network(cluster.create_reader()), 2).await;
         assert_eq!(summary.unwrap().transaction_count, 150);
     }
 }

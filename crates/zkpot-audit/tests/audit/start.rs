@@ -13,7 +13,7 @@ use zkpot_audit::{
     Audit, AuditError, AuditErrorKind, AuditSummary, EvidenceError, Source, StartPoint,
     TrustedRecord, export_rounds,
 };
-use zkpot_client::RecordReference;
+use zkpot_client::{ConnectionSet, RecordReference};
 use zkpot_ledger::testing::derive_key;
 use zkpot_ledger::{
     BenchmarkDigest, Edit, Evaluation, InclusionProof, LedgerState, Round, ScheduledBenchmark,
@@ -58,7 +58,7 @@ fn get_record(cluster: &MockCluster, round: Round) -> RecordReference {
 }
 
 fn create_audit(cluster: &MockCluster, rounds: RangeInclusive<Round>) -> Audit {
-    Audit::new(Arc::clone(&cluster.genesis), Source::Network(cluster.create_client()), rounds)
+    Audit::new(Arc::clone(&cluster.genesis), Source::Network(cluster.create_reader()), rounds)
 }
 
 async fn create_offline_audit(
@@ -66,8 +66,8 @@ async fn create_offline_audit(
     directory: &Path,
     rounds: RangeInclusive<Round>,
 ) -> Audit {
-    let client = cluster.create_client();
-    let export = export_rounds(&client, directory, rounds.clone(), StartPoint::State, drop).await;
+    let reader = cluster.create_reader();
+    let export = export_rounds(&reader, directory, rounds.clone(), StartPoint::State, drop).await;
     Audit::new(Arc::clone(&cluster.genesis), Source::Export(export.unwrap()), rounds)
 }
 
@@ -156,7 +156,7 @@ async fn f_validators_cannot_alter_the_registrations_of_a_state_of_rules_version
     cluster.set_behaviours(&[Forging, Forging]);
     let expected = cluster.lock_ledger().states[50].clone();
     for _ in 0..20 {
-        assert_eq!(cluster.create_client().fetch_state(50).await.unwrap(), expected);
+        assert_eq!(cluster.create_reader().fetch_state(50).await.unwrap(), expected);
     }
 }
 
@@ -309,7 +309,7 @@ async fn a_resumed_audit_checks_the_first_unchecked_submission() {
 #[tokio::test]
 async fn an_interrupted_export_downloads_only_the_remaining_rounds() {
     let (cluster, directory) = (start_cluster().await, tempfile::tempdir().unwrap());
-    let (client, path) = (cluster.create_client(), directory.path());
+    let (reader, path) = (cluster.create_reader(), directory.path());
     let stop_validators = |round| {
         if round == 12 {
             cluster.set_behaviours(&[Failing; 7]);
@@ -318,13 +318,13 @@ async fn an_interrupted_export_downloads_only_the_remaining_rounds() {
     // Fewer rounds than remain are downloaded ahead.
     let rounds = 11..=3 * ROUND_COUNT;
     (ROUND_COUNT..*rounds.end()).for_each(|_| cluster.lock_ledger().append_round(&[]));
-    export_rounds(&client, path, rounds.clone(), StartPoint::State, stop_validators)
+    export_rounds(&reader, path, rounds.clone(), StartPoint::State, stop_validators)
         .await
         .unwrap_err();
     cluster.set_behaviours(&[]);
     let first_written = std::sync::OnceLock::new();
     let report_progress = |round| _ = first_written.set(round);
-    let export = export_rounds(&client, path, rounds.clone(), StartPoint::State, report_progress);
+    let export = export_rounds(&reader, path, rounds.clone(), StartPoint::State, report_progress);
     let source = Source::Export(export.await.unwrap());
     assert!(first_written.get() > Some(&12), "{first_written:?}");
     run_audit(Audit::new(Arc::clone(&cluster.genesis), source, rounds)).await.unwrap();
@@ -355,8 +355,8 @@ async fn assert_throttled_holdout_is_exported(holder_count: usize) {
     let mut behaviours = [MissingBenchmark; 7];
     behaviours[..holder_count].fill(Throttled);
     cluster.set_behaviours(&behaviours);
-    let (client, directory) = (cluster.create_client(), tempfile::tempdir().unwrap());
-    let export = export_rounds(&client, directory.path(), 3..=4, StartPoint::Genesis, drop);
+    let (reader, directory) = (cluster.create_reader(), tempfile::tempdir().unwrap());
+    let export = export_rounds(&reader, directory.path(), 3..=4, StartPoint::Genesis, drop);
     let path = export.await.unwrap().get_benchmark_path(digest);
     assert!(path.exists(), "the export lacks the holdout");
 }
@@ -376,17 +376,17 @@ async fn a_slow_export_has_a_holdout_that_one_validator_stores() {
 #[tokio::test]
 async fn an_export_fails_and_resumes_if_the_download_of_a_holdout_without_a_proof_fails() {
     let (cluster, digest) = start_cluster_with_holdout().await;
-    let (client, directory) = (cluster.create_client(), tempfile::tempdir().unwrap());
+    let (reader, directory) = (cluster.create_reader(), tempfile::tempdir().unwrap());
     let stop_validators = |round| {
         if round == 4 {
             cluster.set_behaviours(&[Failing; 7]);
         }
     };
     let result =
-        export_rounds(&client, directory.path(), 3..=4, StartPoint::Genesis, stop_validators);
+        export_rounds(&reader, directory.path(), 3..=4, StartPoint::Genesis, stop_validators);
     assert!(result.await.is_err(), "the export succeeded without the holdout");
     cluster.set_behaviours(&[]);
-    let export = export_rounds(&client, directory.path(), 3..=4, StartPoint::Genesis, drop);
+    let export = export_rounds(&reader, directory.path(), 3..=4, StartPoint::Genesis, drop);
     assert!(export.await.unwrap().get_benchmark_path(digest).exists());
 }
 
@@ -431,8 +431,8 @@ async fn a_checkpoint_or_another_genesis_erases_no_passed_audit() {
 async fn refuses_an_export_from_a_checkpoint() {
     let (cluster, directory) = (start_cluster().await, tempfile::tempdir().unwrap());
     let checkpoint = Arc::clone(cluster.lock_ledger().states[20].get_configuration());
-    let client = zkpot_client::Client::new(checkpoint, None);
-    let result = export_rounds(&client, directory.path(), 45..=46, StartPoint::State, drop).await;
+    let reader = zkpot_client::LedgerReader::new(checkpoint, ConnectionSet::new(None));
+    let result = export_rounds(&reader, directory.path(), 45..=46, StartPoint::State, drop).await;
     assert!(result.unwrap_err().to_string().contains("checkpoint"));
     assert_eq!(list_file_names(directory.path()).len(), 0);
 }
@@ -448,16 +448,16 @@ async fn a_trusted_hash_before_the_state_of_an_export_is_incomplete() {
 #[tokio::test]
 async fn an_export_that_is_killed_after_its_manifest_resumes() {
     let (cluster, directory) = (start_cluster().await, tempfile::tempdir().unwrap());
-    let (client, marker_path) =
-        (cluster.create_client(), directory.path().join("export.incomplete"));
+    let (reader, marker_path) =
+        (cluster.create_reader(), directory.path().join("export.incomplete"));
     let marker = std::sync::OnceLock::new();
     let read_marker = |_| _ = marker.set(fs::read(&marker_path).unwrap());
-    export_rounds(&client, directory.path(), 45..=46, StartPoint::State, read_marker)
+    export_rounds(&reader, directory.path(), 45..=46, StartPoint::State, read_marker)
         .await
         .unwrap();
     fs::write(&marker_path, marker.get().unwrap()).unwrap();
     // The export is complete, so that of another range must not replace it.
-    export_rounds(&client, directory.path(), 44..=46, StartPoint::State, drop).await.unwrap_err();
+    export_rounds(&reader, directory.path(), 44..=46, StartPoint::State, drop).await.unwrap_err();
     run_audit(create_offline_audit(&cluster, directory.path(), 45..=47).await).await.unwrap();
     assert!(!marker_path.exists());
 }
@@ -465,10 +465,10 @@ async fn an_export_that_is_killed_after_its_manifest_resumes() {
 #[tokio::test]
 async fn an_interrupted_export_keeps_no_round_of_an_abandoned_history() {
     let (cluster, directory) = (start_cluster().await, tempfile::tempdir().unwrap());
-    let (client, path) = (cluster.create_client(), directory.path());
+    let (reader, path) = (cluster.create_reader(), directory.path());
     let (marker_path, marker) = (path.join("export.incomplete"), std::sync::OnceLock::new());
     let read_marker = |_| _ = marker.set(fs::read(&marker_path).unwrap());
-    export_rounds(&client, path, 1..=8, StartPoint::State, read_marker).await.unwrap();
+    export_rounds(&reader, path, 1..=8, StartPoint::State, read_marker).await.unwrap();
     fs::write(&marker_path, marker.get().unwrap()).unwrap();
     for name in ["manifest.zkm", "round-6.zkr"] {
         fs::remove_file(path.join(name)).unwrap();

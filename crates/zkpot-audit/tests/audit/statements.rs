@@ -45,14 +45,14 @@ async fn check_report(
     kind: ReportKind,
     bank_id: BankId,
 ) -> Result<(), TreasuryError> {
-    let (client, mut actual, mut expected) = (cluster.create_client(), Vec::new(), Vec::new());
-    let totals = write_report(&client, kind, 2..=ROUND_COUNT, Some(bank_id), &mut actual, drop);
+    let (reader, mut actual, mut expected) = (cluster.create_reader(), Vec::new(), Vec::new());
+    let totals = write_report(&reader, kind, 2..=ROUND_COUNT, Some(bank_id), &mut actual, drop);
     let totals = totals.await?;
-    let name = client.get_configuration(ROUND_COUNT).banks[bank_id as usize].name.clone();
+    let name = reader.get_configuration(ROUND_COUNT).banks[bank_id as usize].name.clone();
     let mut writer = ReportWriter::new(kind, Some(name), &mut expected)?;
     for final_record in &cluster.lock_ledger().records[1..] {
         let record = &final_record.record;
-        writer.add_record(&client.get_configuration(record.header.round), record)?;
+        writer.add_record(&reader.get_configuration(record.header.round), record)?;
     }
     assert_eq!(totals, writer.finish_report()?);
     assert_eq!(String::from_utf8(actual), String::from_utf8(expected));

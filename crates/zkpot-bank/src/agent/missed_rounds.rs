@@ -28,16 +28,16 @@ pub(super) async fn fetch_benchmarks(
     rounds: Vec<Round>,
     synchronized_round: Round,
 ) -> Vec<BenchmarkLookup> {
-    let client = context.bank.get_client();
+    let reader = context.bank.get_reader();
     if rounds.iter().any(|round| *round > synchronized_round) {
-        let _ = tokio::time::timeout(LOOKUP_TIMEOUT, client.synchronize()).await;
+        let _ = tokio::time::timeout(LOOKUP_TIMEOUT, reader.synchronize()).await;
     }
     let create_lookup =
         |round| BenchmarkLookup { round, benchmark: None, awaited_cutoff_round: None };
     let mut lookups = Vec::from_iter(rounds.into_iter().map(create_lookup));
     let reads = async {
         for lookup in &mut lookups {
-            if let Ok(benchmark) = client.fetch_round_benchmark(lookup.round).await {
+            if let Ok(benchmark) = reader.fetch_round_benchmark(lookup.round).await {
                 lookup.benchmark = Some(benchmark.map(|benchmark| benchmark.scheduled));
             }
         }

@@ -99,10 +99,10 @@ impl Agent {
         let (model_file, session) = (Arc::new(read_model(&bank, model_path)?), &bank.session);
         session.get_keyring().disable_prompt();
         let unchecked_rounds = load_unchecked_rounds(session)?;
-        let (chain, bank_id) = (session.get_client().get_chain(), session.find_own_bank_id());
+        let (chain, bank_id) = (session.get_reader().get_chain(), session.find_own_bank_id());
         Ok(Self {
             context: StepContext {
-                start_round: session.get_client().get_open_round(),
+                start_round: session.get_reader().get_open_round(),
                 bank,
                 model_file,
                 schema_models: Arc::default(),
@@ -200,9 +200,9 @@ impl Agent {
         rounds.retain(|&round| {
             round <= last_round && self.is_eligible(bank_id, round) && !self.has_receipt(round)
         });
-        let client = self.context.bank.get_client();
+        let reader = self.context.bank.get_reader();
         let (undecided, missed): (Vec<_>, Vec<_>) = rounds.into_iter().partition(|round| {
-            let configuration = client.get_configuration(*round);
+            let configuration = reader.get_configuration(*round);
             *round > self.synchronized_round
                 || configuration.has_curators()
                 || has_started_after_cutoff(&self.context, configuration.get_benchmark(*round))
@@ -240,7 +240,7 @@ impl Agent {
 
     /// Returns whether the configuration lets the bank take part in `round`.
     fn is_eligible(&self, bank_id: BankId, round: Round) -> bool {
-        let configuration = self.context.bank.get_client().get_configuration(round);
+        let configuration = self.context.bank.get_reader().get_configuration(round);
         let may_admit = configuration.has_curators()
             || self.may_admit_model(configuration.get_benchmark(round));
         // In `round`, the key may have had an earlier id.
@@ -294,7 +294,7 @@ impl Agent {
             self.start_sending();
         }
         // Before the ledger's start, the next round is round 1.
-        let open_round = self.context.bank.get_client().get_open_round();
+        let open_round = self.context.bank.get_reader().get_open_round();
         if self.prepared_round != open_round + 1
             && open_round < last_round
             && self.can_prepare(open_round)
@@ -310,7 +310,7 @@ impl Agent {
             let check = self.context.clone().check_inclusion(closed_round, self.bank_id);
             self.start_step(Step::CheckInclusion, closed_round, check);
         }
-        let timing = self.context.bank.get_client().get_configuration(round).timing;
+        let timing = self.context.bank.get_reader().get_configuration(round).timing;
         let remaining_ms = timing.get_deadline_ms(open_round).saturating_sub(get_time_ms());
         Instant::now() + STEP_INTERVAL.min(Duration::from_millis(remaining_ms))
     }
@@ -323,7 +323,7 @@ impl Agent {
 
     /// Starts the open round's registration and submission, unless they are complete.
     fn start_sending(&mut self) {
-        if self.context.bank.get_client().get_open_round() == 0 {
+        if self.context.bank.get_reader().get_open_round() == 0 {
             return;
         }
         let RoundActivity { round, has_tried_synchronization, ref completed_steps, .. } =
@@ -382,7 +382,7 @@ impl Agent {
             self.input_version += 1;
         }
         // Any request may have learned a configuration.
-        let hash = self.context.bank.get_client().get_chain().get_newest().get_hash();
+        let hash = self.context.bank.get_reader().get_chain().get_newest().get_hash();
         if std::mem::replace(&mut self.configuration_hash, hash) != hash {
             self.input_version += 1;
             // A bank that is removed and added again has a new id.

@@ -9,7 +9,7 @@ use std::time::Duration;
 use tokio::sync::Mutex;
 use tokio::time::timeout;
 use zkpot_api::ErrorCode;
-use zkpot_client::{ReadError, SessionError, TransactionKind};
+use zkpot_client::{ReadError, SessionError, TransactionKind, wait_for_start_time};
 use zkpot_files::list_directory;
 use zkpot_ledger::{
     ACTIVATION_DELAY, BankId, Commitment, Digest, Header, Round, RoundBenchmark, Signer,
@@ -80,20 +80,20 @@ impl StepContext {
         round: Round,
         is_repeated: bool,
     ) -> Result<StepReport, BankError> {
-        let (client, record_round) =
-            (self.bank.get_client(), round.saturating_sub(ACTIVATION_DELAY));
-        client.wait_for_start_time().await;
+        let (reader, record_round) =
+            (self.bank.get_reader(), round.saturating_sub(ACTIVATION_DELAY));
+        wait_for_start_time(reader).await;
         let is_final = || {
-            record_round < client.get_chain().get_trusted().activation_round
-                || client.is_known_final(record_round)
+            record_round < reader.get_chain().get_trusted().activation_round
+                || reader.is_known_final(record_round)
         };
         if is_repeated && !is_final() {
-            let _ = timeout(RECORD_TIMEOUT, client.wait_for_round(record_round)).await;
+            let _ = timeout(RECORD_TIMEOUT, reader.wait_for_round(record_round)).await;
         }
         let was_final = is_final();
         // During a later attempt, the round's submission may hold the connections.
         if !is_repeated {
-            client.open_connections(self.bank.session.get_next_round());
+            self.bank.get_submitter().open_connections(self.bank.session.get_next_round());
         }
         let read = self.bank.session.synchronize().await;
         let is_complete = match read {
@@ -102,7 +102,7 @@ impl StepContext {
             }
             read => read?.has_quorum(),
         };
-        let next_schema = self.bank.get_client().get_configuration(round).get_next_schema(round);
+        let next_schema = self.bank.get_reader().get_configuration(round).get_next_schema(round);
         let model_schema = self.model_file.get_private_model().schema_digest;
         let notice = next_schema
             .filter(|next| is_complete && next.schema_digest.0 != model_schema)
@@ -114,7 +114,7 @@ impl StepContext {
     /// on a restored chain, the last model for the current one is registered first.
     pub async fn register_model(self, round: Round) -> Result<StepReport, BankError> {
         let schema_digest =
-            self.bank.get_client().get_configuration(round).get_schema_digest(round);
+            self.bank.get_reader().get_configuration(round).get_schema_digest(round);
         let mut report = StepReport::complete([]);
         if self.model_file.get_private_model().schema_digest != schema_digest.0
             && self.bank.find_registration(round).await?.is_none()
@@ -160,7 +160,7 @@ impl StepContext {
     /// forest, so that the time of the submission does not depend on the proof's.
     pub async fn prepare_round(self, round: Round) -> Result<StepReport, BankError> {
         self.bank.prefetch_benchmark(round).await?;
-        self.bank.get_client().close_idle_connections();
+        self.bank.get_reader().get_connections().close_idle_connections();
         // `submit_model` reports any failure, if it persists once the round is open.
         if let Ok(plan) = self.plan_round(Goal::EnterRound, round).await
             && let Ok(Some((benchmark, model))) = self.select_model(&plan)
@@ -182,13 +182,13 @@ impl StepContext {
     ) -> Result<StepReport, BankError> {
         let (bank, options) = (&self.bank, SendOptions::default());
         let preparation = self.preparation_lock.lock().await;
-        if bank.get_client().get_open_round() != round {
+        if bank.get_reader().get_open_round() != round {
             return Ok(StepReport::default());
         }
         let plan = self.plan_round(Goal::EnterRound, round).await?;
         // The validators do not tell the registration of a round that has become final meanwhile.
         if plan.situation.admitted_model == Some(AdmittedModel::Unknown)
-            && bank.get_client().get_open_round() != round
+            && bank.get_reader().get_open_round() != round
         {
             return Ok(StepReport::default());
         }
@@ -200,7 +200,7 @@ impl StepContext {
             }
             Err(error) => return Err(error),
         };
-        bank.get_client().open_connections(round);
+        bank.get_submitter().open_connections(round);
         let transaction = bank.load_submission(round, benchmark, &model).await?;
         drop(preparation);
         let transaction = bank.deduplicate_submission(transaction)?;
@@ -243,12 +243,12 @@ impl StepContext {
         known_id: Option<BankId>,
     ) -> Result<StepReport, BankError> {
         self.bank.session.link_round(round).await?;
-        let (client, send_log) = (self.bank.get_client(), self.bank.session.get_send_log());
+        let (reader, send_log) = (self.bank.get_reader(), self.bank.session.get_send_log());
         let (headers, mut events) =
             (send_log.list_headers(TransactionKind::Submission, round)?, Vec::new());
         let mut has_own_submission = false;
         for header in &headers {
-            let explanation = explain_result(client, header).await?;
+            let explanation = explain_result(reader, header).await?;
             // That read has learned the round's configuration, which may have added either key.
             if !self.is_own_submission(header, known_id).await? {
                 continue;
@@ -270,7 +270,7 @@ impl StepContext {
         }
         // After a failure, the check of the next round tries again.
         let refused_cutoff_round = self.find_lost_registration(round).await.ok().flatten();
-        client.close_idle_connections();
+        reader.get_connections().close_idle_connections();
         if has_own_submission && let Err(error) = self.bank.prune_state(round).await {
             events.push(Event::from_error(round, Step::Prune, &error));
         }
@@ -301,16 +301,16 @@ impl StepContext {
     /// Returns the last round up to `final_round` with a saved registration, if its record lacks that.
     /// A restore of the validators can lose a receipt's transaction. Each round is looked up once.
     async fn find_lost_registration(&self, final_round: Round) -> Result<Option<Round>, BankError> {
-        let (client, send_log) = (self.bank.get_client(), self.bank.session.get_send_log());
+        let (reader, send_log) = (self.bank.get_reader(), self.bank.session.get_send_log());
         let first_round = (self.checked_registration_round.load(Ordering::Relaxed) + 1)
-            .max(client.get_chain().get_trusted().activation_round);
+            .max(reader.get_chain().get_trusted().activation_round);
         let rounds = send_log.list_rounds(TransactionKind::Registration)?.into_iter().rev();
         for round in rounds.filter(|round| (first_round..=final_round).contains(round)) {
             let (mut has_receipt, mut is_lost) = (false, false);
             for header in send_log.list_headers(TransactionKind::Registration, round)? {
                 if send_log.has_receipt_file(&header)? {
                     has_receipt = true;
-                    is_lost |= client.fetch_result(&header).await?.is_none();
+                    is_lost |= reader.fetch_result(&header).await?.is_none();
                 }
             }
             if is_lost {
@@ -341,7 +341,7 @@ impl StepContext {
     }
 
     pub fn is_member(&self, bank_id: BankId, round: Round) -> bool {
-        let configuration = self.bank.get_client().get_configuration(round);
+        let configuration = self.bank.get_reader().get_configuration(round);
         configuration.banks.get(bank_id as usize).is_some_and(|bank| bank.public_key.is_some())
     }
 
@@ -358,7 +358,7 @@ impl StepContext {
                 Some(Event::AwaitingHoldout { round, cutoff_round })
             }
             // With curators, a round without a benchmark means that no holdout is in force.
-            _ => (self.bank.get_client().get_configuration(round).has_curators())
+            _ => (self.bank.get_reader().get_configuration(round).has_curators())
                 .then(|| report_error(BankError::NoBenchmark(round))),
         };
         StepReport { is_round_excused: true, ..StepReport::complete(event) }
@@ -405,9 +405,9 @@ impl StepContext {
         round: Round,
         benchmark: RoundBenchmark,
     ) -> Result<PrivateModel, BankError> {
-        let (client, model) = (self.bank.get_client(), self.model_file.get_private_model());
+        let (reader, model) = (self.bank.get_reader(), self.model_file.get_private_model());
         let schema_digest =
-            client.get_configuration(round).get_benchmark_schema(&benchmark.scheduled);
+            reader.get_configuration(round).get_benchmark_schema(&benchmark.scheduled);
         if model.schema_digest == schema_digest.0 {
             return Ok(model.clone());
         }
@@ -473,7 +473,7 @@ impl StepContext {
     fn store_schema_model(&self) -> Result<(), BankError> {
         let model = self.model_file.get_private_model();
         let schema_digest = Digest(model.schema_digest);
-        let configuration = Arc::clone(self.bank.get_client().get_chain().get_newest());
+        let configuration = Arc::clone(self.bank.get_reader().get_chain().get_newest());
         let is_known_schema = schema_digest == configuration.schema_digest
             || configuration
                 .schema_changes

@@ -8,7 +8,7 @@ use std::sync::{Arc, Mutex};
 use rand::seq::SliceRandom;
 use strum::VariantArray;
 use tokio::runtime::Runtime;
-use zkpot_client::Client;
+use zkpot_client::{ConnectionSet, LedgerReader};
 use zkpot_ledger::{Configuration, LedgerState, PublicKey, Round, Signer, ValidatorIndex};
 
 use crate::clock::SECOND_US;
@@ -29,7 +29,8 @@ impl ProposerOrders {
 
     /// Learns the orders that the faults of `scenario` select from, through verified reads.
     async fn follow_records(self, scenario: Arc<Scenario>, genesis: Arc<Configuration>) {
-        let client = Client::new(genesis, Some(&scenario.consortium.auditor_key));
+        let client =
+            LedgerReader::new(genesis, ConnectionSet::new(Some(&scenario.consortium.auditor_key)));
         let faults =
             scenario.workload.faults.iter().filter(|fault| fault.select == Selection::Proposers);
         for round in 2..=faults.map(|fault| fault.round).max().unwrap_or(0) {

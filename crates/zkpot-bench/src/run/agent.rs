@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
-use zkpot_client::Client;
+use zkpot_client::{Submitter, wait_for_start_time};
 use zkpot_ledger::{Header, Round};
 
 use super::{Session, get_first_event_offset_us};
@@ -22,7 +22,7 @@ const START_LEAD_US: i64 = 3_000_000;
 /// What a bank keeps from round to round, until its key is replaced.
 #[derive(Clone)]
 pub struct Agent {
-    pub client: Client,
+    pub client: Submitter,
     /// It counts all that the bank receives, except holdouts.
     pub counter: ByteCounter,
     pub write_times: WriteTimes,
@@ -35,17 +35,18 @@ impl Agent {
             self.client.open_connections(round);
         }
         if has_reads(workload) {
-            while !self.client.synchronize().await.is_ok_and(|read| read.has_quorum()) {
+            while !self.client.get_reader().synchronize().await.is_ok_and(|read| read.has_quorum())
+            {
                 sleep(RETRY_DELAY).await;
             }
-            self.client.close_idle_connections();
+            self.client.get_reader().get_connections().close_idle_connections();
         }
     }
 
     /// Reads the result of a saved transaction, from its round's deadline on.
     pub async fn read_result(&self, header: &Header) -> anyhow::Result<()> {
-        let entry = self.client.wait_for_result(header).await?;
-        self.client.close_idle_connections();
+        let entry = self.client.get_reader().wait_for_result(header).await?;
+        self.client.get_reader().get_connections().close_idle_connections();
         anyhow::ensure!(entry.is_some(), "the record lacks the transaction");
         Ok(())
     }
@@ -92,7 +93,7 @@ async fn run_agent(session: Arc<Session>, bank: usize, start_us: u64) {
     for round in 1..=workload.last_round + Round::from(workload.should_read_results()) {
         let agent = session.get_agent(bank, round);
         if round > 1 {
-            agent.client.wait_for_start_time().await;
+            wait_for_start_time(agent.client.get_reader()).await;
         }
         let remaining_time = get_duration_until(session.get_round_time_us(round, 0.0));
         let _ = timeout(remaining_time, agent.start_round(workload, round)).await;

@@ -5,6 +5,7 @@ use std::time::Duration;
 use futures::future::try_join_all;
 use tokio::time::{sleep, timeout};
 use zkpot_api::BenchmarkRelease;
+use zkpot_client::upload_benchmark;
 use zkpot_files::FileFormat;
 use zkpot_history::{ReleaseEvent, TimeRange};
 use zkpot_ledger::{
@@ -57,8 +58,10 @@ async fn release_holdout(
     let curator = key.get_public_key();
     let holdout =
         AnnouncedHoldout { digest, curator, cutoff_round, first_round: Some(first_round) };
-    while client.wait_for_round(cutoff_round).await.is_err()
-        || client.upload_benchmark(key, benchmark, holdout.to_scheduled()).await.is_err()
+    while client.get_reader().wait_for_round(cutoff_round).await.is_err()
+        || upload_benchmark(client.get_reader(), key, benchmark, holdout.to_scheduled())
+            .await
+            .is_err()
     {
         sleep(RETRY_DELAY).await;
     }
@@ -75,7 +78,11 @@ async fn release_too_early(session: &Session, benchmark: &Benchmark) {
     let digest = BenchmarkDigest(benchmark.get_digest());
     let message = BenchmarkRelease::compute_digest(session.genesis.chain_id, digest);
     let release = BenchmarkRelease { signature: Some(curator_key.sign_digest(&message)) };
-    let endpoint = session.create_client(curator_key).get_endpoint(&session.validators[0]);
+    let endpoint = session
+        .create_client(curator_key)
+        .get_reader()
+        .get_connections()
+        .get_endpoint(&session.validators[0]);
     let start_us = get_time_us();
     if endpoint.store_benchmark(digest, release, benchmark.encode_file().into()).await.is_ok() {
         let time = TimeRange { start_us, end_us: get_time_us() };

@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 use tokio::runtime::Handle;
 use tokio::sync::oneshot;
 use zkpot_api::ErrorCode;
-use zkpot_client::{Client, RequestError, SubmissionMachine, SubmitOutcome};
+use zkpot_client::{RequestError, SubmissionMachine, SubmitOutcome, Submitter};
 use zkpot_ledger::Transaction;
 
 use super::agent::{Agent, spawn_agents};
@@ -106,9 +106,9 @@ pub async fn generate_load(
 /// `flooders` are by bank and key generation.
 fn select_client(
     session: &Session,
-    flooders: &mut BTreeMap<(usize, usize), Client>,
+    flooders: &mut BTreeMap<(usize, usize), Submitter>,
     Request { scheduled, key, .. }: &Request,
-) -> (Client, Option<WriteTimes>) {
+) -> (Submitter, Option<WriteTimes>) {
     if scheduled.is_flood {
         let entry = flooders.entry((scheduled.bank, scheduled.key_generation));
         return (entry.or_insert_with(|| session.create_client(key)).clone(), None);
@@ -148,7 +148,7 @@ async fn send_requests(
 
 async fn send_request(
     session: Arc<Session>,
-    (client, write_times): (Client, Option<WriteTimes>),
+    (client, write_times): (Submitter, Option<WriteTimes>),
     request: Request,
 ) -> anyhow::Result<Measurement> {
     let (scheduled, workload) = (request.scheduled, &session.scenario.workload);
@@ -222,7 +222,7 @@ async fn send_request(
 
 async fn send_transaction(
     session: &Session,
-    client: &Client,
+    client: &Submitter,
     request @ Request { scheduled, key, .. }: &Request,
     transaction: &Transaction,
 ) -> anyhow::Result<SubmitResult> {
@@ -262,14 +262,22 @@ fn get_process_index(session: &Session, request: &ScheduledRequest) -> usize {
 
 async fn send_read(
     session: &Session,
-    client: &Client,
+    client: &Submitter,
     request: &ScheduledRequest,
 ) -> Result<(), RequestError> {
     let validator = get_process_index(session, request);
     if request.purpose == Purpose::Extra(TrafficKind::Poll) {
-        return client.get_endpoint(&session.validators[validator]).fetch_status().await.map(drop);
+        return client
+            .get_reader()
+            .get_connections()
+            .get_endpoint(&session.validators[validator])
+            .fetch_status()
+            .await
+            .map(drop);
     }
     // Round 0 stands for the latest record.
     let round = Some(u64::from(request.nonce) % request.round).filter(|round| *round > 0);
-    session.read_round(client, validator, round, ReadScope::Record, Duration::ZERO).await
+    session
+        .read_round(client.get_reader(), validator, round, ReadScope::Record, Duration::ZERO)
+        .await
 }

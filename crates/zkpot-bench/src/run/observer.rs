@@ -105,7 +105,8 @@ pub async fn read_whole_ledger(session: &Session) -> anyhow::Result<()> {
     };
     try_join_all(members.iter().map(|&validator| read_proofs(session, validator, &entries)))
         .await?;
-    let source = Source::Network(session.create_client(&session.scenario.consortium.auditor_key));
+    let client = session.create_client(&session.scenario.consortium.auditor_key);
+    let source = Source::Network(client.get_reader().clone());
     let rounds = 1..=session.scenario.workload.last_round;
     if let Err(error) = audit_rounds(Arc::clone(&session.genesis), source, rounds, |_| {}).await {
         session.lock_history().failures.push(format!("the audit failed: {error}"));
@@ -140,7 +141,7 @@ async fn read_records(session: &Session, validator: usize) {
 }
 
 async fn read_balances(session: &Session, validator: usize) {
-    let endpoint = session.auditor.get_endpoint(&session.validators[validator]);
+    let endpoint = session.auditor.get_connections().get_endpoint(&session.validators[validator]);
     let result =
         retry_read(Instant::now() + FINAL_READ_TIMEOUT, || endpoint.fetch_balances()).await;
     let mut history = session.lock_history();
@@ -157,7 +158,7 @@ async fn read_balances(session: &Session, validator: usize) {
 
 async fn read_proofs(session: &Session, validator: usize, entries: &[Entry]) -> anyhow::Result<()> {
     let mut rng = create_rng(session.scenario.workload.seed, "proof samples", validator as u64);
-    let endpoint = session.auditor.get_endpoint(&session.validators[validator]);
+    let endpoint = session.auditor.get_connections().get_endpoint(&session.validators[validator]);
     let end_time = Instant::now() + FINAL_READ_TIMEOUT;
     for Entry { header, outcome } in entries.sample(&mut rng, SAMPLED_PROOF_COUNT) {
         let Outcome::Scored { bank, .. } = *outcome else { continue };

@@ -9,8 +9,8 @@ use bytes::Bytes;
 use tokio::sync::{OnceCell, watch};
 use zkpot_api::AdmissionProof;
 use zkpot_client::{
-    Answer, Client, Connector, RequestError, RoundSelector, SubmissionMachine, SubmitOptions,
-    SubmitOutcome, TcpConnector,
+    Answer, ConnectionSet, Connector, LedgerReader, RequestError, RoundSelector, SubmissionMachine,
+    SubmitOptions, SubmitOutcome, Submitter, TcpConnector,
 };
 use zkpot_history::{
     AttemptAnswer, AttemptEvent, History, ReadAnswer, ReadEvent, SubmissionEvent,
@@ -54,7 +54,7 @@ pub struct Session {
     pub shard: Shard,
     pub links: Arc<SharedLinks>,
     /// The client of all reads that are not a bank's.
-    pub auditor: Client,
+    pub auditor: LedgerReader,
     /// The highest round that each validator has shown.
     pub shown_rounds: watch::Sender<Vec<Round>>,
     history: Mutex<History>,
@@ -83,7 +83,10 @@ impl Session {
             .map(|rate| rate / shard.count as f64);
         Self {
             links: Arc::new(SharedLinks::new(&validators, link_mbit_s)),
-            auditor: Client::new(Arc::clone(&genesis), Some(&scenario.consortium.auditor_key)),
+            auditor: LedgerReader::new(
+                Arc::clone(&genesis),
+                ConnectionSet::new(Some(&scenario.consortium.auditor_key)),
+            ),
             shown_rounds: watch::Sender::new(vec![0; validators.len()]),
             history: Mutex::new(history),
             agents: Mutex::default(),
@@ -133,12 +136,12 @@ impl Session {
     ///
     /// It has the configurations that the auditor knows, as a bank has them in its state directory.
     /// Otherwise this one process would validate every member's key again for every request.
-    pub fn create_client(&self, key: &SecretKey) -> Client {
+    pub fn create_client(&self, key: &SecretKey) -> Submitter {
         self.create_client_with_transitions(key, usize::MAX, &ByteCounter::default()).client
     }
 
     /// Returns a new client with the key that `bank` has in the open round.
-    pub fn create_bank_client(&self, bank: usize, counter: &ByteCounter) -> Client {
+    pub fn create_bank_client(&self, bank: usize, counter: &ByteCounter) -> Submitter {
         let generation = self.scenario.get_key_generation(bank, self.auditor.get_open_round());
         let key = self.scenario.get_bank_key(bank, generation);
         self.create_client_with_transitions(&key, usize::MAX, counter).client
@@ -193,17 +196,20 @@ impl Session {
         } else {
             Arc::new(BankLink::new(link, round_trip, uplink_mbit_s))
         };
-        let client = Client::new(Arc::clone(&self.genesis), Some(key)).with_connector(connector);
+        let reader = LedgerReader::new(
+            Arc::clone(&self.genesis),
+            ConnectionSet::with_connector(Some(key), connector),
+        );
         let mut history = self.auditor.get_chain().get_history().clone();
         history.truncate(max_count);
-        client.restore_history(history).expect("the auditor verified it");
-        Agent { client, counter: counter.clone(), write_times }
+        reader.restore_history(history).expect("the auditor verified it");
+        Agent { client: Submitter::new(reader), counter: counter.clone(), write_times }
     }
 
     /// Submits `transaction` through the real client until `should_stop`, and records the call.
     pub async fn submit_transaction(
         &self,
-        client: &Client,
+        client: &Submitter,
         key: &SecretKey,
         transaction: &Transaction,
         is_authentic: bool,
@@ -272,7 +278,7 @@ impl Session {
     /// checker treats the call as refused unless the transaction was already admitted.
     pub async fn request_single_vote(
         &self,
-        client: &Client,
+        client: &Submitter,
         key: &SecretKey,
         transaction: &Transaction,
         validator: usize,
@@ -281,7 +287,12 @@ impl Session {
         let request =
             VoteRequest::sign(key, transaction.clone(), nonce, recipient.public_key, None);
         let (request, start_us) = (DirectRequest::Vote(request), get_time_us());
-        let result = client.get_endpoint(recipient).send_direct_request(&request).await;
+        let result = client
+            .get_reader()
+            .get_connections()
+            .get_endpoint(recipient)
+            .send_direct_request(&request)
+            .await;
         let time = TimeRange { start_us, end_us: get_time_us() };
         let mut event = SubmissionEvent {
             header: transaction.get_header().clone(),
@@ -352,13 +363,13 @@ impl Session {
     /// records the read. Succeeds if the validator showed a final round.
     pub async fn read_round(
         &self,
-        client: &Client,
+        reader: &LedgerReader,
         validator: usize,
         round: Option<Round>,
         scope: ReadScope,
         wait: Duration,
     ) -> Result<(), RequestError> {
-        let endpoint = client.get_endpoint(&self.validators[validator]);
+        let endpoint = reader.get_connections().get_endpoint(&self.validators[validator]);
         let selector = round.map_or(RoundSelector::Latest, RoundSelector::Number);
         let start_us = get_time_us();
         let result = match scope {

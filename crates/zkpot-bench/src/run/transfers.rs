@@ -5,6 +5,7 @@ use std::sync::Arc;
 use futures::future::try_join_all;
 use serde::{Deserialize, Serialize};
 use tokio::time::timeout;
+use zkpot_client::wait_for_download_time;
 use zkpot_ledger::{BenchmarkDigest, Header, Round};
 
 use super::{Session, agent, get_heal_offset_us};
@@ -64,10 +65,14 @@ pub async fn download_holdouts(session: &Arc<Session>) -> anyhow::Result<Vec<Tra
                     let download = || async {
                         session.sleep_until(round - 2, 0.0).await;
                         let client = session.get_agent(bank, round - 1).client;
-                        client.wait_for_download_time(round).await?;
-                        client.close_idle_connections();
+                        wait_for_download_time(client.get_reader(), round).await?;
+                        client.get_reader().get_connections().close_idle_connections();
                         // A download opens its own connections, so another client can count its bytes.
-                        session.create_bank_client(bank, &counter).fetch_benchmark(digest).await?;
+                        session
+                            .create_bank_client(bank, &counter)
+                            .get_reader()
+                            .fetch_benchmark(digest)
+                            .await?;
                         Ok(())
                     };
                     let deadline_us = session.get_round_time_us(round, 0.0);

@@ -30,8 +30,7 @@ pub(crate) use self::channel::{Attachment, Channel, MAX_REUSABLE_SILENCE, Messag
 pub use self::connector::{ByteStream, Connector, TcpConnector};
 pub(crate) use self::pool::ConnectionPool;
 pub(crate) use self::proxy::ProxyConnector;
-pub use self::proxy::ProxyUrl;
-pub(crate) use self::proxy::normalize_host;
+pub use self::proxy::{ProxyUrl, normalize_host};
 pub(crate) use self::transport::post_request;
 use crate::RequestError;
 

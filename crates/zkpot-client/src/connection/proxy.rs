@@ -96,7 +96,7 @@ impl Exemption {
 }
 
 /// Returns the canonical form of `host`, or `None` if it is no DNS name or IP address.
-pub(crate) fn normalize_host(host: &str) -> Option<String> {
+pub fn normalize_host(host: &str) -> Option<String> {
     match url::Host::parse(host).ok()? {
         url::Host::Domain(name) => {
             DnsName::try_from(name.as_str()).is_ok().then(|| name.trim_end_matches('.').into())

@@ -18,13 +18,14 @@ use tokio::sync::Semaphore;
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 use zkpot_api::{ErrorCode, Manifest};
 use zkpot_files::FileFormat;
-use zkpot_ledger::{BenchmarkDigest, FinalHeader, FinalRecord, Round, Verified};
+use zkpot_ledger::{BenchmarkDigest, FinalHeader, FinalRecord, Verified};
 use zkpot_model::Benchmark;
 
 use self::scheduler::Scheduler;
-pub(crate) use self::scheduler::{PROGRESS_TIMEOUT, RETRY_DELAY};
-use crate::reads::check_answer;
-use crate::{Client, Endpoint, ReadError, RequestError};
+use crate::configurations::ConfigurationTracker;
+use crate::endpoint::Resource;
+use crate::read_error::check_answer;
+use crate::{Endpoint, ReadError, RequestError};
 
 /// The silence after which another validator is probed for the download of a whole benchmark.
 const PROBE_HEDGE_DELAY: Duration = Duration::from_millis(500);
@@ -35,17 +36,16 @@ const MANIFEST_RETRY_INTERVAL: Duration = Duration::from_secs(2);
 /// The first delay instead, if a manifest would make f + 1 validators reconstruct a pruned holdout.
 const PRUNED_MANIFEST_DELAY: Duration = Duration::from_secs(30);
 
-/// Bytes that are equal on all correct validators.
-#[derive(Clone, Copy, Debug, strum::Display)]
-pub(crate) enum Resource {
-    #[strum(to_string = "benchmark {digest}")]
-    Benchmark { digest: BenchmarkDigest },
-    /// The Borsh encoding of a record, without its certificate.
-    #[strum(to_string = "round {round}")]
-    Record { round: Round },
+/// Downloads files from the validators of whichever round is open at each request.
+pub(crate) struct FileDownloader<'a> {
+    configurations: &'a ConfigurationTracker,
 }
 
-impl Client {
+impl<'a> FileDownloader<'a> {
+    pub fn new(configurations: &'a ConfigurationTracker) -> Self {
+        Self { configurations }
+    }
+
     /// Returns the benchmark with the given digest.
     pub async fn fetch_benchmark(&self, digest: BenchmarkDigest) -> Result<Benchmark, ReadError> {
         match self.fetch_agreed_manifest(Resource::Benchmark { digest }).await {
@@ -105,7 +105,7 @@ impl Client {
     }
 
     /// Returns the record of `final_header`, or `None` if no manifest leads to it.
-    pub(crate) async fn download_record(
+    pub async fn download_record(
         &self,
         FinalHeader { header, certificate }: FinalHeader,
     ) -> Result<Option<Verified<FinalRecord>>, ReadError> {
@@ -113,7 +113,7 @@ impl Client {
         let Some(manifest) = self.fetch_agreed_manifest(resource).await else { return Ok(None) };
         let bytes = self.download_resource(resource, &manifest).await?;
         let Ok(record) = borsh::from_slice(&bytes) else { return Ok(None) };
-        Ok(self.get_chain().verify_record(FinalRecord { record, certificate }).ok())
+        Ok(self.configurations.get_chain().verify_record(FinalRecord { record, certificate }).ok())
     }
 
     /// Returns `None` if f + 1 validators do not agree on a manifest: fewer are reachable, hold
@@ -121,7 +121,7 @@ impl Client {
     async fn fetch_agreed_manifest(&self, resource: Resource) -> Option<Manifest> {
         let fetch =
             |endpoint: Arc<Endpoint>| async move { endpoint.fetch_manifest(resource).await };
-        self.query_agreement(resource.to_string(), fetch).await.ok()
+        self.configurations.get_validators().query_agreement(resource.to_string(), fetch).await.ok()
     }
 
     async fn download_resource(
@@ -130,7 +130,7 @@ impl Client {
         manifest: &Manifest,
     ) -> Result<Vec<u8>, ReadError> {
         // An order by response time would leave the links of the most distant validators unused.
-        let mut endpoints = self.get_endpoints();
+        let mut endpoints = self.configurations.get_validators().into_endpoints();
         endpoints.shuffle(&mut rand::rng());
         // The connections of all banks' manifests would otherwise stay open throughout the burst.
         endpoints.iter().skip(1).for_each(|endpoint| endpoint.close_idle_connections());
@@ -142,7 +142,7 @@ impl Client {
         })
     }
 
-    /// Like [`Client::fetch_benchmark`], but from one validator, so that only that one has to
+    /// Like [`Self::fetch_benchmark`], but from one validator, so that only that one has to
     /// reconstruct a pruned holdout.
     pub async fn fetch_whole_benchmark(
         &self,
@@ -173,7 +173,8 @@ impl Client {
             check_answer(benchmark.get_digest() == digest.0, "another benchmark")?;
             Ok(benchmark)
         };
-        let query = self.query_any(format!("benchmark {digest}"), PROBE_HEDGE_DELAY, fetch);
+        let validators = self.configurations.get_validators();
+        let query = validators.query_any(format!("benchmark {digest}"), PROBE_HEDGE_DELAY, fetch);
         let (mut query, mut delay) = (std::pin::pin!(query), SECOND_DOWNLOAD_DELAY);
         loop {
             if let Ok(result) = timeout(delay, &mut query).await {

@@ -13,6 +13,7 @@ use tokio_util::sync::{CancellationToken, DropGuard};
 use zkpot_api::Manifest;
 
 use crate::RequestError;
+use crate::query::{PROGRESS_TIMEOUT, RETRY_DELAY};
 
 /// A request is slow once it has taken this long, plus one chunk's time at [`MIN_BYTES_PER_SECOND`].
 const MIN_HEDGE_DELAY: Duration = Duration::from_millis(500);
@@ -23,9 +24,6 @@ const MAX_HEDGE_DELAY: Duration = Duration::from_secs(3);
 const MAX_DUPLICATE_DELAY: Duration = Duration::from_secs(20);
 /// Longer requests save round trips, but waste more bytes on a source that sends wrong ones.
 const MAX_CHUNKS_PER_REQUEST: usize = 4;
-pub(crate) const RETRY_DELAY: Duration = Duration::from_secs(1);
-/// A download continues after an outage of all sources that is shorter than this.
-pub(crate) const PROGRESS_TIMEOUT: Duration = Duration::from_secs(180);
 
 /// A source without a request.
 struct IdleSource {

@@ -18,7 +18,7 @@ use zkpot_model::{FeatureColumn, FeatureSchema};
 
 use super::*;
 use crate::connection::{STALL_TIMEOUT, describe_stall};
-use crate::{ByteStream, Connector};
+use crate::{ByteStream, ConnectionSet, Connector, LedgerReader};
 
 const VALIDATOR_COUNT: usize = 31;
 const FAULTY_COUNT: usize = 10;
@@ -113,7 +113,7 @@ fn a_trickled_chunk_does_not_postpone_the_second_request_for_a_stalled_one() {
 #[tokio::test(start_paused = true)]
 async fn an_agreement_does_not_ask_all_validators_if_ten_are_silent_or_all_are_slow() {
     let genesis = TestConsortium::new(1, VALIDATOR_COUNT, 1).build_genesis();
-    let client = Client::new(Arc::clone(&genesis), None);
+    let validators = ConnectionSet::new(None).get_group(&genesis.validators);
     for (silent_count, max_delay_ms, max_mean_count) in [(FAULTY_COUNT, 300, 22), (0, 2_000, 23)] {
         let request_count = Cell::new(0);
         let fetch = |endpoint: Arc<Endpoint>| {
@@ -122,7 +122,7 @@ async fn an_agreement_does_not_ask_all_validators_if_ten_are_silent_or_all_are_s
             let delay_ms = if is_silent { 300_000 } else { rand::random_range(0..max_delay_ms) };
             sleep(Duration::from_millis(delay_ms)).map(Ok)
         };
-        let queries = (0..500).map(|_| client.query_agreement(String::new(), fetch));
+        let queries = (0..500).map(|_| validators.query_agreement(String::new(), fetch));
         timeout(Duration::from_secs(8), try_join_all(queries)).await.unwrap().unwrap();
         assert!(request_count.get() <= 500 * max_mean_count, "{request_count:?}");
     }
@@ -178,14 +178,15 @@ async fn fails_once_every_validator_has_sent_wrong_bytes() {
 
 #[tokio::test(start_paused = true)]
 async fn ten_silent_validators_delay_an_agreement_by_a_few_round_trips() {
-    let client = Client::new(TestConsortium::new(1, VALIDATOR_COUNT, 1).build_genesis(), None);
+    let genesis = TestConsortium::new(1, VALIDATOR_COUNT, 1).build_genesis();
+    let validators = ConnectionSet::new(None).get_group(&genesis.validators);
     let (start_time, request_count) = (Instant::now(), Cell::new(0));
     let fetch = |_| {
         request_count.update(|count| count + 1);
         let delay_ms = if request_count.get() % 3 == 0 { 300_000 } else { 40 };
         sleep(Duration::from_millis(delay_ms)).map(Ok)
     };
-    client.query_agreement(String::new(), fetch).await.unwrap();
+    validators.query_agreement(String::new(), fetch).await.unwrap();
     assert!(start_time.elapsed() < Duration::from_millis(250), "{:?}", start_time.elapsed());
 }
 
@@ -257,16 +258,23 @@ async fn ten_trickling_validators_hide_neither_a_benchmark_nor_its_absence() {
             file: benchmark.encode_file(),
             release_time: start_time + Duration::from_secs(if is_released { 0 } else { 3_600 }),
         };
-        let client =
-            Client::new(consortium.build_genesis(), None).with_connector(Arc::new(network));
+        let reader = LedgerReader::new(
+            consortium.build_genesis(),
+            ConnectionSet::with_connector(None, Arc::new(network)),
+        );
         // The client prefers validators that have answered a read.
         for validator in faulty_validators {
-            client.get_endpoint(validator).measure_read(async { Ok(()) }).await.unwrap();
+            reader
+                .get_connections()
+                .get_endpoint(validator)
+                .measure_read(async { Ok(()) })
+                .await
+                .unwrap();
         }
         if is_released {
-            assert_eq!(client.fetch_whole_benchmark(digest).await.as_ref(), Ok(&benchmark));
+            assert_eq!(reader.fetch_whole_benchmark(digest).await.as_ref(), Ok(&benchmark));
         } else {
-            let result = client.fetch_benchmark(digest).await;
+            let result = reader.fetch_benchmark(digest).await;
             assert!(matches!(result, Err(ReadError::Absent { .. })), "{result:?}");
         }
         assert!(start_time.elapsed() < Duration::from_secs(90), "{:?}", start_time.elapsed());
@@ -324,8 +332,11 @@ async fn a_whole_download_is_repeated_after_an_outage_of_up_to_three_minutes() {
             release_time: start_time,
         };
         let connector = Arc::new(InterruptedNetwork { network, outage: start..end });
-        let client = Client::new(consortium.build_genesis(), None).with_connector(connector);
-        let result = client.fetch_whole_benchmark(BenchmarkDigest(benchmark.get_digest())).await;
+        let reader = LedgerReader::new(
+            consortium.build_genesis(),
+            ConnectionSet::with_connector(None, connector),
+        );
+        let result = reader.fetch_whole_benchmark(BenchmarkDigest(benchmark.get_digest())).await;
         assert_eq!(result.is_ok(), is_success_expected, "{outage_seconds:?}: {result:?}");
         assert!(start_time.elapsed().as_secs() < max_seconds, "{:?}", start_time.elapsed());
     }

@@ -9,7 +9,7 @@ use zkpot_files::{
 };
 use zkpot_ledger::{ConfigurationChain, ConfigurationHistory, ConfigurationTransition, Round};
 
-use crate::config::get_directory;
+use crate::files::get_directory;
 
 #[derive(BorshSerialize, BorshDeserialize)]
 struct StoredHistory(ConfigurationHistory);

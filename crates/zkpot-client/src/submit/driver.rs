@@ -19,7 +19,7 @@ use zkpot_submission::{
 use super::spare_connections::SpareConnections;
 use crate::connection::{Attachment, Message};
 use crate::endpoint::ChannelLease;
-use crate::{Client, SubmitOutcome, SubmitReport};
+use crate::{LedgerReader, SubmitOutcome, SubmitReport};
 
 /// With less time than this until the deadline, a handshake that has no notice is not awaited.
 const DEADLINE_MARGIN: Duration = Duration::from_secs(2);
@@ -48,10 +48,10 @@ struct Link {
 
 /// One submission. Dropping it sends nothing more.
 pub(super) struct Driver {
-    client: Client,
+    reader: LedgerReader,
     machine: SubmissionMachine,
     is_proof_long: bool,
-    /// The client's newest configuration when the machine's committee was last updated.
+    /// The reader's newest configuration when the machine's committee was last updated.
     newest_configuration_hash: ConfigurationHash,
     start_time: Instant,
     /// The time since `start_time` from which nothing is repeated on a spare connection.
@@ -68,7 +68,7 @@ pub(super) struct Driver {
 
 impl Driver {
     pub(super) fn new(
-        client: Client,
+        reader: LedgerReader,
         machine: SubmissionMachine,
         proof_length: usize,
         retry_timeout: Option<Duration>,
@@ -76,7 +76,7 @@ impl Driver {
         let (message_sender, messages) = mpsc::unbounded_channel();
         Self {
             newest_configuration_hash: machine.get_committee().get_configuration_hash(),
-            client,
+            reader,
             machine,
             is_proof_long: proof_length > MAX_SHORT_PROOF_LENGTH,
             start_time: Instant::now(),
@@ -228,13 +228,13 @@ impl Driver {
                 }
             }
             Action::ReadRecord => {
-                let (client, round, id) = (
-                    self.client.clone(),
+                let (reader, round, id) = (
+                    self.reader.clone(),
                     self.get_round(),
                     self.machine.get_attempt().transaction_id,
                 );
                 self.tasks.spawn(async move {
-                    Completion::Record(wait_for_entry(&client, round, id).await)
+                    Completion::Record(wait_for_entry(&reader, round, id).await)
                 });
             }
             Action::Wait(time) => self.wait_for_input(time).await,
@@ -245,8 +245,10 @@ impl Driver {
     fn open_link(&mut self, validator: PublicKey, notice: Option<Notice>) {
         let committee = self.machine.get_committee();
         let index = committee.find_index(&validator).expect("connections go to members");
-        let endpoint =
-            self.client.get_endpoint(&committee.get_configuration().validators[usize::from(index)]);
+        let endpoint = self
+            .reader
+            .get_connections()
+            .get_endpoint(&committee.get_configuration().validators[usize::from(index)]);
         self.connection_count += 1;
         let (messages, connection_number) = (self.message_sender.clone(), self.connection_count);
         let attachment =
@@ -287,14 +289,16 @@ impl Driver {
             _ => message.newest_hash,
         };
         let unknown_hash = hash.filter(|hash| {
-            *hash != self.newest_configuration_hash && !self.client.is_known_configuration(*hash)
+            *hash != self.newest_configuration_hash
+                && !self.reader.configurations.is_known_configuration(*hash)
         });
         match unknown_hash.zip(self.links.get(&message.validator)) {
             Some((hash, link)) => {
-                let (client, endpoint) = (self.client.clone(), link.lease.get_endpoint());
+                let (reader, endpoint) = (self.reader.clone(), link.lease.get_endpoint());
                 self.tasks.spawn(async move {
                     // Without the configuration, the machine rejects what is signed under it.
-                    let _ = Box::pin(client.follow_configurations(&endpoint, hash)).await;
+                    let _ = Box::pin(reader.configurations.follow_configurations(&endpoint, hash))
+                        .await;
                     Completion::Message(message)
                 });
             }
@@ -332,7 +336,7 @@ impl Driver {
         // Such a validator may be correct, and yet not know the sender or the benchmark.
         let round = self.get_round();
         if (is_invalid(error.code) || error.code == ErrorCode::UnknownBank)
-            && newest_hash.is_some_and(|hash| is_outdated(&self.client, hash, round))
+            && newest_hash.is_some_and(|hash| is_outdated(&self.reader, hash, round))
         {
             let message = format!("the validator lacks the configuration of round {round}");
             *error = ApiError::new(ErrorCode::Recovering, message);
@@ -341,7 +345,7 @@ impl Driver {
 
     /// Passes the round's committee to the machine, if a request has learned a configuration.
     fn update_committee(&mut self) {
-        let chain = self.client.get_chain();
+        let chain = self.reader.get_chain();
         let hash = chain.get_newest().get_hash();
         if std::mem::replace(&mut self.newest_configuration_hash, hash) != hash
             && let Ok(committee) = chain.get_committee(self.get_round())
@@ -370,8 +374,8 @@ fn find_signed_configuration(response: &DirectResponse) -> Option<ConfigurationH
 }
 
 /// Returns whether `hash` is that of a configuration before the one of `round`.
-fn is_outdated(client: &Client, hash: ConfigurationHash, round: Round) -> bool {
-    let chain = client.get_chain();
+fn is_outdated(reader: &LedgerReader, hash: ConfigurationHash, round: Round) -> bool {
+    let chain = reader.get_chain();
     let changes = chain.get_history().iterate_hashes().take_while(|(first, _)| *first <= round);
     let hashes =
         std::iter::once(chain.get_trusted().get_hash()).chain(changes.map(|(_, hash)| hash));
@@ -380,13 +384,13 @@ fn is_outdated(client: &Client, hash: ConfigurationHash, round: Round) -> bool {
 
 /// Waits, without a timeout, for the final record of `round`, and returns the entry of `id` in it.
 async fn wait_for_entry(
-    client: &Client,
+    reader: &LedgerReader,
     round: Round,
     id: TransactionId,
 ) -> Option<Box<InclusionProof>> {
     loop {
-        if client.wait_for_round(round).await.is_ok()
-            && let Ok(entry) = client.fetch_inclusion_proof(round, id).await
+        if reader.wait_for_round(round).await.is_ok()
+            && let Ok(entry) = reader.fetch_inclusion_proof(round, id).await
         {
             return entry.map(|entry| entry.into_inner().into());
         }

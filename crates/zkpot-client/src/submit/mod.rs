@@ -5,18 +5,42 @@ mod report;
 mod spare_connections;
 
 use rand::RngExt;
-use zkpot_ledger::{ChainError, Round, Signer, Transaction, Validator};
+use tokio::sync::watch;
+use zkpot_ledger::{ACTIVATION_DELAY, ChainError, Header, Round, Signer, Transaction};
 
 use self::driver::Driver;
 pub use self::report::SubmitReport;
-use crate::{Client, SubmissionMachine, SubmitOptions, SubmitOutcome, get_time_ms};
+use crate::read_error::check_answer;
+use crate::{
+    LedgerReader, ReadError, RequestError, SubmissionMachine, SubmitOptions, SubmitOutcome,
+    get_time_ms,
+};
 
-impl Client {
+/// Sends transactions on the connections of a [`LedgerReader`]. It has no key, so any number of senders
+/// can share one. Clones share the deliveries that are in progress.
+#[derive(Clone, Debug)]
+pub struct Submitter {
+    reader: LedgerReader,
+    /// Has one receiver for each submission that still informs validators of its outcome.
+    deliveries: watch::Sender<()>,
+}
+
+impl Submitter {
+    /// Creates a submitter that takes the committees and the final records from `reader`.
+    pub fn new(reader: LedgerReader) -> Self {
+        Self { reader, deliveries: watch::Sender::default() }
+    }
+
+    /// Returns the reader.
+    pub fn get_reader(&self) -> &LedgerReader {
+        &self.reader
+    }
+
     /// Sends `transaction` until it is saved or refused, or `options.timeout` ends. `sender` signs
     /// the requests, so it holds the key that signed the transaction.
     ///
     /// The outcome covers this call's requests alone. A program that exits afterwards calls
-    /// [`Client::wait_for_deliveries`] first.
+    /// [`Submitter::wait_for_deliveries`] first.
     pub async fn submit(
         &self,
         sender: &dyn Signer,
@@ -26,7 +50,7 @@ impl Client {
         self.submit_until(sender, transaction, options, |_| false).await
     }
 
-    /// Submits like [`Client::submit`], but sends nothing more once `should_stop` holds, as after a crash.
+    /// Submits like [`Submitter::submit`], but sends nothing more once `should_stop` holds, as after a crash.
     /// The outcome is then unknown.
     pub async fn submit_until(
         &self,
@@ -36,11 +60,15 @@ impl Client {
         should_stop: impl Fn(&SubmissionMachine) -> bool,
     ) -> Result<SubmitReport, ChainError> {
         let (header, seed) = (transaction.get_header(), rand::rng().random());
-        let committee = self.get_chain().get_committee(header.round)?;
+        let committee = self.reader.get_chain().get_committee(header.round)?;
         let machine =
             SubmissionMachine::new(transaction.clone(), committee, options, get_time_ms(), seed);
-        let mut driver =
-            Driver::new(self.clone(), machine, transaction.proof.len(), options.retry_timeout);
+        let mut driver = Driver::new(
+            self.reader.clone(),
+            machine,
+            transaction.proof.len(),
+            options.retry_timeout,
+        );
         let Some(outcome) = driver.obtain_outcome(sender, should_stop).await else {
             return Ok(driver.build_report(SubmitOutcome::Unknown { refusal: None }));
         };
@@ -48,7 +76,11 @@ impl Client {
             SubmitOutcome::Saved(_) if self.check_retired_admission(header).await.is_err() => {
                 SubmitOutcome::Unknown { refusal: None }
             }
-            SubmitOutcome::Unreachable(error) => SubmitOutcome::Unreachable(self.name_proxy(error)),
+            SubmitOutcome::Unreachable(error) => {
+                let configuration = self.reader.get_configuration(self.reader.get_open_round());
+                let connections = self.reader.get_connections();
+                SubmitOutcome::Unreachable(connections.name_proxy(&configuration.validators, error))
+            }
             outcome => outcome,
         };
         let (report, delivery) = (driver.build_report(outcome), self.deliveries.subscribe());
@@ -67,20 +99,26 @@ impl Client {
     }
 
     /// Connects in the background to the validators of `round`, and keeps one connection to each until
-    /// the last clone of the client is dropped. A bank calls it before it proves, so that its submission
-    /// needs two round trips instead of four. Of the reads, only [`Client::synchronize`] uses them.
+    /// the connection set is dropped. A bank calls it before it proves, so that its submission
+    /// needs two round trips instead of four. Of the reads, only [`LedgerReader::synchronize`] uses them.
     pub fn open_connections(&self, round: Round) {
-        let configuration = self.get_configuration(round);
-        for validator in &configuration.validators {
-            self.get_endpoint(validator).open_channel();
+        self.reader
+            .get_connections()
+            .open_channels(&self.reader.get_configuration(round).validators);
+    }
+
+    /// Checks a receipt for `header` against the record, if its round is final and so old that the
+    /// keys which can sign the receipt may have been retired.
+    async fn check_retired_admission(&self, header: &Header) -> Result<(), RequestError> {
+        if header.round.saturating_add(ACTIVATION_DELAY) > self.reader.get_open_round() {
+            return Ok(());
         }
-        for endpoint in self.list_used_endpoints() {
-            let Validator { public_key, api_url, .. } = endpoint.get_validator();
-            let mut validators = configuration.validators.iter();
-            if !validators.any(|other| other.public_key == *public_key && other.api_url == *api_url)
-            {
-                endpoint.close_channel();
+        match Box::pin(self.reader.fetch_inclusion_proof(header.round, header.compute_id())).await {
+            Ok(proof) => check_answer(proof.is_some(), "a receipt that the record contradicts"),
+            Err(ReadError::Absent { .. }) if !self.reader.has_retired_quorum(header.round) => {
+                Ok(())
             }
+            Err(error) => Err(RequestError::Unanswered(error.to_string())),
         }
     }
 }

@@ -4,7 +4,7 @@ use std::time::{Duration, Instant};
 
 use crate::{RequestRecord, SubmitOutcome};
 
-/// The result of [`Client::submit`](crate::Client::submit).
+/// The result of [`Submitter::submit`](crate::Submitter::submit).
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct SubmitReport {
     /// The outcome.

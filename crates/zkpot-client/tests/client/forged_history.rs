@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use zkpot_client::{ReadError, SubmitOptions, SubmitOutcome};
+use zkpot_client::{ReadError, SubmitOptions, SubmitOutcome, Submitter};
 use zkpot_files::{FileFormat, IfExists};
 use zkpot_ledger::{Body, Committee, Ed25519, Edit, Round};
 
@@ -15,9 +15,9 @@ use crate::retired_keys::{FINAL_ROUND, ROTATION_ROUND, start_with_retired_keys};
 async fn no_read_returns_a_record_that_retired_keys_signed_later() {
     let cluster = start_with_retired_keys().await;
     let (consortium, records) = (cluster.get_consortium(), cluster.lock_ledger().records.clone());
-    let client = cluster.create_client();
-    assert_eq!(client.fetch_record(1).await.unwrap().record, records[0].record);
-    assert_eq!(client.get_newest_record().unwrap().round, FINAL_ROUND);
+    let reader = cluster.create_reader();
+    assert_eq!(reader.fetch_record(1).await.unwrap().record, records[0].record);
+    assert_eq!(reader.get_newest_record().unwrap().round, FINAL_ROUND);
 
     // Only validators 0, 1 and 5 answer, so a third of the reads start at the faulty one.
     cluster.set_behaviours(&[Honest, Honest, Failing, Failing, Failing, Honest, Failing]);
@@ -25,34 +25,35 @@ async fn no_read_returns_a_record_that_retired_keys_signed_later() {
         let expected = &records[round as usize - 1].record;
         let forged = consortium.sign_submission(2, round, 100, Bytes::new());
         let forged_id = forged.get_header().compute_id();
-        let create_client = || cluster.create_client();
-        assert_eq!(create_client().fetch_record(round).await.unwrap().record, *expected);
-        assert_eq!(create_client().fetch_header(round).await.unwrap().header, expected.header);
-        assert_eq!(client.wait_for_round(round).await.unwrap().header, expected.header);
-        assert_eq!(create_client().fetch_inclusion_proof(round, forged_id).await, Ok(None));
+        let create_reader = || cluster.create_reader();
+        assert_eq!(create_reader().fetch_record(round).await.unwrap().record, *expected);
+        assert_eq!(create_reader().fetch_header(round).await.unwrap().header, expected.header);
+        assert_eq!(reader.wait_for_round(round).await.unwrap().header, expected.header);
+        assert_eq!(create_reader().fetch_inclusion_proof(round, forged_id).await, Ok(None));
     }
 }
 
 #[tokio::test]
 async fn a_receipt_by_retired_keys_does_not_save_a_transaction() {
     let cluster = start_with_retired_keys().await;
-    let (client, consortium) = (cluster.create_client(), cluster.get_consortium());
-    client.synchronize().await.unwrap();
+    let (reader, consortium) = (cluster.create_reader(), cluster.get_consortium());
+    reader.synchronize().await.unwrap();
     let retry_timeout = Some(std::time::Duration::ZERO);
     let options = SubmitOptions { retry_timeout, ..SubmitOptions::default() };
     // A mock gateway signs a receipt for any round.
     let transaction = consortium.sign_submission(2, 5, 100, Bytes::new());
-    let report = client.submit(&consortium.bank_keys[2], &transaction, &options).await.unwrap();
+    let submitter = Submitter::new(reader.clone());
+    let report = submitter.submit(&consortium.bank_keys[2], &transaction, &options).await.unwrap();
     assert!(matches!(report.outcome, SubmitOutcome::Unknown { .. }), "{report:?}");
 }
 
 #[tokio::test]
 async fn retired_keys_cannot_supply_the_latest_record_while_correct_validators_are_stale() {
     let cluster = start_with_retired_keys().await;
-    let client = cluster.create_client();
-    client.synchronize().await.unwrap();
+    let reader = cluster.create_reader();
+    reader.synchronize().await.unwrap();
     cluster.set_behaviours(&[Stale(9), Stale(8), Stale(8), Failing, Failing, Failing, Failing]);
-    let result = client.fetch_record(9).await;
+    let result = reader.fetch_record(9).await;
     assert!(matches!(result, Err(ReadError::Unconfirmed { .. })), "{result:?}");
 }
 
@@ -63,7 +64,7 @@ async fn links_an_old_round_once_and_then_with_at_most_one_page() {
     let count_headers = async |rounds: &[Round]| {
         let session = cluster.open_session(&directory);
         for &round in rounds {
-            session.get_client().fetch_record(round).await.unwrap();
+            session.get_reader().fetch_record(round).await.unwrap();
         }
         std::mem::take(&mut cluster.lock_ledger().listed_rounds).len()
     };
@@ -77,13 +78,13 @@ async fn links_an_old_round_once_and_then_with_at_most_one_page() {
 async fn a_later_process_refuses_a_history_that_a_quorum_rewrote() {
     let (cluster, directory) = (MockCluster::start(6).await, tempfile::tempdir().unwrap());
     (0..3).for_each(|_| cluster.lock_ledger().append_round(&[]));
-    cluster.open_session(&directory).get_client().fetch_record(2).await.unwrap();
+    cluster.open_session(&directory).get_reader().fetch_record(2).await.unwrap();
     let submission = cluster.get_consortium().sign_submission(2, 1, 100, Bytes::new());
     cluster.lock_ledger().remove_rounds();
     cluster.lock_ledger().append_round(&[submission]);
     for final_round in 2..=5 {
         cluster.lock_ledger().append_round(&[]);
-        let result = cluster.open_session(&directory).get_client().fetch_final_round().await;
+        let result = cluster.open_session(&directory).get_reader().fetch_final_round().await;
         let expected = final_round.min(3);
         assert!(matches!(result, Err(ReadError::Fork { round, .. }) if round == expected));
     }
@@ -94,12 +95,12 @@ async fn the_manuals_remedy_for_a_fork_needs_a_restart_and_then_succeeds() {
     let (cluster, directory) = (MockCluster::start(6).await, tempfile::tempdir().unwrap());
     (0..3).for_each(|_| cluster.lock_ledger().append_round(&[]));
     let session = cluster.open_session(&directory);
-    session.get_client().fetch_record(2).await.unwrap();
+    session.get_reader().fetch_record(2).await.unwrap();
     let submission = cluster.get_consortium().sign_submission(2, 1, 100, Bytes::new());
     cluster.lock_ledger().remove_rounds();
     cluster.lock_ledger().append_round(&[submission]);
     (0..3).for_each(|_| cluster.lock_ledger().append_round(&[]));
-    let message = session.get_client().fetch_final_round().await.unwrap_err().to_string();
+    let message = session.get_reader().fetch_final_round().await.unwrap_err().to_string();
     assert!(message.contains("two histories"), "{message}");
 
     for (manual, phrase) in [
@@ -111,11 +112,11 @@ async fn the_manuals_remedy_for_a_fork_needs_a_restart_and_then_succeeds() {
         assert!(offsets[0].is_some() && offsets.is_sorted(), "{remedy}");
     }
     std::fs::remove_file(session.get_state_path("records.zkh")).unwrap();
-    let result = session.get_client().fetch_final_round().await;
+    let result = session.get_reader().fetch_final_round().await;
     assert!(matches!(result, Err(ReadError::Fork { .. })), "{result:?}");
     drop(session);
     let restarted = cluster.open_session(&directory);
-    assert_eq!(restarted.get_client().fetch_final_round().await.unwrap().value, 4);
+    assert_eq!(restarted.get_reader().fetch_final_round().await.unwrap().value, 4);
 }
 
 #[tokio::test]
@@ -123,11 +124,11 @@ async fn the_latest_round_of_two_validators_is_provisional_and_refused_if_contra
     let cluster = MockCluster::start(2).await;
     cluster.lock_ledger().append_round(&[]);
     cluster.set_behaviours(&[Failing; 5]);
-    let read = cluster.create_client().fetch_final_round().await.unwrap();
+    let read = cluster.create_reader().fetch_final_round().await.unwrap();
     let expected = ReadError::Unconfirmed { answer_count: 2, validator_count: 7 };
     assert_eq!((read.value, read.require_confirmation()), (1, Err(expected)));
     cluster.set_behaviours(&[Forging; 5]);
-    let result = cluster.create_client().fetch_record(1).await;
+    let result = cluster.create_reader().fetch_record(1).await;
     assert!(matches!(result, Err(ReadError::Contradicted { .. })), "{result:?}");
 }
 
@@ -135,11 +136,11 @@ async fn the_latest_round_of_two_validators_is_provisional_and_refused_if_contra
 async fn stale_validators_cannot_call_a_verified_round_unfinished() {
     let cluster = MockCluster::start(3).await;
     (0..2).for_each(|_| cluster.lock_ledger().append_round(&[]));
-    let client = cluster.create_client();
-    client.fetch_record(1).await.unwrap();
+    let reader = cluster.create_reader();
+    reader.fetch_record(1).await.unwrap();
     cluster.set_behaviours(&[Stale(1); 7]);
-    assert_eq!(client.fetch_final_round().await.unwrap().value, 1);
-    assert!(matches!(client.fetch_record(2).await, Err(ReadError::Failed { .. })));
+    assert_eq!(reader.fetch_final_round().await.unwrap().value, 1);
+    assert!(matches!(reader.fetch_record(2).await, Err(ReadError::Failed { .. })));
 }
 
 #[tokio::test]
@@ -167,7 +168,7 @@ async fn a_configuration_history_of_format_1_opens_and_is_rewritten_once_it_is_a
 
     for unapproved_round in [Some(3), None] {
         let session = zkpot_client::Session::open(&get_path("client.toml")).unwrap();
-        let chain = session.get_client().get_chain();
+        let chain = session.get_reader().get_chain();
         assert_eq!(*chain.get_newest(), stored.0[0].configuration);
         assert_eq!(chain.get_history().find_unapproved_round(), unapproved_round);
         session.synchronize().await.unwrap();
@@ -200,19 +201,20 @@ async fn a_postponed_rotation_is_not_stored() {
     // The faulty validator is gone, and the six others are correct.
     cluster.set_behaviours(&[Failing]);
     let session = cluster.open_session(&directory);
-    let result = session.get_client().fetch_final_round().await.map(|read| read.value);
+    let result = session.get_reader().fetch_final_round().await.map(|read| read.value);
     assert_eq!(result, Ok(FINAL_ROUND), "first synchronization: {first:?}");
 }
 
 #[tokio::test]
 async fn an_absent_record_does_not_confirm_a_receipt_by_keys_known_to_be_retired() {
     let cluster = start_with_retired_keys().await;
-    let (client, consortium) = (cluster.create_client(), cluster.get_consortium());
-    client.synchronize().await.unwrap();
+    let (reader, consortium) = (cluster.create_reader(), cluster.get_consortium());
+    reader.synchronize().await.unwrap();
     cluster.lock_ledger().is_first_validator_fastest = true;
     cluster.set_behaviours(&[Stale(0), Failing, Failing, Failing, Failing, Failing, Failing]);
     let transaction = consortium.sign_submission(2, 5, 100, Bytes::new());
     let options = SubmitOptions::default();
-    let report = client.submit(&consortium.bank_keys[2], &transaction, &options).await.unwrap();
+    let submitter = Submitter::new(reader.clone());
+    let report = submitter.submit(&consortium.bank_keys[2], &transaction, &options).await.unwrap();
     assert!(!matches!(report.outcome, SubmitOutcome::Saved(_)));
 }

@@ -5,7 +5,10 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use zkpot_api::ErrorCode;
-use zkpot_client::{Client, ReadError, ReleaseError, SubmitOptions, SubmitOutcome};
+use zkpot_client::{
+    ConnectionSet, LedgerReader, ReadError, ReleaseError, SubmitOptions, SubmitOutcome, Submitter,
+    release_benchmark,
+};
 use zkpot_ledger::testing::derive_key;
 use zkpot_ledger::{
     BenchmarkDigest, ChainError, Edit, Evaluation, Round, ScheduledBenchmark, Signer,
@@ -46,17 +49,17 @@ async fn two_faulty_validators_cannot_hide_or_alter_anything() {
         cluster.set_behaviours(&[behaviour; 2]);
         // Each client asks the validators in another random order.
         for _ in 0..8 {
-            let create_client = || cluster.create_client();
-            let latest = create_client().fetch_final_round().await.unwrap();
+            let create_reader = || cluster.create_reader();
+            let latest = create_reader().fetch_final_round().await.unwrap();
             assert!(latest.value == 3 && latest.has_quorum(), "{behaviour:?}: {latest:?}");
-            assert_eq!(*create_client().fetch_record(3).await.unwrap(), expected);
+            assert_eq!(*create_reader().fetch_record(3).await.unwrap(), expected);
             assert_eq!(
-                create_client().wait_for_round(3).await.unwrap().header,
+                create_reader().wait_for_round(3).await.unwrap().header,
                 expected.record.header
             );
-            assert_eq!(create_client().fetch_balances(3).await.unwrap().balances, *balances);
+            assert_eq!(create_reader().fetch_balances(3).await.unwrap().balances, *balances);
             let proof =
-                create_client().fetch_inclusion_proof(3, header.compute_id()).await.unwrap();
+                create_reader().fetch_inclusion_proof(3, header.compute_id()).await.unwrap();
             assert_eq!(proof.unwrap().entry, expected.record.entries[0]);
         }
     }
@@ -67,13 +70,13 @@ async fn accepts_nothing_that_is_forged() {
     let cluster = start_cluster().await;
     let header = cluster.lock_ledger().records[2].record.entries[0].header.clone();
     cluster.set_behaviours(&[Forging; 7]);
-    let client = cluster.create_client();
+    let reader = cluster.create_reader();
     let errors = [
-        client.fetch_final_round().await.unwrap_err(),
-        client.fetch_record(3).await.unwrap_err(),
-        client.fetch_balances(3).await.unwrap_err(),
-        client.fetch_transaction(&header).await.unwrap_err(),
-        client.fetch_inclusion_proof(3, header.compute_id()).await.unwrap_err(),
+        reader.fetch_final_round().await.unwrap_err(),
+        reader.fetch_record(3).await.unwrap_err(),
+        reader.fetch_balances(3).await.unwrap_err(),
+        reader.fetch_transaction(&header).await.unwrap_err(),
+        reader.fetch_inclusion_proof(3, header.compute_id()).await.unwrap_err(),
     ];
     for error in errors {
         assert!(error.to_string().contains("invalid answer"), "{error}");
@@ -84,17 +87,17 @@ async fn accepts_nothing_that_is_forged() {
 async fn tells_an_unfinished_round_from_a_proven_absence() {
     let cluster = start_cluster().await;
     cluster.set_behaviours(&[Paused; 2]);
-    let client = cluster.create_client();
+    let reader = cluster.create_reader();
     let id = cluster.lock_ledger().records[0].record.entries[0].header.compute_id();
-    assert_eq!(client.fetch_inclusion_proof(3, id).await, Ok(None));
-    assert!(matches!(client.fetch_inclusion_proof(4, id).await, Err(ReadError::Absent { .. })));
+    assert_eq!(reader.fetch_inclusion_proof(3, id).await, Ok(None));
+    assert!(matches!(reader.fetch_inclusion_proof(4, id).await, Err(ReadError::Absent { .. })));
 }
 
 #[tokio::test]
 async fn says_so_if_fewer_than_a_quorum_answer() {
     let cluster = start_cluster().await;
     cluster.set_behaviours(&[Forging; 3]);
-    let latest = cluster.create_client().fetch_final_round().await.unwrap();
+    let latest = cluster.create_reader().fetch_final_round().await.unwrap();
     assert_eq!((latest.value, latest.answer_count, latest.has_quorum()), (3, 4, false));
 }
 
@@ -105,24 +108,25 @@ async fn follows_configuration_changes_from_the_genesis_or_a_checkpoint() {
     remove_validator(&cluster, 3, "validator-1");
     cluster.lock_ledger().append_round(&[]);
     assert_eq!(
-        cluster.create_client().fetch_record(5).await.unwrap().certificate.signatures.len(),
+        cluster.create_reader().fetch_record(5).await.unwrap().certificate.signatures.len(),
         4
     );
 
     let consortium = cluster.get_consortium();
     let transaction = consortium.sign_submission(0, 6, 90, Bytes::new());
-    let (client, options) = (cluster.create_client(), SubmitOptions::default());
-    let report = client.submit(&consortium.bank_keys[0], &transaction, &options).await.unwrap();
+    let (reader, options) = (cluster.create_reader(), SubmitOptions::default());
+    let submitter = Submitter::new(reader.clone());
+    let report = submitter.submit(&consortium.bank_keys[0], &transaction, &options).await.unwrap();
     assert!(matches!(report.outcome, SubmitOutcome::Saved(_)), "{report:?}");
 
     let directory = tempfile::tempdir().unwrap();
     cluster.open_session(&directory).synchronize().await.unwrap();
-    assert_eq!(cluster.open_session(&directory).get_client().get_endpoints().len(), 5);
+    assert_eq!(cluster.open_session(&directory).get_reader().get_endpoints().len(), 5);
 
-    let client = Client::new(client.get_configuration(3), None);
-    assert_eq!(client.fetch_final_round().await.unwrap().value, 5);
+    let reader = LedgerReader::new(reader.get_configuration(3), ConnectionSet::new(None));
+    assert_eq!(reader.fetch_final_round().await.unwrap().value, 5);
     let expected = ChainError::BeforeCheckpoint { round: 2, first_round: 3 };
-    assert_eq!(client.fetch_record(2).await, Err(expected.into()));
+    assert_eq!(reader.fetch_record(2).await, Err(expected.into()));
 }
 
 #[tokio::test]
@@ -141,20 +145,20 @@ async fn releases_holdout_rows_only_after_the_cutoff_and_to_a_quorum() {
         consortium.settings.schedule.push(scheduled);
     })
     .await;
-    let client = cluster.create_client();
+    let reader = cluster.create_reader();
 
-    let result = client.release_benchmark(&curator, &benchmark).await;
+    let result = release_benchmark(&reader, &curator, &benchmark).await;
     assert!(matches!(result, Err(ReleaseError::TooEarly { cutoff_round: 1, final_round: 0 })));
     cluster.lock_ledger().append_round(&[]);
-    let result = client.release_benchmark(&other_key, &benchmark).await;
+    let result = release_benchmark(&reader, &other_key, &benchmark).await;
     assert!(matches!(result, Err(ReleaseError::WrongCurator { .. })));
     assert_eq!(cluster.lock_ledger().upload_count, 0);
 
     cluster.set_behaviours(&[Refusing(ErrorCode::Internal); 3]);
-    let result = client.release_benchmark(&curator, &benchmark).await;
+    let result = release_benchmark(&reader, &curator, &benchmark).await;
     assert!(matches!(result, Err(ReleaseError::NoQuorum { expected: 5, .. })));
     cluster.set_behaviours(&[Paused; 2]);
-    assert_eq!(client.release_benchmark(&curator, &benchmark).await.unwrap().stored_count, 5);
+    assert_eq!(release_benchmark(&reader, &curator, &benchmark).await.unwrap().stored_count, 5);
 }
 
 #[tokio::test]
@@ -165,13 +169,13 @@ async fn waits_for_a_slow_benchmark_download_before_it_starts_another() {
     let cluster = MockCluster::start(1).await;
     cluster.lock_ledger().benchmark = Some(Arc::new(benchmark));
     cluster.set_behaviours(&[Swallowing; 7]);
-    let client = cluster.create_client();
+    let reader = cluster.create_reader();
     let end_stall = async {
         // By then the client has probed four validators.
         tokio::time::sleep(Duration::from_secs(2)).await;
         cluster.set_behaviours(&[]);
     };
-    let (result, ()) = tokio::join!(client.fetch_benchmark(digest), end_stall);
+    let (result, ()) = tokio::join!(reader.fetch_benchmark(digest), end_stall);
     assert_eq!(result.unwrap().get_digest(), digest.0);
     assert!(cluster.lock_ledger().stalled_download_count <= 1);
 }
@@ -179,14 +183,14 @@ async fn waits_for_a_slow_benchmark_download_before_it_starts_another() {
 #[tokio::test]
 async fn waits_for_the_balances_of_a_round_that_only_a_faulty_validator_has_reported() {
     let cluster = start_cluster().await;
-    let client = cluster.create_client();
-    assert_eq!(client.fetch_final_round().await.unwrap().value, 3);
+    let reader = cluster.create_reader();
+    assert_eq!(reader.fetch_final_round().await.unwrap().value, 3);
     cluster.set_behaviours(&[Failing, Stale(2), Stale(2), Stale(2), Stale(2), Stale(2), Stale(2)]);
     let report_round = async {
         tokio::time::sleep(Duration::from_millis(300)).await;
         cluster.set_behaviours(&[Failing]);
     };
-    let (response, ()) = tokio::join!(client.fetch_balances(3), report_round);
+    let (response, ()) = tokio::join!(reader.fetch_balances(3), report_round);
     assert_eq!(response.unwrap().final_header.header.round, 3);
 }
 
@@ -199,16 +203,27 @@ async fn a_slow_validator_does_not_supply_every_later_benchmark() {
     let header = cluster.lock_ledger().records[2].record.entries[0].header.clone();
     // The order of the validators is random, so each try avoids the slow one with probability 1/2.
     for _ in 0..40 {
-        let client = cluster.create_client();
+        let reader = cluster.create_reader();
         cluster.set_behaviours(&[Honest, Failing, Failing, Failing, Failing, Failing, Failing]);
-        client.fetch_transaction(&header).await.unwrap();
+        reader.fetch_transaction(&header).await.unwrap();
         cluster.set_behaviours(&[Slow]);
-        client.fetch_whole_benchmark(digest).await.unwrap();
+        reader.fetch_whole_benchmark(digest).await.unwrap();
         cluster.lock_ledger().stalled_download_count = 0;
-        client.fetch_whole_benchmark(digest).await.unwrap();
+        reader.fetch_whole_benchmark(digest).await.unwrap();
         if cluster.lock_ledger().stalled_download_count == 0 {
             return;
         }
     }
     panic!("the slow validator supplied every second download");
+}
+
+#[tokio::test]
+async fn a_client_stops_waiting_for_a_round_whose_rules_it_lacks() {
+    let cluster = MockCluster::start(4).await;
+    let operators = &cluster.get_consortium().validator_keys;
+    let edits = vec![Edit::SetRulesVersion(zkpot_ledger::NEWEST_RULES_VERSION + 1)];
+    let change = sign_change(&cluster.genesis, &operators[0], operators, 1, edits);
+    cluster.lock_ledger().append_round(&[change]);
+    let message = cluster.create_reader().wait_for_round(3).await.unwrap_err().to_string();
+    assert!(message.contains("install a newer release"), "{message}");
 }

@@ -36,7 +36,7 @@ fn open_with_config(directory: &TempDir, text: &str) -> Session {
 }
 
 fn list_activation_rounds(session: &Session) -> Vec<Round> {
-    let chain = session.get_client().get_chain();
+    let chain = session.get_reader().get_chain();
     chain.iterate_configurations().map(|configuration| configuration.activation_round).collect()
 }
 
@@ -86,11 +86,11 @@ async fn another_genesis_erases_no_change_and_no_record_hash() {
         append_change(cluster);
         let session = cluster.open_session(&directory);
         session.synchronize().await.unwrap();
-        session.get_client().fetch_final_round().await.unwrap();
+        session.get_reader().fetch_final_round().await.unwrap();
     }
     for session in clusters.map(|cluster| cluster.open_session(&directory)) {
         assert_eq!(list_activation_rounds(&session), [1, 3]);
-        assert_eq!(session.get_client().get_newest_record().unwrap().round, 2);
+        assert_eq!(session.get_reader().get_newest_record().unwrap().round, 2);
     }
 }
 
@@ -119,7 +119,7 @@ async fn a_checkpoint_beside_the_genesis_finds_validators_that_have_all_moved() 
     session.synchronize().await.unwrap();
     for session in [session, cluster.open_session(&directory)] {
         assert_eq!(list_activation_rounds(&session), [1, 3, 5]);
-        session.get_client().fetch_record(1).await.unwrap();
+        session.get_reader().fetch_record(1).await.unwrap();
     }
 }
 

@@ -11,7 +11,10 @@ use tokio::io::{AsyncReadExt, AsyncWriteExt, DuplexStream};
 use tokio::task::AbortHandle;
 use tokio::time::{Instant, sleep};
 use zkpot_api::{ApiError, ClientFrame, ErrorCode};
-use zkpot_client::{ByteStream, Client, Connector, SubmitOptions, SubmitOutcome, get_time_ms};
+use zkpot_client::{
+    ByteStream, ConnectionSet, Connector, LedgerReader, SubmitOptions, SubmitOutcome, Submitter,
+    get_time_ms, wait_for_start_time,
+};
 use zkpot_ledger::testing::TestConsortium;
 use zkpot_ledger::{
     Committee, Digest, DirectRequest, Ed25519, PublicKey, SecretKey, Signature, Signer, Timing,
@@ -148,21 +151,20 @@ impl Connector for Network {
 
 impl Network {
     /// Returns the network, and a client that has been connected for a second.
-    async fn connect_client() -> (Arc<Self>, Client) {
+    async fn connect_submitter() -> (Arc<Self>, Submitter) {
         Self::connect_before_deadline(ROUND_DURATION_MS).await
     }
 
-    async fn connect_before_deadline(remaining_ms: u64) -> (Arc<Self>, Client) {
+    async fn connect_before_deadline(remaining_ms: u64) -> (Arc<Self>, Submitter) {
         Self::connect_consortium(TestConsortium::new(1, VALIDATOR_COUNT, 1), remaining_ms).await
     }
 
     async fn connect_consortium(
         mut consortium: TestConsortium,
         remaining_ms: u64,
-    ) -> (Arc<Self>, Client) {
+    ) -> (Arc<Self>, Submitter) {
         let start_time_ms = get_time_ms() + remaining_ms - ROUND_DURATION_MS;
         consortium.settings.timing = Timing { start_time_ms, round_duration_ms: ROUND_DURATION_MS };
-        let client = Client::new(consortium.build_genesis(), Some(&consortium.bank_keys[0]));
         let committee = Committee::new(1, consortium.build_genesis(), &Ed25519);
         let network = Arc::new(Self {
             consortium,
@@ -175,11 +177,14 @@ impl Network {
             late_validator_count: 0.into(),
             drops_verdicts: Arc::default(),
         });
-        let client = client.with_connector(network.clone());
-        client.open_connections(1);
+        let key = &network.consortium.bank_keys[0];
+        let connections = ConnectionSet::with_connector(Some(key), network.clone());
+        let submitter =
+            Submitter::new(LedgerReader::new(network.consortium.build_genesis(), connections));
+        submitter.open_connections(1);
         sleep(Duration::from_secs(1)).await;
         assert_eq!(network.lock_connections().len(), VALIDATOR_COUNT);
-        (network, client)
+        (network, submitter)
     }
 
     fn lock_connections(&self) -> MutexGuard<'_, Vec<ServerConnection>> {
@@ -187,33 +192,33 @@ impl Network {
     }
 
     /// Returns the time until the receipt.
-    async fn submit_score(&self, client: &Client, score: u32) -> Duration {
-        self.submit_with_options(client, score, &SubmitOptions::default()).await
+    async fn submit_score(&self, submitter: &Submitter, score: u32) -> Duration {
+        self.submit_with_options(submitter, score, &SubmitOptions::default()).await
     }
 
     async fn submit_with_options(
         &self,
-        client: &Client,
+        submitter: &Submitter,
         score: u32,
         options: &SubmitOptions,
     ) -> Duration {
         let transaction = self.consortium.sign_submission(0, 1, score, vec![0; 12_500].into());
         let report =
-            client.submit(&self.consortium.bank_keys[0], &transaction, options).await.unwrap();
+            submitter.submit(&self.consortium.bank_keys[0], &transaction, options).await.unwrap();
         assert!(matches!(report.outcome, SubmitOutcome::Saved(_)), "{report:?}");
-        client.wait_for_deliveries().await;
+        submitter.wait_for_deliveries().await;
         report.end_time
     }
 }
 
 #[tokio::test(start_paused = true)]
 async fn one_connection_lasts_until_the_client_is_dropped() {
-    let (network, client) = Network::connect_client().await;
+    let (network, submitter) = Network::connect_submitter().await;
     for score in [1, 2] {
         sleep(Duration::from_secs(300)).await;
-        assert_eq!(network.submit_score(&client, score).await, Duration::ZERO);
+        assert_eq!(network.submit_score(&submitter, score).await, Duration::ZERO);
     }
-    drop(client);
+    drop(submitter);
     sleep(Duration::from_secs(60)).await;
     let connections = network.lock_connections();
     assert_eq!(connections.len(), VALIDATOR_COUNT);
@@ -225,7 +230,7 @@ async fn one_connection_lasts_until_the_client_is_dropped() {
 
 #[tokio::test(start_paused = true)]
 async fn a_closed_connection_is_replaced_at_a_random_time() {
-    let (network, _client) = Network::connect_client().await;
+    let (network, _client) = Network::connect_submitter().await;
     let close_time = Instant::now();
     network.lock_connections().iter().for_each(|connection| connection.task.abort());
     sleep(Duration::from_secs(21)).await;
@@ -237,41 +242,42 @@ async fn a_closed_connection_is_replaced_at_a_random_time() {
 
 #[tokio::test(start_paused = true)]
 async fn a_submission_replaces_a_closed_connection_at_once() {
-    let (network, client) = Network::connect_client().await;
+    let (network, submitter) = Network::connect_submitter().await;
     network.lock_connections().iter().for_each(|connection| connection.task.abort());
     sleep(Duration::from_millis(1)).await;
-    assert_eq!(network.submit_score(&client, 1).await, Duration::ZERO);
+    assert_eq!(network.submit_score(&submitter, 1).await, Duration::ZERO);
 }
 
 #[tokio::test(start_paused = true)]
 async fn a_silent_connection_is_replaced_after_a_ping_or_a_request() {
     for (idle_seconds, expected_connection_count, expected_seconds) in [(61, 8, 0), (0, 4, 4)] {
-        let (network, client) = Network::connect_client().await;
+        let (network, submitter) = Network::connect_submitter().await;
         network.lock_connections().iter_mut().for_each(|connection| connection.is_silent = true);
         sleep(Duration::from_secs(idle_seconds)).await;
         assert_eq!(network.lock_connections().len(), expected_connection_count);
-        assert_eq!(network.submit_score(&client, 1).await.as_secs(), expected_seconds);
+        assert_eq!(network.submit_score(&submitter, 1).await.as_secs(), expected_seconds);
     }
 }
 
 #[tokio::test(start_paused = true)]
 async fn submissions_beyond_the_limit_on_file_descriptors_wait_for_earlier_ones() {
-    let (network, client) = Network::connect_client().await;
+    let (network, submitter) = Network::connect_submitter().await;
     network.descriptor_limit.store(3 * VALIDATOR_COUNT, Relaxed);
-    let durations = join_all((0..20).map(|score| network.submit_score(&client, score))).await;
+    let durations = join_all((0..20).map(|score| network.submit_score(&submitter, score))).await;
     assert!(durations.iter().any(|duration| !duration.is_zero()), "{durations:?}");
 }
 
 #[tokio::test(start_paused = true)]
 async fn a_submission_without_enough_file_descriptors_names_the_cause() {
     for descriptor_limit in [0, 2] {
-        let (network, client) = Network::connect_client().await;
+        let (network, submitter) = Network::connect_submitter().await;
         network.descriptor_limit.store(descriptor_limit, Relaxed);
         network.lock_connections()[descriptor_limit..].iter().for_each(|c| c.task.abort());
         sleep(Duration::from_millis(1)).await;
         let transaction = network.consortium.sign_submission(0, 1, 1, vec![0].into());
         let options = SubmitOptions { retry_timeout: Some(Duration::from_secs(1)), timeout: None };
-        let report = client.submit(&network.consortium.bank_keys[0], &transaction, &options).await;
+        let report =
+            submitter.submit(&network.consortium.bank_keys[0], &transaction, &options).await;
         let outcome = format!("{:?}", report.unwrap().outcome);
         assert!(outcome.contains("`ulimit -n`"), "{outcome}");
     }
@@ -279,10 +285,10 @@ async fn a_submission_without_enough_file_descriptors_names_the_cause() {
 
 #[tokio::test(start_paused = true)]
 async fn a_synchronization_costs_one_ping_and_no_handshake() {
-    let (network, client) = Network::connect_client().await;
+    let (network, submitter) = Network::connect_submitter().await;
     network.lock_connections()[0].is_silent = true;
     let start_time = Instant::now();
-    assert!(client.synchronize().await.unwrap().has_quorum());
+    assert!(submitter.get_reader().synchronize().await.unwrap().has_quorum());
     assert_eq!(start_time.elapsed(), Duration::ZERO);
     sleep(Duration::from_secs(1)).await;
     let connections = network.lock_connections();
@@ -292,10 +298,10 @@ async fn a_synchronization_costs_one_ping_and_no_handshake() {
 
 #[tokio::test(start_paused = true)]
 async fn a_synchronization_counts_no_earlier_answer() {
-    let (network, client) = Network::connect_client().await;
-    assert!(client.synchronize().await.unwrap().has_quorum());
+    let (network, submitter) = Network::connect_submitter().await;
+    assert!(submitter.get_reader().synchronize().await.unwrap().has_quorum());
     network.lock_connections()[..2].iter_mut().for_each(|connection| connection.is_silent = true);
-    assert_eq!(client.synchronize().await.unwrap().answer_count, 2);
+    assert_eq!(submitter.get_reader().synchronize().await.unwrap().answer_count, 2);
 }
 
 #[tokio::test(start_paused = true)]
@@ -305,9 +311,12 @@ async fn banks_start_a_round_at_spread_times_within_its_first_quarter() {
         // Virtual time does not advance the wall clock, which decides the open round.
         let opening_ms = get_time_ms();
         consortium.settings.timing = Timing { start_time_ms: opening_ms, round_duration_ms };
-        let (client, start_time) = (Client::new(consortium.build_genesis(), None), Instant::now());
+        let (reader, start_time) = (
+            LedgerReader::new(consortium.build_genesis(), ConnectionSet::new(None)),
+            Instant::now(),
+        );
         let draw_delay_ms = async |_| {
-            client.wait_for_start_time().await;
+            wait_for_start_time(&reader).await;
             start_time.elapsed().as_millis() as u64
         };
         let max_delay_ms = join_all((0..600).map(draw_delay_ms)).await.into_iter().max().unwrap();
@@ -319,9 +328,9 @@ async fn banks_start_a_round_at_spread_times_within_its_first_quarter() {
 
 #[tokio::test(start_paused = true)]
 async fn a_stream_that_repeats_its_responses_is_closed() {
-    let (network, client) = Network::connect_client().await;
+    let (network, submitter) = Network::connect_submitter().await;
     network.lock_connections()[0].answer_count = 100;
-    assert_eq!(network.submit_score(&client, 1).await, Duration::ZERO);
+    assert_eq!(network.submit_score(&submitter, 1).await, Duration::ZERO);
     sleep(Duration::from_millis(1)).await;
     let connections = &network.lock_connections()[..VALIDATOR_COUNT];
     let are_closed = Vec::from_iter(connections.iter().map(|c| c.task.is_finished()));
@@ -331,49 +340,49 @@ async fn a_stream_that_repeats_its_responses_is_closed() {
 #[tokio::test(start_paused = true)]
 async fn a_connection_with_an_unanswered_request_or_probe_is_not_reused() {
     for is_probed in [false, true] {
-        let (network, client) = Network::connect_client().await;
+        let (network, submitter) = Network::connect_submitter().await;
         network.lock_connections().iter_mut().for_each(|connection| connection.is_silent = true);
         let duration = Duration::from_secs(3);
         if is_probed {
-            tokio::time::timeout(duration, client.synchronize()).await.unwrap_err();
+            tokio::time::timeout(duration, submitter.get_reader().synchronize()).await.unwrap_err();
         } else {
             let transaction = network.consortium.sign_submission(0, 1, 1, vec![0].into());
             let options = SubmitOptions { retry_timeout: Some(duration), timeout: Some(duration) };
-            let report = client.submit(&network.consortium.bank_keys[0], &transaction, &options);
+            let report = submitter.submit(&network.consortium.bank_keys[0], &transaction, &options);
             assert!(matches!(report.await.unwrap().outcome, SubmitOutcome::Refused(_)));
-            client.wait_for_deliveries().await;
+            submitter.wait_for_deliveries().await;
         }
-        assert_eq!(network.submit_score(&client, 2).await, Duration::ZERO, "{is_probed}");
+        assert_eq!(network.submit_score(&submitter, 2).await, Duration::ZERO, "{is_probed}");
     }
 }
 
 #[tokio::test(start_paused = true)]
 async fn a_probe_is_repeated_on_a_new_connection_before_the_request_timeout() {
-    let (network, client) = Network::connect_client().await;
+    let (network, submitter) = Network::connect_submitter().await;
     network.lock_connections().iter_mut().for_each(|connection| connection.is_silent = true);
-    let read = tokio::time::timeout(Duration::from_secs(5), client.synchronize());
+    let read = tokio::time::timeout(Duration::from_secs(5), submitter.get_reader().synchronize());
     assert!(read.await.unwrap().unwrap().has_quorum());
 }
 
 #[tokio::test(start_paused = true)]
 async fn a_request_on_a_dropped_connection_is_repeated_on_a_spare_one() {
     for paused_count in [0, 1] {
-        let (network, client) = Network::connect_client().await;
+        let (network, submitter) = Network::connect_submitter().await;
         network.lock_connections().iter_mut().for_each(|connection| connection.is_silent = true);
         network.dropped_handshake_count.store(paused_count, Relaxed);
-        assert_eq!(network.submit_with_options(&client, 1, &COMMAND_OPTIONS).await.as_secs(), 4);
-        assert_eq!(network.submit_score(&client, 2).await, Duration::ZERO);
+        assert_eq!(network.submit_with_options(&submitter, 1, &COMMAND_OPTIONS).await.as_secs(), 4);
+        assert_eq!(network.submit_score(&submitter, 2).await, Duration::ZERO);
     }
 }
 
 #[tokio::test(start_paused = true)]
 async fn a_drop_before_the_deadline_is_no_missing_quorum_if_the_repetitions_are_late() {
     // The wall clock decides the deadline, and does not advance with virtual time.
-    let (network, client) = Network::connect_before_deadline(3_000).await;
+    let (network, submitter) = Network::connect_before_deadline(3_000).await;
     network.lock_connections().iter_mut().for_each(|connection| connection.is_silent = true);
     network.late_validator_count.store(VALIDATOR_COUNT, Relaxed);
     let transaction = network.consortium.sign_submission(0, 1, 1, vec![0; 12_500].into());
-    let report = client.submit(&network.consortium.bank_keys[0], &transaction, &COMMAND_OPTIONS);
+    let report = submitter.submit(&network.consortium.bank_keys[0], &transaction, &COMMAND_OPTIONS);
     let outcome = report.await.unwrap().outcome;
     let SubmitOutcome::Refused(error) = &outcome else { panic!("{outcome:?}") };
     assert!(matches!(error.code, ErrorCode::Overloaded | ErrorCode::Late), "{error}");
@@ -381,14 +390,14 @@ async fn a_drop_before_the_deadline_is_no_missing_quorum_if_the_repetitions_are_
 
 #[tokio::test(start_paused = true)]
 async fn no_spare_connection_is_opened_after_the_retry_timeout() {
-    let (network, client) = Network::connect_client().await;
+    let (network, submitter) = Network::connect_submitter().await;
     network.lock_connections().iter_mut().for_each(|connection| connection.is_silent = true);
     let options = SubmitOptions {
         retry_timeout: Some(Duration::ZERO),
         timeout: Some(Duration::from_secs(5)),
     };
     let transaction = network.consortium.sign_submission(0, 1, 1, vec![0; 12_500].into());
-    let report = client.submit(&network.consortium.bank_keys[0], &transaction, &options).await;
+    let report = submitter.submit(&network.consortium.bank_keys[0], &transaction, &options).await;
     assert!(!matches!(report.unwrap().outcome, SubmitOutcome::Saved(_)));
     assert_eq!(network.lock_connections().len(), VALIDATOR_COUNT);
 }
@@ -397,10 +406,10 @@ async fn no_spare_connection_is_opened_after_the_retry_timeout() {
 #[tokio::test(start_paused = true)]
 #[should_panic(expected = "the dropped connections are replaced late")]
 async fn a_validator_that_ignores_the_repetition_does_not_delay_the_others() {
-    let (network, client) = Network::connect_client().await;
+    let (network, submitter) = Network::connect_submitter().await;
     network.lock_connections().iter_mut().for_each(|connection| connection.is_silent = true);
     network.ignores_repetition.store(true, Relaxed);
-    let duration = network.submit_score(&client, 1).await;
+    let duration = network.submit_score(&submitter, 1).await;
     assert!(duration.as_secs() < 10, "the dropped connections are replaced late");
 }
 
@@ -411,10 +420,10 @@ async fn a_dropped_connection_is_replaced_before_the_request_timeout_in_rules_ve
     for rules_version in [3, 2] {
         let mut consortium = TestConsortium::new(1, VALIDATOR_COUNT, 1);
         consortium.settings.rules_version = rules_version;
-        let (network, client) = Network::connect_consortium(consortium, ROUND_DURATION_MS).await;
-        assert_eq!(network.submit_score(&client, 1).await, Duration::ZERO);
+        let (network, submitter) = Network::connect_consortium(consortium, ROUND_DURATION_MS).await;
+        assert_eq!(network.submit_score(&submitter, 1).await, Duration::ZERO);
         network.lock_connections().iter_mut().for_each(|connection| connection.is_silent = true);
-        let duration = network.submit_score(&client, 2).await;
+        let duration = network.submit_score(&submitter, 2).await;
         assert!(
             duration.as_secs() < 10,
             "rules version {rules_version} replaces the dropped connections late: {duration:?}"
@@ -426,28 +435,28 @@ async fn a_dropped_connection_is_replaced_before_the_request_timeout_in_rules_ve
 #[tokio::test(start_paused = true)]
 #[should_panic(expected = "the dropped connections are replaced late")]
 async fn a_connection_that_is_dropped_after_an_unverified_vote_is_replaced_before_the_timeout() {
-    let (network, client) = Network::connect_client().await;
+    let (network, submitter) = Network::connect_submitter().await;
     network.drops_verdicts.store(true, Relaxed);
-    let duration = network.submit_score(&client, 1).await;
+    let duration = network.submit_score(&submitter, 1).await;
     assert!(duration.as_secs() < 10, "the dropped connections are replaced late: {duration:?}");
 }
 
 #[tokio::test(start_paused = true)]
 async fn a_dropped_handshake_is_repeated_on_a_spare_connection() {
-    let (network, client) = Network::connect_client().await;
+    let (network, submitter) = Network::connect_submitter().await;
     network.lock_connections().iter().for_each(|connection| connection.task.abort());
     sleep(Duration::from_millis(1)).await;
     network.dropped_handshake_count.store(VALIDATOR_COUNT, Relaxed);
-    assert_eq!(network.submit_with_options(&client, 1, &COMMAND_OPTIONS).await.as_secs(), 4);
+    assert_eq!(network.submit_with_options(&submitter, 1, &COMMAND_OPTIONS).await.as_secs(), 4);
 }
 
 #[tokio::test(start_paused = true)]
 async fn a_slow_upload_is_not_aborted_and_is_repeated_to_one_validator_at_most() {
     for upload_seconds in [3, 5, 7, 9, 10] {
-        let (network, client) = Network::connect_client().await;
+        let (network, submitter) = Network::connect_submitter().await;
         // A vote request and an admission have about 14 KB.
         network.uplink.bytes_per_second.store(VALIDATOR_COUNT * 14_000 / upload_seconds, Relaxed);
-        network.submit_with_options(&client, 1, &COMMAND_OPTIONS).await;
+        network.submit_with_options(&submitter, 1, &COMMAND_OPTIONS).await;
         sleep(Duration::from_secs(15)).await;
         let is_vote = |frame: &&_| matches!(frame, ClientFrame::Request(_, DirectRequest::Vote(_)));
         let connections = network.lock_connections();
@@ -482,14 +491,14 @@ async fn submit_with_slow_signer(
     delay: Duration,
     timeout: Duration,
 ) -> (SubmitOutcome, usize) {
-    let (network, client) = Network::connect_client().await;
+    let (network, submitter) = Network::connect_submitter().await;
     network.lock_connections()[..silent_count].iter_mut().for_each(|c| c.is_silent = true);
     network.dropped_handshake_count.store(usize::MAX, Relaxed);
     let key = network.consortium.bank_keys[0].clone();
     let signer = SlowSigner { key, delay, signature_count: 0.into() };
     let transaction = network.consortium.sign_submission(0, 1, 1, vec![0].into());
     let options = SubmitOptions { retry_timeout: Some(timeout), timeout: Some(timeout) };
-    let report = client.submit(&signer, &transaction, &options).await.unwrap();
+    let report = submitter.submit(&signer, &transaction, &options).await.unwrap();
     (report.outcome, signer.signature_count.into_inner())
 }
 

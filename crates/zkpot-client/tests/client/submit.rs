@@ -7,7 +7,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use zkpot_api::{AdmissionProof, ErrorCode};
 use zkpot_client::{
-    SubmissionMachine, SubmitOptions, SubmitOutcome, SubmitReport, TransactionKind,
+    SubmissionMachine, SubmitOptions, SubmitOutcome, SubmitReport, Submitter, TransactionKind,
 };
 use zkpot_ledger::{DirectRequest, Edit, Transaction};
 
@@ -45,7 +45,10 @@ fn get_refusal_code(report: &SubmitReport) -> ErrorCode {
 
 async fn submit_transaction(cluster: &MockCluster, options: &SubmitOptions) -> SubmitReport {
     let key = &cluster.get_consortium().bank_keys[0];
-    cluster.create_client().submit(key, &create_submission(cluster), options).await.unwrap()
+    Submitter::new(cluster.create_reader())
+        .submit(key, &create_submission(cluster), options)
+        .await
+        .unwrap()
 }
 
 #[tokio::test]
@@ -80,7 +83,7 @@ async fn is_saved_despite_two_faulty_validators() {
 async fn a_stale_client_follows_the_configuration_of_a_vote_or_a_refusal() {
     for behaviour in [Honest, Refusing(ErrorCode::WrongBenchmark)] {
         let cluster = MockCluster::start(3).await;
-        let (consortium, client) = (cluster.get_consortium(), cluster.create_client());
+        let (consortium, reader) = (cluster.get_consortium(), cluster.create_reader());
         let edits = vec![Edit::RemoveValidator { name: "validator-0".to_owned() }];
         let operators = &consortium.validator_keys;
         let change = sign_change(&cluster.genesis, &operators[0], operators, 1, edits);
@@ -88,9 +91,11 @@ async fn a_stale_client_follows_the_configuration_of_a_vote_or_a_refusal() {
         cluster.set_behaviours(&[behaviour; 7]);
         let transaction = consortium.sign_submission(0, 3, 90, Bytes::from_static(b"proof"));
         let options = SubmitOptions::default();
-        let report = client.submit(&consortium.bank_keys[0], &transaction, &options).await.unwrap();
+        let submitter = Submitter::new(reader.clone());
+        let report =
+            submitter.submit(&consortium.bank_keys[0], &transaction, &options).await.unwrap();
         assert_eq!(matches!(report.outcome, SubmitOutcome::Saved(_)), behaviour == Honest);
-        assert_eq!(client.get_configuration(3).activation_round, 3);
+        assert_eq!(reader.get_configuration(3).activation_round, 3);
         assert!(report.requests.len() <= 7, "{report:?}");
     }
 }
@@ -99,14 +104,15 @@ async fn a_stale_client_follows_the_configuration_of_a_vote_or_a_refusal() {
 async fn a_submission_that_stops_at_the_certificate_sends_it_to_nobody() {
     let cluster = MockCluster::start(1).await;
     let (key, transaction) = (&cluster.get_consortium().bank_keys[0], create_submission(&cluster));
-    let (client, options) = (cluster.create_client(), SubmitOptions::default());
+    let (submitter, options) = (Submitter::new(cluster.create_reader()), SubmitOptions::default());
     let has_certificate = |machine: &SubmissionMachine| machine.get_certificate_time().is_some();
-    let report = client.submit_until(key, &transaction, &options, has_certificate).await.unwrap();
-    client.wait_for_deliveries().await;
+    let report =
+        submitter.submit_until(key, &transaction, &options, has_certificate).await.unwrap();
+    submitter.wait_for_deliveries().await;
     assert_eq!(report.outcome, SubmitOutcome::Unknown { refusal: None });
     assert_eq!(list_certificate_recipients(&cluster).len(), 0);
 
-    client.submit(key, &transaction, &options).await.unwrap();
+    submitter.submit(key, &transaction, &options).await.unwrap();
     assert!(list_certificate_recipients(&cluster).len() >= 5);
 }
 

@@ -86,7 +86,7 @@ fn a_read_stays_cheap_after_52_560_holdouts_and_365_changes() {
             let record = cluster.runtime.block_on(async {
                 let session = Session::open(&config_path).unwrap();
                 session.synchronize().await.unwrap();
-                session.get_client().fetch_record(round).await.unwrap()
+                session.get_reader().fetch_record(round).await.unwrap()
             });
             assert_eq!(record.certificate.claim.record_hash, hashes[round as usize - 1]);
             (start_time.elapsed(), HEAP.peak_usage() - initial_heap_bytes)

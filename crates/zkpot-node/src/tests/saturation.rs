@@ -9,7 +9,10 @@ use std::time::Duration;
 use futures::future::join_all;
 use tokio::time::sleep;
 use zkpot_api::{Availability, ClientFrame, ErrorCode, NOTICE_HEADER};
-use zkpot_client::{Client, Endpoint, RoundSelector, SubmitOptions, SubmitOutcome, get_time_ms};
+use zkpot_client::{
+    ConnectionSet, Endpoint, LedgerReader, RoundSelector, SubmitOptions, SubmitOutcome, Submitter,
+    get_time_ms,
+};
 use zkpot_files::FileFormat;
 use zkpot_ledger::{
     BenchmarkDigest, DirectRequest, FinalRecord, Nonce, Notice, SecretKey, Transaction, VoteRequest,
@@ -72,13 +75,15 @@ impl TestCluster {
         (connect_ms, submit_ms): (Option<i64>, i64),
     ) -> Result<(), ErrorCode> {
         let (key, options) = (&self.consortium.bank_keys[bank], SubmitOptions::default());
-        let client = Client::new(self.consortium.build_genesis(), Some(key));
+        let reader =
+            LedgerReader::new(self.consortium.build_genesis(), ConnectionSet::new(Some(key)));
+        let submitter = Submitter::new(reader);
         if let Some(offset_ms) = connect_ms {
             self.sleep_until_offset(offset_ms).await;
-            client.open_connections(1);
+            submitter.open_connections(1);
         }
         self.sleep_until_offset(submit_ms).await;
-        match client.submit(key, transaction, &options).await.unwrap().outcome {
+        match submitter.submit(key, transaction, &options).await.unwrap().outcome {
             SubmitOutcome::Saved(_) => Ok(()),
             SubmitOutcome::Refused(error) => Err(error.code),
             outcome => panic!("bank {bank}: {outcome:?}"),

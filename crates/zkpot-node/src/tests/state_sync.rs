@@ -223,7 +223,7 @@ fn a_client_verifies_a_state_under_rules_version_2() {
     let config_path = cluster.get_path("client.toml");
     fs::write(&config_path, "genesis = 'genesis'\nstate_directory = 'client'").unwrap();
     let state = cluster.runtime.block_on(async {
-        Session::open(&config_path).unwrap().get_client().fetch_state(24).await.unwrap()
+        Session::open(&config_path).unwrap().get_reader().fetch_state(24).await.unwrap()
     });
     assert!(states.iter().all(|other| *other == state));
     assert_eq!(state.get_registration(0).unwrap().1.sequence_number, 24);

@@ -61,7 +61,7 @@ impl AuditArguments {
 
     /// Returns the audit. Its evidence includes what the state directory of `session` has verified.
     pub async fn prepare_audit(&self, session: &Session) -> anyhow::Result<Audit> {
-        let (client, mut evidence) = (session.get_client(), Evidence::default());
+        let (reader, mut evidence) = (session.get_reader(), Evidence::default());
         self.trusted_records.iter().for_each(|record| evidence.add_record(*record));
         for path in &self.receipts {
             evidence.add_receipt(StoredReceipt::read_file(path)?.0);
@@ -72,13 +72,13 @@ impl AuditArguments {
                 self.range.resolve_exported_range(genesis.timing, &export)?,
                 Source::Export(export),
             ),
-            None => (self.fetch_range(session).await?, Source::Network(client.clone())),
+            None => (self.fetch_range(session).await?, Source::Network(reader.clone())),
         };
         let last_round = match &source {
             Source::Export(export) => *export.get_rounds().end(),
             Source::Network(_) => *rounds.end(),
         };
-        evidence.add_verified_history(client, last_round);
+        evidence.add_verified_history(reader, last_round);
         let (start_point, log_path) =
             (self.start.get_start_point(), Some(session.get_chain_path("audits.zka")));
         Ok(Audit { genesis, source, rounds, evidence, start_point, log_path })

@@ -43,7 +43,7 @@ impl ConfigArgument {
             // A command that must write fails at its own file.
             Err(SessionError::File(error)) => {
                 eprintln!("warning: cannot store the configuration changes: {error}");
-                if !session.get_client().has_synchronized() {
+                if !session.get_reader().has_synchronized() {
                     eprintln!(
                         "warning: the known configuration may be outdated: no quorum answered"
                     );

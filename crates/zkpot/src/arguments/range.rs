@@ -41,9 +41,9 @@ fn parse_date(text: &str) -> Result<Date, String> {
 impl RangeArguments {
     /// Returns the range. It is empty only if it is the whole ledger and no round is final.
     pub async fn resolve_range(&self, session: &Session) -> anyhow::Result<RangeInclusive<Round>> {
-        let client = session.get_client();
-        let final_round = accept_read(client.fetch_final_round().await?.require_confirmation()?);
-        Ok(self.to_range().select_final_rounds(client.get_configuration(1).timing, final_round)?)
+        let reader = session.get_reader();
+        let final_round = accept_read(reader.fetch_final_round().await?.require_confirmation()?);
+        Ok(self.to_range().select_final_rounds(reader.get_configuration(1).timing, final_round)?)
     }
 
     /// Returns the range, which must be within that of `export`.

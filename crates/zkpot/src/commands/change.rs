@@ -10,9 +10,9 @@ use anyhow::{Context, ensure};
 use clap::{Args, Subcommand};
 use serde::Serialize;
 use zkpot_bank::{OutcomeName, SendReport};
-use zkpot_client::governance::{GovernanceError, create_change, review_change};
 use zkpot_client::{ReadError, Session, SessionError, prepare_output_path};
 use zkpot_files::{FileFormat, IfExists};
+use zkpot_governance::{GovernanceError, create_change, review_change};
 use zkpot_ledger::{
     ACTIVATION_DELAY, Approval, Body, Change, ChangeResult, ConfigurationHash, Digest, Ed25519,
     Edit, Outcome, PublicKey, Round, SignatureScheme, SignedChange, get_quorum_size,
@@ -90,11 +90,11 @@ impl Arguments {
         let (draft, path, readiness) = match self {
             Self::Propose { edits, config, exceptions, output } => block_on(async {
                 let session = config.connect_session().await?;
-                let (chain, round) = (session.get_client().get_chain(), session.get_next_round());
+                let (chain, round) = (session.get_reader().get_chain(), session.get_next_round());
                 let parent = chain.get_newest();
                 let activation_round = round.max(parent.activation_round) + ACTIVATION_DELAY;
                 let change = create_change(&edits, parent, activation_round)?;
-                let review = review_change(session.get_client(), &change, &exceptions.names).await;
+                let review = review_change(session.get_reader(), &change, &exceptions.names).await;
                 let signed_change = SignedChange { change, approvals: Vec::new() };
                 let mut readiness = Readiness::new(&signed_change, &session);
                 match review {
@@ -115,8 +115,8 @@ impl Arguments {
                 let session = config.connect_session().await?;
                 draft.retain_operator_approvals(&session);
                 let mut readiness = Readiness::new(&draft.signed_change, &session);
-                let (client, change) = (session.get_client(), &draft.signed_change.change);
-                if let Err(error) = review_change(client, change, &exceptions.names).await {
+                let (reader, change) = (session.get_reader(), &draft.signed_change.change);
+                if let Err(error) = review_change(reader, change, &exceptions.names).await {
                     readiness.refusal = Some(error.to_string());
                 }
                 Ok((draft, None, Some(readiness)))
@@ -161,7 +161,7 @@ struct Draft {
 
 impl Draft {
     fn retain_operator_approvals(&mut self, session: &Session) {
-        let chain = session.get_client().get_chain();
+        let chain = session.get_reader().get_chain();
         let is_foreign =
             |approval: &mut Approval| !chain.get_newest().is_operator(&approval.operator_key);
         let dropped = self.signed_change.approvals.extract_if(.., is_foreign);
@@ -233,7 +233,7 @@ async fn submit_change(
     }
     let round = sent.header.round;
     eprintln!("The change is saved. Waiting until round {round} is final");
-    session.get_client().wait_for_round(round).await?;
+    session.get_reader().wait_for_round(round).await?;
     let inclusion = session.get_send_log().settle_transaction(&sent.header).await?;
     let entry = inclusion.context("the final record lacks the change, despite its receipt")?.entry;
     let activation_round = match entry.outcome {
@@ -255,13 +255,13 @@ async fn review_submission(
 ) -> anyhow::Result<()> {
     let result = session.confirm_configuration().await;
     result.context("the change cannot be checked, so nothing was sent")?;
-    let (client, parent_hash) = (session.get_client(), change.parent_hash);
+    let (reader, parent_hash) = (session.get_reader(), change.parent_hash);
     ensure!(
-        client.get_chain().contains_configuration(parent_hash),
+        reader.get_chain().contains_configuration(parent_hash),
         "the change's parent {parent_hash} is not a known configuration of this ledger; nothing was \
          sent"
     );
-    Ok(review_change(client, change, &exceptions.names).await?)
+    Ok(review_change(reader, change, &exceptions.names).await?)
 }
 
 /// Returns whether `error` of [`review_submission`] may end once more validators run.
@@ -282,7 +282,7 @@ async fn find_applied_copy(
 ) -> anyhow::Result<Option<Round>> {
     session.synchronize().await?;
     let [parent, child] = [round, round + ACTIVATION_DELAY]
-        .map(|round| session.get_client().get_configuration(round));
+        .map(|round| session.get_reader().get_configuration(round));
     let expected = change.apply_to(&parent, child.activation_round);
     let is_same = expected.is_ok_and(|expected| expected.get_hash() == child.get_hash());
     Ok(is_same.then_some(child.activation_round))
@@ -331,7 +331,7 @@ struct Readiness {
 
 impl Readiness {
     fn new(signed_change: &SignedChange, session: &Session) -> Self {
-        let (chain, round) = (session.get_client().get_chain(), session.get_next_round());
+        let (chain, round) = (session.get_reader().get_chain(), session.get_next_round());
         let parent = chain.get_newest();
         let check = (signed_change.change.apply_to(parent, round + ACTIVATION_DELAY))
             .and_then(|_| signed_change.verify_approvals(parent, &Ed25519));
@@ -347,7 +347,7 @@ impl Readiness {
             required_approval_count: get_quorum_size(parent.validators.len()),
             missing_approvals: missing.map(|validator| validator.name.clone()).collect(),
             refusal: check.err().map(|error| error.to_string()).or(too_early),
-            is_configuration_confirmed: session.get_client().has_synchronized(),
+            is_configuration_confirmed: session.get_reader().has_synchronized(),
         }
     }
 }

@@ -150,7 +150,7 @@ impl Command {
                 inspector.prepare_history(&history)?;
                 let round = session.get_next_round();
                 let schema_digest =
-                    session.get_client().get_configuration(round).get_schema_digest(round);
+                    session.get_reader().get_configuration(round).get_schema_digest(round);
                 let result = inspector.inspect_file(&history, &file, schema_digest, false)?;
                 let rows = result
                     .map_err(|cause| anyhow!("{} would be refused: {cause}", file.display()))?;

@@ -10,7 +10,7 @@ use std::time::Duration;
 use anyhow::{Context, ensure};
 use clap::{Args, value_parser};
 use serde::Serialize;
-use zkpot_client::{Client, Endpoint, get_time_ms};
+use zkpot_client::{ConnectionSet, Endpoint, LedgerReader, get_time_ms};
 use zkpot_devnet::{ApiScheme, Consortium, Devnet, KeySource, Launcher, Layout};
 use zkpot_files::FileFormat;
 use zkpot_ledger::{
@@ -198,9 +198,9 @@ async fn supervise_validators(devnet: &mut Devnet, output: Output) -> anyhow::Re
 
 /// Waits until the devnet's validators that are members of the newest configuration are ready.
 async fn wait_for_members(devnet: &mut Devnet) -> anyhow::Result<()> {
-    let client = Client::new(Arc::clone(devnet.get_genesis()), None);
+    let reader = LedgerReader::new(Arc::clone(devnet.get_genesis()), ConnectionSet::new(None));
     loop {
-        let configuration = Arc::clone(client.get_chain().get_newest());
+        let configuration = Arc::clone(reader.get_chain().get_newest());
         let validators = devnet.get_validators().to_vec();
         let is_member = |index: &usize| {
             configuration.find_validator_index(&validators[*index].public_key).is_some()
@@ -208,10 +208,10 @@ async fn wait_for_members(devnet: &mut Devnet) -> anyhow::Result<()> {
         let indexes = Vec::from_iter((0..validators.len()).filter(is_member));
         let endpoint = Endpoint::new(validators[*indexes.first().unwrap_or(&0)].clone(), None);
         let wait_for_change = async {
-            while client.get_chain().get_newest().get_hash() == configuration.get_hash() {
+            while reader.get_chain().get_newest().get_hash() == configuration.get_hash() {
                 tokio::time::sleep(PROCESS_CHECK_INTERVAL).await;
                 // It fails while the validators start.
-                let _ = client.synchronize().await;
+                let _ = reader.synchronize().await;
             }
         };
         tokio::select! {

@@ -7,9 +7,9 @@ use std::process::ExitCode;
 use anyhow::Context;
 use clap::{Args, Subcommand};
 use zkpot_audit::Source;
-use zkpot_client::governance::{create_genesis, restore_genesis};
 use zkpot_client::prepare_output_path;
 use zkpot_files::{FileFormat, IfExists};
+use zkpot_governance::{create_genesis, restore_genesis};
 use zkpot_ledger::{Configuration, ScheduledBenchmark};
 use zkpot_output::Output;
 
@@ -96,7 +96,7 @@ impl RestoreArguments {
                 );
             }
         }
-        let (round, newest) = (state.get_round(), session.get_client().get_newest_record());
+        let (round, newest) = (state.get_round(), session.get_reader().get_newest_record());
         if let Some(newest) = newest.filter(|newest| newest.round > round) {
             eprintln!(
                 "warning: round {} was final, but the new genesis has the rewards only up to round \

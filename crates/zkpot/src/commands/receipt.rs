@@ -33,12 +33,12 @@ impl Arguments {
         let StoredReceipt(proof) = StoredReceipt::read_file(&receipt)?;
         let report = block_on(async {
             let session = config.connect_session().await?;
-            let client = session.get_client();
+            let reader = session.get_reader();
             if wait {
-                client.wait_for_round(confirm_receipt(&session, &proof).await?.round).await?;
+                reader.wait_for_round(confirm_receipt(&session, &proof).await?.round).await?;
             }
             let report = ReceiptReport::explain_receipt(&session, &proof).await?;
-            warn_if_provisional(client);
+            warn_if_provisional(reader);
             Ok(report)
         })?;
         output.print_report(&report)?;

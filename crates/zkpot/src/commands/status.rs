@@ -19,7 +19,7 @@ impl Arguments {
     pub fn run(self, output: Output) -> anyhow::Result<ExitCode> {
         let report = block_on(async {
             let session = self.config.connect_session().await?;
-            Ok(collect_report(session.get_client()).await)
+            Ok(collect_report(session.get_reader()).await)
         })?;
         output.print_report(&report)?;
         Ok(get_exit_code(report.is_healthy))

@@ -70,6 +70,6 @@ async fn finish_submission(
     output: Output,
 ) -> anyhow::Result<ExitCode> {
     let exit_code = print_outcome(report, output)?;
-    tokio::join!(bank.get_client().wait_for_deliveries(), bank.try_prune_state(report));
+    tokio::join!(bank.get_submitter().wait_for_deliveries(), bank.try_prune_state(report));
     Ok(exit_code)
 }

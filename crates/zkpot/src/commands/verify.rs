@@ -35,7 +35,7 @@ impl Arguments {
         let transaction = Transaction::read_file(&self.submission)?;
         let report = block_on(async {
             let session = self.config.connect_session().await?;
-            let is_configuration_confirmed = session.get_client().has_synchronized();
+            let is_configuration_confirmed = session.get_reader().has_synchronized();
             let mut result = self.verify_transaction(&session, &transaction).await;
             if !is_configuration_confirmed {
                 result = result.context("no quorum answered, so the configuration may be outdated");
@@ -53,12 +53,12 @@ impl Arguments {
     ) -> anyhow::Result<SubmissionReport> {
         let submission = SubmissionReport::new(session, transaction)?;
         let round = transaction.get_header().round;
-        let committee = session.get_client().get_chain().get_committee(round)?;
+        let committee = session.get_reader().get_chain().get_committee(round)?;
         let configuration = committee.get_configuration();
         // Only a record names a rolling holdout.
         let scheduled = if configuration.has_curators() {
-            session.get_client().check_benchmark_source(round).await?;
-            let benchmark = session.get_client().fetch_round_benchmark(round).await;
+            session.get_reader().check_benchmark_source(round).await?;
+            let benchmark = session.get_reader().fetch_round_benchmark(round).await;
             benchmark?.map(|benchmark| benchmark.scheduled)
         } else {
             configuration.get_benchmark(round)

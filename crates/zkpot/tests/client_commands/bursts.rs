@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use zkpot_client::{Client, Session, SubmitOptions};
+use zkpot_client::{ConnectionSet, LedgerReader, Session, SubmitOptions, Submitter};
 use zkpot_devnet::{Consortium, KeySource};
 use zkpot_files::{FileFormat, IfExists};
 use zkpot_ledger::{Body, Registration, SecretKey, Transaction};
@@ -55,12 +55,14 @@ async fn fill_round(cluster: &Cluster, keys: Vec<SecretKey>) {
     for key in keys {
         let genesis = Arc::clone(cluster.devnet.get_genesis());
         tasks.spawn(async move {
-            let (chain_id, client) = (genesis.chain_id, Client::new(genesis, Some(&key)));
+            let (chain_id, reader) =
+                (genesis.chain_id, LedgerReader::new(genesis, ConnectionSet::new(Some(&key))));
             for sequence_number in 0..8 {
                 let commitment = [1; 32].into();
                 let body = Body::Registration(Registration { sequence_number, commitment });
                 let transaction = Transaction::sign(&key, chain_id, 1, body, Default::default());
-                client.submit(&key, &transaction, &SubmitOptions::default()).await.unwrap();
+                let submitter = Submitter::new(reader.clone());
+                submitter.submit(&key, &transaction, &SubmitOptions::default()).await.unwrap();
             }
         });
         if tasks.len() == 64 {
@@ -94,11 +96,11 @@ fn results_cost_an_agent_a_few_kilobytes_and_a_burst_of_readers_the_record_about
     // A bank whose submission was refused reads as little.
     let session = Session::open(&cluster.get_path("bank-0/bank.toml")).unwrap();
     for id in [[0; 32], [128; 32], [255; 32]] {
-        let proof = session.get_client().fetch_inclusion_proof(1, id.into());
+        let proof = session.get_reader().fetch_inclusion_proof(1, id.into());
         assert_eq!(runtime.block_on(proof), Ok(None));
     }
     let absence_length = proxy.take_received_length();
-    let record = runtime.block_on(session.get_client().fetch_record(1)).unwrap();
+    let record = runtime.block_on(session.get_reader().fetch_record(1)).unwrap();
     let record_length = borsh::object_length(&*record).unwrap();
     println!("Agent: {agent_length} B. Absences: {absence_length} B. Record: {record_length} B.");
     assert_burst_succeeds(&cluster, &proxy, record_length, |_| {

@@ -8,7 +8,7 @@ use std::path::{Path, PathBuf};
 use std::time::SystemTime;
 
 use serde_json::Value;
-use zkpot_client::{Session, SubmitOptions, SubmitOutcome};
+use zkpot_client::{Session, SubmitOptions, SubmitOutcome, Submitter};
 use zkpot_devnet::testing::wait_for_value;
 use zkpot_files::FileFormat;
 use zkpot_ledger::{Body, Change, Edit, SecretKey, SignedChange, Transaction};
@@ -21,8 +21,8 @@ use crate::stored_formats::{
 
 async fn activate_rules_3(session: &Session, operator_keys: &[SecretKey]) {
     session.synchronize().await.unwrap();
-    let (client, sender) = (session.get_client(), &operator_keys[0]);
-    let parent = client.get_configuration(RESUMED_ROUND);
+    let (reader, sender) = (session.get_reader(), &operator_keys[0]);
+    let parent = reader.get_configuration(RESUMED_ROUND);
     let edits = vec![Edit::SetRulesVersion(3)].into();
     let change = Change { parent_hash: parent.get_hash(), edits };
     let mut approvals = Vec::from_iter(operator_keys.iter().map(|key| change.create_approval(key)));
@@ -30,7 +30,8 @@ async fn activate_rules_3(session: &Session, operator_keys: &[SecretKey]) {
     let body = Body::Change(Box::new(SignedChange { change, approvals }));
     let transaction =
         Transaction::sign(sender, parent.chain_id, RESUMED_ROUND, body, Default::default());
-    let report = client.submit(sender, &transaction, &SubmitOptions::default()).await.unwrap();
+    let submitter = Submitter::new(reader.clone());
+    let report = submitter.submit(sender, &transaction, &SubmitOptions::default()).await.unwrap();
     assert!(matches!(report.outcome, SubmitOutcome::Saved(_)), "{:?}", report.outcome);
 }
 
@@ -70,7 +71,7 @@ fn check_packing(
     });
     let ResumedLedger { workspace, runtime, genesis, endpoints, configs, .. } = &ledger;
     let run_audit = |name| {
-        let path = ledger.create_client(name, auditor_key_path);
+        let path = ledger.create_reader(name, auditor_key_path);
         let command = format!("audit --config {path} --last-round {}", RESUMED_ROUND - 1);
         let report = workspace.run_command(command).unwrap();
         let fields = ["result", "record_hash", "proof_count", "transaction_count", "total_rewards"];
@@ -85,7 +86,7 @@ fn check_packing(
     let (benchmark_count, is_freed) = inspect_directory(&configs[0].data_directory);
     assert!(!is_freed);
 
-    let path = ledger.create_client("upgrader", operator_key_paths[0]);
+    let path = ledger.create_reader("upgrader", operator_key_paths[0]);
     let read_key = |path: &&str| SecretKey::read_file(&workspace.get_path(path)).unwrap();
     let operator_keys = Vec::from_iter(operator_key_paths.iter().map(read_key));
     let session = Session::open(&workspace.get_path(&path)).unwrap();
@@ -190,7 +191,7 @@ fn check_packed_directories(fixture: &Fixture) {
         assert!(index > 0 || !is_zero("reconstructions"), "validator 0 has only its shards");
     }
 
-    let auditor = format!("--config {}", ledger.create_client("auditor", "auditor.key"));
+    let auditor = format!("--config {}", ledger.create_reader("auditor", "auditor.key"));
     let command = format!("ledger export {auditor} --last-round 7 --output interrupted-export");
     workspace.run_command(command).unwrap();
     let expected = &read_reports(workspace)[&format!("audit {auditor} --export export")];

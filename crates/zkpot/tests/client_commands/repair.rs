@@ -8,7 +8,7 @@ use std::sync::Arc;
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
 use zkpot_audit::{Source, audit_rounds};
-use zkpot_client::{Client, Session};
+use zkpot_client::{LedgerReader, Session};
 
 use crate::agent::wait_for_event;
 use crate::cluster::{Cluster, select_bank, wait_until};
@@ -23,8 +23,8 @@ fn flip_bits(path: &Path, bit_count: usize, generator: &mut StdRng) {
 }
 
 /// Waits until validator 0 has made two more scrubs and has no damage left. It reads no ledger data.
-fn wait_for_repair(cluster: &Cluster, client: &Client, runtime: &tokio::runtime::Runtime) {
-    let endpoint = client.get_endpoint(&cluster.devnet.get_validators()[0]);
+fn wait_for_repair(cluster: &Cluster, reader: &LedgerReader, runtime: &tokio::runtime::Runtime) {
+    let endpoint = reader.get_connections().get_endpoint(&cluster.devnet.get_validators()[0]);
     let read_metric = |name: &str| -> u64 {
         let text = runtime.block_on(endpoint.fetch_metrics()).unwrap();
         let value = text.lines().find_map(|line| line.strip_prefix(name));
@@ -52,7 +52,7 @@ fn an_audit_of_only_the_repaired_validator_passes() {
     wait_for_event(&agents[0], "result", 2);
 
     let session = Session::open(&cluster.devnet.get_layout().get_auditor_config_path()).unwrap();
-    let (client, runtime) = (session.get_client(), tokio::runtime::Runtime::new().unwrap());
+    let (reader, runtime) = (session.get_reader(), tokio::runtime::Runtime::new().unwrap());
     let directory = cluster.devnet.get_layout().get_data_directory(0);
     let digest = cluster.devnet.get_genesis().schedule[0].digest;
     let [log, benchmark, index] = ["log/000000.log", &format!("benchmarks/{digest}"), "index.redb"]
@@ -72,15 +72,15 @@ fn an_audit_of_only_the_repaired_validator_passes() {
     for damage in damages {
         damage();
         wait_for_event(&agents[0], "result", cluster.get_open_round() + 1);
-        wait_for_repair(&cluster, client, &runtime);
+        wait_for_repair(&cluster, reader, &runtime);
     }
     let last_round = cluster.get_open_round();
     drop(agents);
     let (genesis, source) =
-        (Arc::clone(cluster.devnet.get_genesis()), Source::Network(client.clone()));
+        (Arc::clone(cluster.devnet.get_genesis()), Source::Network(reader.clone()));
     let record = cluster.read_record(last_round);
-    wait_for_repair(&cluster, client, &runtime);
-    runtime.block_on(client.fetch_final_round()).unwrap();
+    wait_for_repair(&cluster, reader, &runtime);
+    runtime.block_on(reader.fetch_final_round()).unwrap();
 
     cluster.devnet.supervisor.check_processes().unwrap();
     cluster.devnet.supervisor.kill_validators(&[1, 2]).unwrap();

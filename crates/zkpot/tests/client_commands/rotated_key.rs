@@ -8,7 +8,10 @@ use futures::future::BoxFuture;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
 use tokio::sync::watch;
-use zkpot_client::{ByteStream, Client, Connector, SubmitOptions, SubmitOutcome, TcpConnector};
+use zkpot_client::{
+    ByteStream, ConnectionSet, Connector, LedgerReader, SubmitOptions, SubmitOutcome, Submitter,
+    TcpConnector,
+};
 use zkpot_files::FileFormat;
 use zkpot_ledger::{SecretKey, Transaction, Validator};
 
@@ -43,16 +46,16 @@ impl Connector for SlowNetwork {
     }
 }
 
-async fn relay_until_request(mut client: impl ByteStream, mut server: TcpStream) -> io::Result<()> {
+async fn relay_until_request(mut reader: impl ByteStream, mut server: TcpStream) -> io::Result<()> {
     let (mut request, mut response, mut sent_length) = (Vec::new(), Vec::new(), 0);
     loop {
         tokio::select! {
-            Ok(length @ 1..) = client.read_buf(&mut request) => {
+            Ok(length @ 1..) = reader.read_buf(&mut request) => {
                 sent_length += length;
                 server.write_all(&std::mem::take(&mut request)).await?;
             }
             Ok(1..) = server.read_buf(&mut response), if sent_length < HANDSHAKE_LENGTH => {
-                client.write_all(&std::mem::take(&mut response)).await?;
+                reader.write_all(&std::mem::take(&mut response)).await?;
             }
             else => return Ok(()),
         }
@@ -78,12 +81,14 @@ fn the_loss_of_access_does_not_prove_a_submission_invalid() {
     let transaction = Transaction::read_file(&cluster.get_path("submission")).unwrap();
     let key = SecretKey::read_file(&cluster.get_path("bank-0/bank.key")).unwrap();
     let (retirement, is_key_retired) = watch::channel(false);
-    let client = Client::new(Arc::clone(cluster.devnet.get_genesis()), Some(&key))
-        .with_connector(Arc::new(SlowNetwork { is_key_retired }));
+    let connections =
+        ConnectionSet::with_connector(Some(&key), Arc::new(SlowNetwork { is_key_retired }));
+    let submitter =
+        Submitter::new(LedgerReader::new(Arc::clone(cluster.devnet.get_genesis()), connections));
     let runtime = tokio::runtime::Runtime::new().unwrap();
     let submission = runtime.spawn(async move {
         let options = SubmitOptions { timeout: Some(Duration::from_secs(9)), ..Default::default() };
-        client.submit(&key, &transaction, &options).await.unwrap().outcome
+        submitter.submit(&key, &transaction, &options).await.unwrap().outcome
     });
     let record = cluster.read_record(last_round);
     retirement.send_replace(true);

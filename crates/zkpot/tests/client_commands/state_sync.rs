@@ -41,9 +41,9 @@ fn a_future_and_a_wiped_validator_vote_and_then_serve_an_audit_of_every_round() 
     cluster.read_record(&applied["activation_round"]);
 
     let session = Session::open(&cluster.devnet.get_layout().get_auditor_config_path()).unwrap();
-    let (client, runtime) = (session.get_client(), tokio::runtime::Runtime::new().unwrap());
+    let (reader, runtime) = (session.get_reader(), tokio::runtime::Runtime::new().unwrap());
     let endpoints = [&replacement, &cluster.devnet.get_validators()[WIPED_INDEX]]
-        .map(|validator| client.get_endpoint(validator));
+        .map(|validator| reader.get_connections().get_endpoint(validator));
     let wait_for_metric = |name: &str, is_expected: &dyn Fn(u64) -> bool| {
         for endpoint in &endpoints {
             wait_until(name, || {
@@ -67,11 +67,11 @@ fn a_future_and_a_wiped_validator_vote_and_then_serve_an_audit_of_every_round() 
     let last_round = submitted["round"].as_u64().unwrap();
     wait_for_metric("zkpot_backfilled_round", &|round| round >= last_round);
     wait_for_metric("zkpot_reported_round", &|round| round >= last_round);
-    runtime.block_on(client.fetch_final_round()).unwrap();
+    runtime.block_on(reader.fetch_final_round()).unwrap();
 
     cluster.devnet.supervisor.kill_validators(&[3]).unwrap();
     let (genesis, source) =
-        (Arc::clone(cluster.devnet.get_genesis()), Source::Network(client.clone()));
+        (Arc::clone(cluster.devnet.get_genesis()), Source::Network(reader.clone()));
     let summary = runtime.block_on(audit_rounds(genesis, source, 1..=last_round, |_| {})).unwrap();
     assert_eq!(summary.record_hash.to_string(), record["record_hash"]);
     assert_eq!(summary.proof_count, 2);

@@ -144,7 +144,7 @@ impl Fixture {
     ) {
         // The bank's state directory has the configurations that follow the genesis.
         let session = Session::open(&workspace.get_path(self.bank_config_path)).unwrap();
-        let chain = session.get_client().get_chain();
+        let chain = session.get_reader().get_chain();
         let transactions = list_saved_transactions(workspace.get_path(""), &chain);
         assert_eq!(transactions.len(), self.saved_count);
 

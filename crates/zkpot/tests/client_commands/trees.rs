@@ -48,10 +48,10 @@ fn agent_proves_a_forest_before_its_round_opens() {
     let cluster = Cluster::start_with(create_workspace(), 1, |_| {});
     let (sender, receiver) = mpsc::channel();
     let bank = Bank::open(&cluster.get_path("bank-0/bank.toml")).unwrap();
-    let client = bank.get_client().clone();
+    let reader = bank.get_reader().clone();
     let bank = bank.with_progress(move |progress| {
         if let ProgressEvent::Proving { round, .. } = progress {
-            sender.send((client.get_open_round(), round)).unwrap();
+            sender.send((reader.get_open_round(), round)).unwrap();
         }
     });
     let round = cluster.get_open_round() + 3;

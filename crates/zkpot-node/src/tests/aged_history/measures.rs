@@ -10,7 +10,7 @@ use std::{fmt, fs};
 use tokio::runtime::Runtime;
 use zkpot_audit::treasury::{ReportKind, Totals, write_report};
 use zkpot_audit::{Audit, AuditSummary, Source, StartPoint, export_rounds};
-use zkpot_client::Client;
+use zkpot_client::{ConnectionSet, LedgerReader};
 use zkpot_devnet::testing::wait_for_value;
 use zkpot_ledger::{BankId, DirectResponse, Progress, Round};
 
@@ -41,11 +41,14 @@ impl fmt::Display for Cost {
 }
 
 /// Runs `read` with a client that knows only the genesis.
-fn measure_read<T>(cluster: &TestCluster, read: impl AsyncFnOnce(Client) -> T) -> (T, Cost) {
+fn measure_read<T>(cluster: &TestCluster, read: impl AsyncFnOnce(LedgerReader) -> T) -> (T, Cost) {
     let (link, key) = (Link::new(Duration::ZERO), &cluster.consortium.bank_keys[0]);
-    let client = Client::new(cluster.consortium.build_genesis(), Some(key));
+    let reader = LedgerReader::new(
+        cluster.consortium.build_genesis(),
+        ConnectionSet::with_connector(Some(key), link.clone()),
+    );
     let (runtime, start_time) = (Runtime::new().unwrap(), Instant::now());
-    let value = runtime.block_on(read(client.with_connector(link.clone())));
+    let value = runtime.block_on(read(reader));
     (value, Cost { received_bytes: link.get_received_length(), time: start_time.elapsed() })
 }
 
@@ -54,8 +57,8 @@ pub fn measure_audit(
     rounds: RangeInclusive<Round>,
     start_point: StartPoint,
 ) -> (AuditSummary, Cost) {
-    measure_read(cluster, async |client| {
-        let audit = Audit::new(cluster.consortium.build_genesis(), Source::Network(client), rounds);
+    measure_read(cluster, async |reader| {
+        let audit = Audit::new(cluster.consortium.build_genesis(), Source::Network(reader), rounds);
         Audit { start_point, ..audit }.check_ledger(|_, _, _| {}).await.unwrap()
     })
 }
@@ -66,8 +69,8 @@ pub fn measure_export(
     rounds: RangeInclusive<Round>,
 ) -> (AuditSummary, u64, Cost) {
     let directory = tempfile::tempdir().unwrap();
-    let (export, cost) = measure_read(cluster, async |client| {
-        export_rounds(&client, directory.path(), rounds.clone(), StartPoint::State, drop).await
+    let (export, cost) = measure_read(cluster, async |reader| {
+        export_rounds(&reader, directory.path(), rounds.clone(), StartPoint::State, drop).await
     });
     let audit =
         Audit::new(cluster.consortium.build_genesis(), Source::Export(export.unwrap()), rounds);
@@ -81,9 +84,9 @@ pub fn measure_statement(
     rounds: RangeInclusive<Round>,
     bank_id: Option<BankId>,
 ) -> (Totals, Cost) {
-    measure_read(cluster, async |client| {
+    measure_read(cluster, async |reader| {
         let kind = ReportKind::Statement;
-        write_report(&client, kind, rounds, bank_id, std::io::sink(), drop).await.unwrap()
+        write_report(&reader, kind, rounds, bank_id, std::io::sink(), drop).await.unwrap()
     })
 }
 

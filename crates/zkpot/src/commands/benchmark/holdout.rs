@@ -7,7 +7,9 @@ use std::process::ExitCode;
 use clap::{Args, value_parser};
 use serde::Serialize;
 use zkpot_bank::{fetch_benchmark, fetch_current_benchmark, fetch_next_schema_benchmark};
-use zkpot_client::{ReleaseError, ReleaseReport, prepare_output_path};
+use zkpot_client::{
+    ReleaseError, ReleaseReport, check_release, prepare_output_path, upload_benchmark,
+};
 use zkpot_curator::{CuratorError, ReleaseCheck};
 use zkpot_files::{FileFormat, IfExists};
 use zkpot_ledger::{BenchmarkDigest, Round};
@@ -36,20 +38,20 @@ impl ReleaseArguments {
         let digest = BenchmarkDigest(benchmark.get_digest());
         let ReleaseReport { scheduled, stored_count, validator_count } = block_on(async {
             let session = self.config.connect_session().await?;
-            let (client, key) = (session.get_client(), session.get_key()?);
+            let (reader, key) = (session.get_reader(), session.get_key()?);
             let (first_round, exports) =
                 (self.comparison.compare_from_round, self.comparison.open_exports()?);
             let ignores_missing = self.comparison.ignores_missing_exports();
             let mut check =
                 ReleaseCheck::new(&session, &benchmark, first_round, exports, ignores_missing);
             loop {
-                match client.check_release(key, &benchmark).await {
+                match check_release(reader, key, &benchmark).await {
                     Ok(entry) => {
                         if entry.get_cutoff_round().is_some() {
                             check.compare_benchmarks().await?;
                             check.store_holdout()?;
                         }
-                        return Ok(client.upload_benchmark(key, &benchmark, entry).await?);
+                        return Ok(upload_benchmark(reader, key, &benchmark, entry).await?);
                     }
                     Err(ReleaseError::TooEarly { cutoff_round, .. }) if self.wait => {
                         // This leaves time for another holdout. The release repeats a failed read.
@@ -61,7 +63,7 @@ impl ReleaseArguments {
                             return Err(error.into());
                         }
                         eprintln!("Waiting until cut-off round {cutoff_round} is final");
-                        client.wait_for_round(cutoff_round).await?;
+                        reader.wait_for_round(cutoff_round).await?;
                     }
                     Err(error) => return Err(error.into()),
                 }

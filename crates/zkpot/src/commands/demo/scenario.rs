@@ -10,7 +10,10 @@ use rand::RngExt;
 use tokio::task::spawn_blocking;
 use tokio::time::{sleep, timeout};
 use zkpot_audit::{Source, audit_rounds};
-use zkpot_client::{Client, SubmitOptions, SubmitOutcome, get_time_ms};
+use zkpot_client::{
+    ConnectionSet, LedgerReader, SubmitOptions, SubmitOutcome, Submitter, get_time_ms,
+    upload_benchmark,
+};
 use zkpot_devnet::{ApiScheme, Consortium, Devnet, KeySource, Launcher, Layout};
 use zkpot_ledger::{
     AnnouncedHoldout, Announcement, Body, Release, Round, SecretKey, Signer, Timing, Transaction,
@@ -48,8 +51,12 @@ pub async fn run_scenario(arguments: Arguments, directory: &Path) -> anyhow::Res
     devnet.start_validators()?;
     devnet.wait_until_ready(0..plan.validator_count, STARTUP_TIMEOUT).await?;
     let genesis = devnet.get_genesis().clone();
-    let client = Client::new(genesis.clone(), None);
-    let sender = Sender { client: client.clone(), banks: banks.clone(), timing: genesis.timing };
+    let reader = LedgerReader::new(genesis.clone(), ConnectionSet::new(None));
+    let sender = Sender {
+        submitter: Submitter::new(reader.clone()),
+        banks: banks.clone(),
+        timing: genesis.timing,
+    };
 
     if plan.is_holdout {
         eprintln!("Round {CUTOFF_ROUND}: the curator announces a holdout, and the banks register");
@@ -62,7 +69,7 @@ pub async fn run_scenario(arguments: Arguments, directory: &Path) -> anyhow::Res
         let curator = key.get_public_key();
         let holdout =
             AnnouncedHoldout { digest, curator, cutoff_round: CUTOFF_ROUND, first_round: None };
-        client.upload_benchmark(key, banks.get_benchmark(), holdout.to_scheduled()).await?;
+        upload_benchmark(&reader, key, banks.get_benchmark(), holdout.to_scheduled()).await?;
         let first_round = *plan.scored_rounds.start();
         let release = async {
             sender.send_body(key, RELEASE_ROUND, Body::Release(Release { digest })).await?;
@@ -86,7 +93,7 @@ pub async fn run_scenario(arguments: Arguments, directory: &Path) -> anyhow::Res
 
     eprintln!("Auditing the ledger from the genesis");
     let audited_rounds = 1..=*plan.scored_rounds.end();
-    let audit = audit_rounds(genesis, Source::Network(client), audited_rounds, |_| {}).await?;
+    let audit = audit_rounds(genesis, Source::Network(reader), audited_rounds, |_| {}).await?;
     Ok(Report::new(&plan, rounds, audit))
 }
 
@@ -132,7 +139,7 @@ async fn kill_validators(devnet: &mut Devnet, plan: &Plan, round: Round) -> anyh
 /// Sends the banks' requests through the real client.
 #[derive(Clone)]
 struct Sender {
-    client: Client,
+    submitter: Submitter,
     banks: Arc<Banks>,
     timing: Timing,
 }
@@ -145,7 +152,7 @@ impl Sender {
         mut requests: Vec<Request>,
         is_holdout: bool,
     ) -> anyhow::Result<RoundReport> {
-        let benchmark = self.client.fetch_round_benchmark(round).await?;
+        let benchmark = self.submitter.get_reader().fetch_round_benchmark(round).await?;
         let cutoff_record_hash = benchmark.and_then(|benchmark| benchmark.cutoff_record_hash);
         for Request { bank_id, transaction, .. } in &mut requests {
             let key = &self.banks.keys[*bank_id as usize];
@@ -157,17 +164,17 @@ impl Sender {
             async { task.await?.inspect(|_| progress_bar.inc(1)) }
         }));
         let (responses, finality_ms) = tokio::try_join!(responses, self.wait_for_finality(round))?;
-        let record = self.client.fetch_record(round).await?;
+        let record = self.submitter.get_reader().fetch_record(round).await?;
         RoundReport::check_responses(&record.record, &responses, finality_ms, is_holdout)
     }
 
     /// Sends a transaction of the curator once `round` has opened.
     async fn send_body(&self, key: &SecretKey, round: Round, body: Body) -> anyhow::Result<()> {
         sleep_until_ms(self.timing.get_deadline_ms(round - 1)).await;
-        let chain_id = self.client.get_configuration(round).chain_id;
+        let chain_id = self.submitter.get_reader().get_configuration(round).chain_id;
         let transaction = Transaction::sign(key, chain_id, round, body, Default::default());
         let outcome =
-            self.client.submit(key, &transaction, &SubmitOptions::default()).await?.outcome;
+            self.submitter.submit(key, &transaction, &SubmitOptions::default()).await?.outcome;
         ensure!(
             matches!(outcome, SubmitOutcome::Saved(_)),
             "the curator has no receipt: {outcome:?}"
@@ -179,7 +186,7 @@ impl Sender {
         sleep_until_ms(self.choose_send_time_ms(round, request.cheat)).await;
         let (key, start_time) = (&self.banks.keys[request.bank_id as usize], Instant::now());
         let report =
-            self.client.submit(key, &request.transaction, &SubmitOptions::default()).await?;
+            self.submitter.submit(key, &request.transaction, &SubmitOptions::default()).await?;
         Ok(Response { request, outcome: report.outcome, duration: start_time.elapsed() })
     }
 
@@ -198,7 +205,7 @@ impl Sender {
     async fn wait_for_finality(&self, round: Round) -> anyhow::Result<u64> {
         let deadline_ms = self.timing.get_deadline_ms(round);
         sleep_until_ms(deadline_ms).await;
-        timeout(FINALITY_TIMEOUT, self.client.wait_for_round(round))
+        timeout(FINALITY_TIMEOUT, self.submitter.get_reader().wait_for_round(round))
             .await
             .with_context(|| format!("round {round} is not final after {FINALITY_TIMEOUT:?}"))??;
         Ok(get_time_ms().saturating_sub(deadline_ms))

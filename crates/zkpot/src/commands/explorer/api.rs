@@ -10,7 +10,7 @@ use axum::{Json, Router};
 use serde::{Deserialize, Serialize};
 use zkpot_bank::{Explanation, explain_transaction};
 use zkpot_bank::{ReceiptReport, fetch_record_if_final};
-use zkpot_client::{Client, ReadError, Session, StoredReceipt, get_time_ms};
+use zkpot_client::{LedgerReader, ReadError, Session, StoredReceipt, get_time_ms};
 use zkpot_files::FileFormat;
 use zkpot_ledger::{BankId, ChainError, ChainId, FinalRecord, Outcome, Round, Timing};
 
@@ -56,7 +56,7 @@ struct Consortium {
 
 /// Asks no validator, so the page also uses it as a heartbeat.
 async fn describe_consortium(State(explorer): SharedExplorer) -> Json<Consortium> {
-    let chain = explorer.member.get_session().get_client().get_chain();
+    let chain = explorer.member.get_session().get_reader().get_chain();
     let configuration = chain.get_newest();
     Json(Consortium {
         chain_id: configuration.chain_id,
@@ -78,12 +78,12 @@ struct Status {
 
 async fn query_status(State(explorer): SharedExplorer) -> Json<Status> {
     let health = explorer.member.collect_health().await;
-    let is_provisional = explorer.member.get_session().get_client().is_newest_record_provisional();
+    let is_provisional = explorer.member.get_session().get_reader().is_newest_record_provisional();
     Json(Status { health, is_provisional })
 }
 
-async fn fetch_final_record(client: &Client, round: Round) -> anyhow::Result<FinalRecord> {
-    match fetch_record_if_final(client, round).await {
+async fn fetch_final_record(reader: &LedgerReader, round: Round) -> anyhow::Result<FinalRecord> {
+    match fetch_record_if_final(reader, round).await {
         Err(ReadError::Chain(error @ ChainError::BeforeCheckpoint { .. })) => {
             bail!("{error}; set `genesis` to the genesis file")
         }
@@ -104,8 +104,8 @@ async fn fetch_round(
     Path(round): Path<Round>,
 ) -> Result<Json<RoundReport>, LookupError> {
     let session = explorer.member.get_session();
-    let client = session.get_client();
-    let final_record = fetch_final_record(client, round).await?;
+    let reader = session.get_reader();
+    let final_record = fetch_final_record(reader, round).await?;
     let metric = final_record.record.header.metric;
     let ineligible_ranks = final_record.record.entries.iter().filter_map(|entry| {
         let Outcome::Scored { rank, .. } = entry.outcome else { return None };
@@ -113,7 +113,7 @@ async fn fetch_round(
         rank.filter(|_| !metric.beats_constant_classifier(&score))
     });
     let first_ineligible_rank = ineligible_ranks.min();
-    let record = RecordReport::new(&client.get_configuration(round), final_record);
+    let record = RecordReport::new(&reader.get_configuration(round), final_record);
     Ok(Json(RoundReport { record, first_ineligible_rank }))
 }
 
@@ -123,7 +123,7 @@ async fn fetch_history(
 ) -> Result<Json<BankHistory>, LookupError> {
     let session = explorer.member.get_session();
     let last_round = explorer.member.get_membership().last_round;
-    Ok(Json(explorer.history.fetch_history(session.get_client(), bank_id, last_round).await?))
+    Ok(Json(explorer.history.fetch_history(session.get_reader(), bank_id, last_round).await?))
 }
 
 #[derive(Deserialize)]
@@ -138,7 +138,7 @@ async fn explain_entry(
 ) -> Result<Json<Explanation>, LookupError> {
     let prefix: IdPrefix = id.parse()?;
     let session = explorer.member.get_session();
-    let entries = fetch_final_record(session.get_client(), round).await?.record.entries;
+    let entries = fetch_final_record(session.get_reader(), round).await?.record.entries;
     let index = (prefix.find_index(entries.iter().map(|entry| entry.header.compute_id()))?)
         .with_context(|| format!("the record of round {round} does not contain {prefix}"))?;
     Ok(Json(explain_transaction(&session, &entries[index].header).await?))

@@ -6,7 +6,7 @@ use futures::{StreamExt, TryStreamExt, stream};
 use serde::Serialize;
 use tokio::sync::Mutex;
 use zkpot_bank::ScoreReport;
-use zkpot_client::{Client, ReadError};
+use zkpot_client::{LedgerReader, ReadError};
 use zkpot_ledger::{BankId, Outcome, Record, Round, Timing};
 
 /// The length of a bank's chart: a day of ten-minute rounds.
@@ -39,24 +39,24 @@ pub struct HistoryCache(Mutex<BTreeMap<Round, BTreeMap<BankId, Standing>>>);
 impl HistoryCache {
     pub async fn fetch_history(
         &self,
-        client: &Client,
+        reader: &LedgerReader,
         bank_id: BankId,
         last_readable_round: Option<Round>,
     ) -> Result<BankHistory, ReadError> {
         // An unconfirmed record can still be replaced, so it must not enter the cache.
-        let final_round = client.fetch_final_round().await?.require_confirmation()?.value;
+        let final_round = reader.fetch_final_round().await?.require_confirmation()?.value;
         let final_round = final_round.min(last_readable_round.unwrap_or(Round::MAX));
-        let timing = client.get_chain().get_newest().timing;
+        let timing = reader.get_chain().get_newest().timing;
         let mut rounds = self.0.lock().await;
         // A checkpoint verifies no earlier record.
         let first_round = (final_round + 1)
             .saturating_sub(HISTORY_ROUND_COUNT)
-            .max(client.get_chain().get_trusted().activation_round);
+            .max(reader.get_chain().get_trusted().activation_round);
         rounds.retain(|round, _| *round >= first_round);
         let missing_rounds: Vec<_> =
             (first_round..=final_round).filter(|round| !rounds.contains_key(round)).collect();
         let mut records = stream::iter(missing_rounds)
-            .map(|round| client.fetch_record(round))
+            .map(|round| reader.fetch_record(round))
             .buffer_unordered(CONCURRENT_READ_COUNT);
         while let Some(final_record) = records.try_next().await? {
             let record = &final_record.record;

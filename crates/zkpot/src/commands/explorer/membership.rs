@@ -41,7 +41,7 @@ impl Member {
         let Ok(key) = session.get_key().map(Signer::get_public_key) else {
             return Membership::default();
         };
-        let chain = session.get_client().get_chain();
+        let chain = session.get_reader().get_chain();
         let inputs = (key, chain.get_newest().get_hash());
         let mut cache = self.membership.lock().expect("the lock is never held across a panic");
         cache.take_if(|(cached_inputs, _)| *cached_inputs != inputs);
@@ -51,7 +51,7 @@ impl Member {
     /// Continues with the key that the key file now holds, if the validators refuse only the old one.
     pub async fn collect_health(&self) -> Report {
         let session = self.get_session();
-        let report = collect_report(session.get_client()).await;
+        let report = collect_report(session.get_reader()).await;
         if report.is_key_refused
             && let Ok(permit) = Arc::clone(&self.key_reader).try_acquire_owned()
         {
@@ -60,7 +60,7 @@ impl Member {
                 session.reopen_if_key_changed()
             };
             if let Ok(Ok(Some(session))) = tokio::task::spawn_blocking(reopen).await {
-                let report = collect_report(session.get_client()).await;
+                let report = collect_report(session.get_reader()).await;
                 if !report.is_key_refused {
                     *self.session.lock().expect("the lock is never held across a panic") =
                         Arc::new(session);

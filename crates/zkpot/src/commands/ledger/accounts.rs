@@ -41,14 +41,14 @@ impl Arguments {
             false => self.write_linked_rows(&session, kind, &mut csv).await?,
         };
         write_atomically(&self.output, &csv, Access::OwnerOnly, IfExists::Fail)?;
-        let predecessor = session.get_client().get_configuration(0).predecessor.clone();
+        let predecessor = session.get_reader().get_configuration(0).predecessor.clone();
         let (trusted, unverified_registrations) =
             audit.map(|audit| (audit.trusted, audit.unverified_registrations)).unzip();
         output.print_report(&Report {
             first_round: *rounds.start(),
             last_round: *rounds.end(),
             record_hash: totals.record_hash,
-            newest_record: session.get_client().get_newest_record().filter(|_| !is_audited),
+            newest_record: session.get_reader().get_newest_record().filter(|_| !is_audited),
             is_audited,
             trusted,
             unverified_registrations: unverified_registrations.unwrap_or_default(),
@@ -68,7 +68,7 @@ impl Arguments {
         let AccountScope { rounds, bank_id } =
             AccountScope::new(session, rounds, self.bank.as_deref())?;
         let progress = create_progress_bar(rounds.end() + 1 - rounds.start(), "round");
-        let totals = write_report(session.get_client(), kind, rounds.clone(), bank_id, csv, |_| {
+        let totals = write_report(session.get_reader(), kind, rounds.clone(), bank_id, csv, |_| {
             progress.inc(1)
         });
         Ok((rounds, totals.await?, None))

@@ -20,16 +20,16 @@ pub struct Arguments {
 impl Arguments {
     pub async fn run(self, output: Output) -> anyhow::Result<()> {
         let session = self.config.connect_session().await?;
-        let client = session.get_client();
-        let (round, record_hash, amounts) = match accept_read(client.fetch_final_round().await?) {
-            0 => (0, None, client.get_configuration(0).get_opening_balances().to_vec()),
+        let reader = session.get_reader();
+        let (round, record_hash, amounts) = match accept_read(reader.fetch_final_round().await?) {
+            0 => (0, None, reader.get_configuration(0).get_opening_balances().to_vec()),
             final_round => {
-                let response = client.fetch_balances(final_round).await?;
+                let response = reader.fetch_balances(final_round).await?;
                 let header = response.final_header.header;
                 (header.round, Some(header.compute_hash()), response.balances.0)
             }
         };
-        let configuration = client.get_configuration(round);
+        let configuration = reader.get_configuration(round);
         let balances = (0..).zip(&configuration.banks).map(|(bank_id, bank)| Row {
             bank_id,
             bank: bank.name.clone(),

@@ -22,14 +22,14 @@ pub struct Arguments {
 impl Arguments {
     pub async fn run(self, output: Output) -> anyhow::Result<()> {
         let session = self.config.connect_session().await?;
-        let client = session.get_client();
-        let latest = accept_read(client.fetch_latest_header().await?);
+        let reader = session.get_reader();
+        let latest = accept_read(reader.fetch_latest_header().await?);
         let latest = latest.as_ref().map(|latest| &latest.header);
         let round = latest.map_or(0, |latest| latest.round).saturating_add(1);
-        let [current, next] = [round, round.saturating_add(1)].map(|r| client.get_configuration(r));
+        let [current, next] = [round, round.saturating_add(1)].map(|r| reader.get_configuration(r));
         let find_benchmark = |round| match latest.and_then(|latest| latest.find_benchmark(round)) {
             Some(benchmark) => benchmark.map(|benchmark| benchmark.scheduled),
-            None => client.get_configuration(round).get_benchmark(round),
+            None => reader.get_configuration(round).get_benchmark(round),
         };
         let open_rounds = round..round.saturating_add(ACTIVATION_DELAY);
         let later = next.schedule.iter().filter(|entry| entry.first_round >= open_rounds.end);
@@ -41,7 +41,7 @@ impl Arguments {
             current: ConfigurationReport::new(&current),
             next_configuration: (next != current).then(|| ConfigurationReport::new(&next)),
             upcoming_benchmarks,
-            newest_record: client.get_newest_record(),
+            newest_record: reader.get_newest_record(),
         })
     }
 }

@@ -35,18 +35,18 @@ impl RoundsArguments {
         session.link_genesis().await?;
         let rounds = self.range.resolve_range(&session).await?;
         let (first_round, last_round) = rounds.clone().into_inner();
-        let (client, report_progress) = (session.get_client(), track_rounds(&rounds));
+        let (reader, report_progress) = (session.get_reader(), track_rounds(&rounds));
         let start_point = self.start.get_start_point();
-        export_rounds(client, &self.output, rounds, start_point, report_progress).await?;
+        export_rounds(reader, &self.output, rounds, start_point, report_progress).await?;
         let record_hash = match last_round {
             0 => None,
-            _ => Some(client.fetch_record_hash(last_round).await?),
+            _ => Some(reader.fetch_record_hash(last_round).await?),
         };
         output.print_report(&Report {
             first_round,
             last_round,
             record_hash,
-            newest_record: client.get_newest_record(),
+            newest_record: reader.get_newest_record(),
             is_audited: false,
             trusted: None,
             unverified_registrations: UnverifiedRegistrations::default(),
@@ -69,9 +69,9 @@ pub struct CheckpointArguments {
 impl CheckpointArguments {
     pub async fn run(self, output: Output) -> anyhow::Result<()> {
         let session = self.config.connect_session().await?;
-        let client = session.get_client();
-        let read = client.fetch_final_round().await?.require_confirmation()?;
-        let configuration = client.get_configuration(accept_read(read));
+        let reader = session.get_reader();
+        let read = reader.fetch_final_round().await?.require_confirmation()?;
+        let configuration = reader.get_configuration(accept_read(read));
         prepare_output_path(&self.output)?;
         configuration.write_file(&self.output, IfExists::Fail)?;
         output.print_report(&ConfigurationReport::new(&configuration))

@@ -28,22 +28,22 @@ pub struct Arguments {
 impl Arguments {
     pub async fn run(self, output: Output) -> anyhow::Result<()> {
         let session = self.config.connect_session().await?;
-        let client = session.get_client();
+        let reader = session.get_reader();
         let round = match self.round {
             Some(round) => round,
             None if self.wait => session.get_next_round(),
-            None => accept_read(client.fetch_final_round().await?),
+            None => accept_read(reader.fetch_final_round().await?),
         };
         ensure!(round > 0, "no round is final yet; add --wait to wait for the open one");
         if self.wait {
-            let deadline_ms = client.get_configuration(round).timing.get_deadline_ms(round);
+            let deadline_ms = reader.get_configuration(round).timing.get_deadline_ms(round);
             eprintln!("Waiting for round {round}, whose deadline is {}", format_time(deadline_ms));
-            client.wait_for_round(round).await?;
+            reader.wait_for_round(round).await?;
         }
-        let final_record = client.fetch_record(round).await?.into_inner();
-        warn_if_provisional(client);
-        let record = RecordReport::new(&client.get_configuration(round), final_record);
-        output.print_report(&Report { record, newest_record: client.get_newest_record() })
+        let final_record = reader.fetch_record(round).await?.into_inner();
+        warn_if_provisional(reader);
+        let record = RecordReport::new(&reader.get_configuration(round), final_record);
+        output.print_report(&Report { record, newest_record: reader.get_newest_record() })
     }
 }
 

@@ -31,8 +31,8 @@ impl MetricArguments {
             let confirmation = session.confirm_configuration().await;
             confirmation
                 .context("cannot read the metric of the open round; give it with --metric")?;
-            let client = session.get_client();
-            Ok(Some(client.get_configuration(client.get_open_round()).reward_rule.metric))
+            let reader = session.get_reader();
+            Ok(Some(reader.get_configuration(reader.get_open_round()).reward_rule.metric))
         })
     }
 }

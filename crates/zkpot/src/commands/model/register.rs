@@ -30,7 +30,7 @@ impl Arguments {
             let schema_round =
                 bank.find_schema_round(round, model_file.get_private_model()).unwrap_or(round);
             match bank.find_next_holdout(schema_round) {
-                _ if bank.get_client().get_chain().get_newest().has_curators() => eprintln!(
+                _ if bank.get_reader().get_chain().get_newest().has_curators() => eprintln!(
                     "The registration counts for the holdouts announced from round {schema_round} on"
                 ),
                 Some(entry) => eprintln!(

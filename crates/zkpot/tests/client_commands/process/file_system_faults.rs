@@ -39,7 +39,10 @@ impl Validator {
         let log = fs::File::create(cluster.get_path(LOG_NAME)).unwrap();
         let validator = Self {
             process: command.stderr(log).spawn().unwrap(),
-            endpoint: session.get_client().get_endpoint(&cluster.devnet.get_validators()[0]),
+            endpoint: session
+                .get_reader()
+                .get_connections()
+                .get_endpoint(&cluster.devnet.get_validators()[0]),
             runtime: Runtime::new().unwrap(),
         };
         wait_until("a submission is saved", || {

@@ -1,13 +1,17 @@
 //! The TOML descriptions of a genesis and of a change.
 
+#[allow(dead_code, reason = "the client's tests use the other behaviours")]
+#[path = "../../zkpot-client/tests/client/mock.rs"]
+mod mock;
+
 use std::fs;
 use std::sync::Arc;
 
 use tempfile::TempDir;
-use zkpot_client::governance::{
+use zkpot_files::{FileFormat, IfExists};
+use zkpot_governance::{
     GovernanceError, check_unused_holdouts, create_change, create_genesis, review_change,
 };
-use zkpot_files::{FileFormat, IfExists};
 use zkpot_ledger::testing::derive_key;
 use zkpot_ledger::{
     Change, Configuration, ConfigurationChain, ConfigurationHistory, Ed25519, Edit,
@@ -16,7 +20,7 @@ use zkpot_ledger::{
 use zkpot_model::Benchmark;
 use zkpot_train::SyntheticPopulation;
 
-use crate::mock::{MockCluster, sign_change};
+use crate::mock::MockCluster;
 
 const PUBLIC_ENTRY: &str = "first_round = 1\nevaluation = 'public'\nfile = 'public.zkb'";
 const HOLDOUT_ENTRY: &str = "first_round = 5\nevaluation = 'holdout'\nfile = 'holdout.zkb'\ncutoff_round = 3\ncurator = 'KEY0'";
@@ -226,17 +230,6 @@ fn creates_a_genesis_with_only_a_curator_and_a_change_to_another_schema() {
 }
 
 #[tokio::test]
-async fn a_client_stops_waiting_for_a_round_whose_rules_it_lacks() {
-    let cluster = MockCluster::start(4).await;
-    let operators = &cluster.get_consortium().validator_keys;
-    let edits = vec![Edit::SetRulesVersion(zkpot_ledger::NEWEST_RULES_VERSION + 1)];
-    let change = sign_change(&cluster.genesis, &operators[0], operators, 1, edits);
-    cluster.lock_ledger().append_round(&[change]);
-    let message = cluster.create_client().wait_for_round(3).await.unwrap_err().to_string();
-    assert!(message.contains("install a newer release"), "{message}");
-}
-
-#[tokio::test]
 async fn a_removal_counts_only_running_validators_whose_metric_shows_a_complete_backfill() {
     let cluster = MockCluster::start(11).await;
     (0..10).for_each(|_| cluster.lock_ledger().append_round(&[]));
@@ -246,7 +239,7 @@ async fn a_removal_counts_only_running_validators_whose_metric_shows_a_complete_
     let change = Change { parent_hash: cluster.genesis.get_hash(), edits: edits.into() };
     let review_removal = async |backfilled_rounds: &[u64]| {
         cluster.lock_ledger().backfilled_rounds = backfilled_rounds.to_vec();
-        review_change(&cluster.create_client(), &change, &[]).await
+        review_change(&cluster.create_reader(), &change, &[]).await
     };
     review_removal(&[10, 10, 10, 10, 8, 7, 7]).await.unwrap();
     let error = review_removal(&[10, 10, 10, 10, 7, 7, 7]).await.unwrap_err();

@@ -13,9 +13,9 @@ use zkpot_ledger::{
     get_quorum_size,
 };
 
-use crate::query::receive_until;
-use crate::reads::HEDGE_DELAY;
-use crate::{Client, Endpoint, ReadError, RequestError, RoundSelector, get_time_ms};
+use super::LedgerReader;
+use crate::query::{HEDGE_DELAY, receive_until};
+use crate::{Endpoint, ReadError, RequestError, RoundSelector, get_time_ms};
 
 /// The least time that a validator holds a poll, and so that a faulty one can hide the result.
 const MIN_POLL_DURATION: Duration = Duration::from_secs(1);
@@ -30,17 +30,17 @@ const POLL_INTERVAL: Duration = Duration::from_micros(250);
 const MAX_HEDGE_DELAY: Duration = Duration::from_millis(200);
 const RETRY_DELAY: Duration = Duration::from_millis(200);
 
-impl Client {
+impl LedgerReader {
     /// Waits, without a timeout, until `round` is final, and returns its header.
     pub async fn wait_for_round(&self, round: Round) -> Result<Verified<FinalHeader>, ReadError> {
         let poll = |endpoint: Arc<Endpoint>, wait| async move {
-            self.fetch_header_from(&endpoint, RoundSelector::Number(round), wait).await
+            self.records.fetch_header_from(&endpoint, RoundSelector::Number(round), wait).await
         };
         loop {
-            if let Some(header) = self.links.find_recent_header(round) {
+            if let Some(header) = self.records.find_recent_header(round) {
                 return Ok(header);
             }
-            match self.link_polled_header(self.poll_validators(round, poll).await?).await {
+            match self.records.link_polled_header(self.poll_validators(round, poll).await?).await {
                 Ok(Some(header)) => return Ok(header),
                 Ok(None) | Err(ReadError::Absent { .. } | ReadError::Failed { .. }) => {
                     sleep(RETRY_DELAY).await;
@@ -62,13 +62,16 @@ impl Client {
                 // This shows only that the round is final.
                 Err(error) if error.get_code() == Some(ErrorCode::NotFound) => {
                     let round = RoundSelector::Number(round);
-                    self.fetch_header_from(&endpoint, round, Duration::ZERO).await.map(|_| None)
+                    self.records
+                        .fetch_header_from(&endpoint, round, Duration::ZERO)
+                        .await
+                        .map(|_| None)
                 }
                 result => result.map(Some),
             }
         };
         if let Some(proof) = self.poll_validators(round, poll).await?
-            && let Ok(Some(_)) = self.link_polled_header(proof.to_verified_header()).await
+            && let Ok(Some(_)) = self.records.link_polled_header(proof.to_verified_header()).await
         {
             return Ok(Some(proof));
         }
@@ -91,7 +94,7 @@ impl Client {
         loop {
             let committee = self.get_chain().get_committee(round)?;
             committee.get_configuration().check_rules_supported().map_err(ChainError::from)?;
-            let (endpoints, start_time) = (self.order_endpoints(), Instant::now());
+            let (endpoints, start_time) = (self.get_validators().order_endpoints(), Instant::now());
             let mut denial_count = 0;
             let configuration = committee.get_configuration();
             let age_ms = get_time_ms().saturating_sub(configuration.timing.get_deadline_ms(round));
@@ -130,7 +133,7 @@ impl Client {
                 }
             }
             sleep_until(start_time + RETRY_DELAY).await;
-            if !self.links.is_synchronized_since(self.get_open_round()) {
+            if !self.configurations.is_synchronized_since(self.get_open_round()) {
                 // The validators may have been replaced. An outage only prolongs the wait.
                 let _ = self.synchronize().await;
             }
@@ -163,6 +166,7 @@ mod tests {
     use zkpot_ledger::testing::TestConsortium;
 
     use super::*;
+    use crate::ConnectionSet;
 
     #[test]
     fn spreads_only_the_polls_that_start_right_after_the_deadline() {
@@ -187,13 +191,16 @@ mod tests {
 
     #[tokio::test(start_paused = true)]
     async fn ten_silent_validators_delay_the_read_of_an_old_round_by_under_a_second() {
-        let client = Client::new(TestConsortium::new(1, 31, 1).build_genesis(), None);
+        let reader = LedgerReader::new(
+            TestConsortium::new(1, 31, 1).build_genesis(),
+            ConnectionSet::new(None),
+        );
         let (start_time, poll_count) = (Instant::now(), std::cell::Cell::new(0));
         let poll = |_, _| {
             poll_count.update(|count| count + 1);
             sleep(Duration::from_secs(if poll_count.get() <= 10 { 3_600 } else { 0 })).map(Ok)
         };
-        client.poll_validators(1, poll).await.unwrap();
+        reader.poll_validators(1, poll).await.unwrap();
         assert!(start_time.elapsed() < Duration::from_secs(1), "{:?}", start_time.elapsed());
     }
 }

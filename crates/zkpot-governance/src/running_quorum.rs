@@ -10,14 +10,14 @@ use futures::{StreamExt, TryFutureExt};
 use tokio::time::{Instant, sleep, timeout};
 use tokio_rustls::TlsConnector;
 use zkpot_api::{Availability, GatewayStatus};
+use zkpot_client::{ByteStream, Endpoint, LedgerReader, RequestError};
 use zkpot_ledger::{
     ACTIVATION_DELAY, Configuration, ConfigurationHash, Threshold, Validator, get_quorum_size,
 };
 use zkpot_tls::{KEY_PROBE_PROTOCOL, create_client_config, derive_server_name};
 
-use super::GovernanceError;
-use super::members::parse_endpoints;
-use crate::{ByteStream, Client, Endpoint, RequestError};
+use crate::GovernanceError;
+use crate::members::parse_endpoints;
 
 /// How long validators that have just been started get to open their ports.
 const START_TIMEOUT: Duration = Duration::from_secs(5);
@@ -38,8 +38,8 @@ enum Obstacle {
 /// If `child` has other validator keys or hosts than `parent`, checks that a quorum of it would run.
 ///
 /// Unverified entries count only while a quorum would be left if all of them were mistyped.
-pub(super) async fn check_running_quorum(
-    client: &Client,
+pub(crate) async fn check_running_quorum(
+    reader: &LedgerReader,
     parent: &Configuration,
     child: &Configuration,
 ) -> Result<(), GovernanceError> {
@@ -53,7 +53,7 @@ pub(super) async fn check_running_quorum(
     let validator_count = child.validators.len();
     let expected = get_quorum_size(validator_count);
     loop {
-        let probe = |validator| probe_validator(client, parent, child, validator);
+        let probe = |validator| probe_validator(reader, parent, child, validator);
         let Err(failures) = probe_quorum(child, probe).await else { return Ok(()) };
         let count = |kind| failures.iter().filter(|(_, (obstacle, _))| *obstacle == kind).count();
         let actual = validator_count - failures.len();
@@ -107,7 +107,7 @@ fn list_hosts(validator: &Validator) -> [Option<String>; 2] {
 }
 
 async fn probe_validator(
-    client: &Client,
+    reader: &LedgerReader,
     parent: &Configuration,
     child: &Configuration,
     validator: &Validator,
@@ -122,10 +122,10 @@ async fn probe_validator(
             kept_entry.filter(|old| !is_api_host_new && old.api_url != validator.api_url);
         let entries = [validator].into_iter().chain(old_entry);
         let _ = select_ok(
-            entries.map(|entry| Box::pin(probe_api(client, entry, kept_entry.is_some()))),
+            entries.map(|entry| Box::pin(probe_api(reader, entry, kept_entry.is_some()))),
         )
         .await?;
-        if is_peer_host_new { probe_peer_port(client, parent, validator).await } else { Ok(()) }
+        if is_peer_host_new { probe_peer_port(reader, parent, validator).await } else { Ok(()) }
     };
     let Err(cause) = probe_entry.await else { return Ok(()) };
     if !is_peer_host_new && !is_api_host_new {
@@ -136,7 +136,7 @@ async fn probe_validator(
             && find_entry(child, old).is_none()
     };
     match kept_entry.or_else(|| parent.validators.iter().find(is_rotated)) {
-        Some(old_entry) if probe_api(client, old_entry, true).await.is_ok() => {
+        Some(old_entry) if probe_api(reader, old_entry, true).await.is_ok() => {
             Err((Obstacle::Unverified, cause))
         }
         _ => Err((Obstacle::Unreachable, cause)),
@@ -144,23 +144,27 @@ async fn probe_validator(
 }
 
 async fn probe_peer_port(
-    client: &Client,
+    reader: &LedgerReader,
     parent: &Configuration,
     validator: &Validator,
 ) -> Result<(), String> {
-    let cause = match connect_peer_port(client, validator).await {
+    let cause = match connect_peer_port(reader, validator).await {
         Ok(stream) => return check_peer_key(stream, validator).await,
         Err(cause) => cause,
     };
     // Firewalls may admit only validators to the peer ports. The failure then shows nothing.
-    let current = probe_quorum(parent, |entry| connect_peer_port(client, entry).map_ok(drop)).await;
+    let current = probe_quorum(parent, |entry| connect_peer_port(reader, entry).map_ok(drop)).await;
     if current.is_ok() { Err(cause) } else { Ok(()) }
 }
 
 /// A validator that `is_member` already must also be connected to its peers.
-async fn probe_api(client: &Client, validator: &Validator, is_member: bool) -> Result<(), String> {
+async fn probe_api(
+    reader: &LedgerReader,
+    validator: &Validator,
+    is_member: bool,
+) -> Result<(), String> {
     let describe = |error: RequestError| format!("is unreachable at its api_url ({error})");
-    let endpoint = client.get_endpoint(validator);
+    let endpoint = reader.get_connections().get_endpoint(validator);
     let GatewayStatus { public_key: actual_key, availability, newest_configuration_hash, .. } =
         endpoint.fetch_gateway_status().await.map_err(describe)?;
     if actual_key != validator.public_key {
@@ -169,7 +173,7 @@ async fn probe_api(client: &Client, validator: &Validator, is_member: bool) -> R
     if is_member && matches!(availability, Availability::Recovering | Availability::NoQuorum) {
         return Err("is recovering, or reaches no quorum of its peers".to_owned());
     }
-    let chain = client.get_chain();
+    let chain = reader.get_chain();
     if chain.contains_configuration(newest_configuration_hash) {
         return Ok(());
     }
@@ -178,7 +182,7 @@ async fn probe_api(client: &Client, validator: &Validator, is_member: bool) -> R
     match endpoint.fetch_status().await {
         Ok(status) if status.chain_id == expected => Ok(()),
         Ok(status) => Err(format!("runs chain {}, expected {expected}", status.chain_id)),
-        Err(_) if is_before_checkpoint(client, newest_configuration_hash).await => Ok(()),
+        Err(_) if is_before_checkpoint(reader, newest_configuration_hash).await => Ok(()),
         Err(error) => Err(format!(
             "runs chain configuration {newest_configuration_hash}, which this client does not know \
              ({error}); both need the same genesis"
@@ -187,8 +191,8 @@ async fn probe_api(client: &Client, validator: &Validator, is_member: bool) -> R
 }
 
 /// Returns whether more than f validators name `hash` as a configuration before the client's trusted one.
-async fn is_before_checkpoint(client: &Client, hash: ConfigurationHash) -> bool {
-    let last_round = client.get_chain().get_trusted().activation_round;
+async fn is_before_checkpoint(reader: &LedgerReader, hash: ConfigurationHash) -> bool {
+    let last_round = reader.get_chain().get_trusted().activation_round;
     let fetch = |endpoint: Arc<Endpoint>| async move {
         let mut after_round = 0;
         loop {
@@ -203,17 +207,21 @@ async fn is_before_checkpoint(client: &Client, hash: ConfigurationHash) -> bool 
             }
         }
     };
-    client.query_quorum("the changes before the checkpoint", fetch).await.is_ok_and(|read| {
-        let count = read.value.iter().filter(|is_named| **is_named).count();
-        Threshold::OneCorrect.is_reached(count, read.validator_count)
-    })
+    reader
+        .get_validators()
+        .query_quorum("the changes before the checkpoint", fetch)
+        .await
+        .is_ok_and(|read| {
+            let count = read.value.iter().filter(|is_named| **is_named).count();
+            Threshold::OneCorrect.is_reached(count, read.validator_count)
+        })
 }
 
 async fn connect_peer_port(
-    client: &Client,
+    reader: &LedgerReader,
     validator: &Validator,
 ) -> Result<Box<dyn ByteStream>, String> {
-    let connection = client.connector.connect(validator, &validator.peer_address);
+    let connection = reader.get_connections().connect_peer_port(validator);
     let result =
         timeout(CONNECT_TIMEOUT, connection).await.unwrap_or_else(|error| Err(error.into()));
     result.map_err(|error| format!("is unreachable at its peer_address ({error})"))

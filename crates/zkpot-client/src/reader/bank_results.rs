@@ -7,9 +7,11 @@ use futures::{StreamExt, TryStreamExt, stream};
 use zkpot_api::MAX_PAGE_LENGTH;
 use zkpot_ledger::{BankEvidence, BankId, BankResult, Entry, RecordHash, RecordHeader, Round};
 
-use crate::linking::{UNLINKED_RECORD, find_unlinked_header};
-use crate::reads::{BULK_HEDGE_DELAY, check_answer};
-use crate::{Client, Endpoint, ReadError, RequestError};
+use super::LedgerReader;
+use crate::query::BULK_HEDGE_DELAY;
+use crate::read_error::check_answer;
+use crate::records::{UNLINKED_RECORD, find_unlinked_header};
+use crate::{Endpoint, ReadError, RequestError};
 
 const CONCURRENT_REQUEST_COUNT: usize = 8;
 /// A validator reads and hashes this many entries in about a tenth of [`BULK_HEDGE_DELAY`].
@@ -24,7 +26,7 @@ pub struct BankRound {
     pub ranked_entry: Option<Entry>,
 }
 
-impl Client {
+impl LedgerReader {
     /// Returns the result of `bank_id` in each of the final `rounds`, oldest first. Both a ranked
     /// entry and its absence are proven. `report_progress` is called once for each round.
     pub async fn fetch_bank_rounds(
@@ -119,7 +121,7 @@ impl Client {
             checked.map(|()| page).map_err(RequestError::from_invalid)
         };
         let resource = format!("the results of rounds {} to {}", rounds.start(), rounds.end());
-        self.query_any(resource, BULK_HEDGE_DELAY, fetch).await
+        self.get_validators().query_any(resource, BULK_HEDGE_DELAY, fetch).await
     }
 }
 

@@ -3,19 +3,20 @@
 use std::collections::BTreeSet;
 
 use futures::future::join_all;
+use zkpot_client::LedgerReader;
 use zkpot_ledger::{
     ACTIVATION_DELAY, Approval, BenchmarkDigest, Body, Change, Configuration, ConfigurationChain,
     Edit, Header, MAX_HEADER_LENGTH, Round, ScheduledBenchmark, Signature, SignedChange, Validator,
     get_fault_limit,
 };
 
-use super::history_margin::check_history_margin;
-use super::running_quorum::check_running_quorum;
-use super::{GovernanceError, check_new_members};
-use crate::Client;
+use crate::GovernanceError;
+use crate::history_margin::check_history_margin;
+use crate::members::check_new_members;
+use crate::running_quorum::check_running_quorum;
 
 /// Checks that `change` fits into a transaction with the approval of every operator of `parent`.
-pub(super) fn check_change_length(
+pub(crate) fn check_change_length(
     change: &Change,
     parent: &Configuration,
 ) -> Result<(), GovernanceError> {
@@ -34,23 +35,23 @@ pub(super) fn check_change_length(
 /// Checks `change` for what the ledger's rules admit, but operators should not approve. If it does
 /// not apply to the newest configuration, that is left for the validators to report.
 pub async fn review_change(
-    client: &Client,
+    reader: &LedgerReader,
     change: &Change,
     exceptions: &[String],
 ) -> Result<(), GovernanceError> {
-    let chain = client.get_chain();
+    let chain = reader.get_chain();
     let parent = chain.get_newest();
-    let round = client.get_open_round().max(parent.activation_round);
+    let round = reader.get_open_round().max(parent.activation_round);
     let child = change.apply_to(parent, round + ACTIVATION_DELAY).ok();
     if let Some(child) = &child {
         check_new_members(child, Some(parent))?;
         check_unused_holdouts(&chain, change, child.activation_round)?;
-        check_secret_holdouts(client, change).await?;
-        check_history_margin(client, parent, child).await?;
+        check_secret_holdouts(reader, change).await?;
+        check_history_margin(reader, parent, child).await?;
     }
-    check_rules_support(client, change, child.as_ref(), exceptions).await?;
+    check_rules_support(reader, change, child.as_ref(), exceptions).await?;
     let Some(child) = child else { return Ok(()) };
-    check_running_quorum(client, parent, &child).await
+    check_running_quorum(reader, parent, &child).await
 }
 
 fn list_holdout_digests(change: &Change) -> BTreeSet<BenchmarkDigest> {
@@ -82,14 +83,17 @@ pub fn check_unused_holdouts(
 }
 
 /// Checks that no holdout of `change` is a rolling one, or one from before a checkpoint.
-async fn check_secret_holdouts(client: &Client, change: &Change) -> Result<(), GovernanceError> {
+async fn check_secret_holdouts(
+    reader: &LedgerReader,
+    change: &Change,
+) -> Result<(), GovernanceError> {
     let digests = list_holdout_digests(change);
     if digests.is_empty() {
         return Ok(());
     }
-    let queue = client.fetch_holdout_queue().await?;
+    let queue = reader.fetch_holdout_queue().await?;
     for digest in digests {
-        if queue.find_holdout(digest).is_some() || client.is_benchmark_stored(digest).await? {
+        if queue.find_holdout(digest).is_some() || reader.is_benchmark_stored(digest).await? {
             return Err(GovernanceError::ReleasedHoldout(digest));
         }
     }
@@ -99,12 +103,12 @@ async fn check_secret_holdouts(client: &Client, change: &Change) -> Result<(), G
 /// If `change` raises the rules version, checks that each validator before and after it reports a
 /// release with that version, except those named in `exceptions`.
 async fn check_rules_support(
-    client: &Client,
+    reader: &LedgerReader,
     change: &Change,
     child: Option<&Configuration>,
     exceptions: &[String],
 ) -> Result<(), GovernanceError> {
-    let chain = client.get_chain();
+    let chain = reader.get_chain();
     let (mut validators, mut required_version) = (chain.get_newest().validators.clone(), None);
     for edit in change.edits.iter() {
         match edit {
@@ -118,7 +122,7 @@ async fn check_rules_support(
     }
     let Some(rules_version) = required_version else { return Ok(()) };
     let queries = validators.iter().map(|validator| async move {
-        Some((validator, find_obstacle(client, validator, rules_version).await?))
+        Some((validator, find_obstacle(reader, validator, rules_version).await?))
     });
     let obstacles: Vec<_> = join_all(queries).await.into_iter().flatten().collect();
     let causes: Vec<_> = (obstacles.iter().filter(|(entry, _)| !exceptions.contains(&entry.name)))
@@ -142,11 +146,11 @@ async fn check_rules_support(
 
 /// Returns why `validator` is not known to support `rules_version`, or `None` if it is.
 async fn find_obstacle(
-    client: &Client,
+    reader: &LedgerReader,
     validator: &Validator,
     rules_version: u32,
 ) -> Option<String> {
-    let endpoint = client.get_endpoint(validator);
+    let endpoint = reader.get_connections().get_endpoint(validator);
     match endpoint.fetch_status().await {
         Ok(status) => (status.newest_rules_version < rules_version).then(|| {
             let (release, newest) = (status.version, status.newest_rules_version);

@@ -3,14 +3,14 @@
 use std::collections::BTreeSet;
 use std::path::Path;
 
+use zkpot_client::format_time;
 use zkpot_ledger::{
     ACTIVATION_DELAY, BenchmarkDigest, Configuration, Domain, LedgerState, ScheduledBenchmark,
     Settings, compute_hash,
 };
 
-use super::{GovernanceError, check_start_time, create_change};
-
-use crate::format_time;
+use crate::GovernanceError;
+use crate::descriptions::{check_start_time, create_change};
 
 /// Returns the successor of `state` with the edits of the change file at `change_path`, whose
 /// rounds are those of the new chain. `used_digests` are the benchmarks of the audited rounds.

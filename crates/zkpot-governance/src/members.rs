@@ -6,13 +6,13 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::net::IpAddr;
 
 use url::{Position, Url};
+use zkpot_client::normalize_host;
 use zkpot_ledger::{BenchmarkDigest, Evaluation, Settings, Validator};
 
-use super::GovernanceError;
-use crate::connection::normalize_host;
+use crate::GovernanceError;
 
 /// Checks the members that `settings` has and `parent` lacks.
-pub(super) fn check_new_members(
+pub(crate) fn check_new_members(
     settings: &Settings,
     parent: Option<&Settings>,
 ) -> Result<(), GovernanceError> {
@@ -127,7 +127,7 @@ fn parse_ip_address(url: &Url) -> Option<IpAddr> {
 }
 
 /// Returns the canonical host and port of `peer_address` and of `api_url`, if they are connectable.
-pub(super) fn parse_endpoints(validator: &Validator) -> [Option<(String, u16)>; 2] {
+pub(crate) fn parse_endpoints(validator: &Validator) -> [Option<(String, u16)>; 2] {
     let is_connectable = |address: IpAddr| {
         !address.is_unspecified()
             && !address.is_multicast()

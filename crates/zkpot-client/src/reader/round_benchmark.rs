@@ -3,51 +3,16 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use tokio::time::{sleep, timeout};
+use tokio::time::timeout;
 use zkpot_ledger::{
     ACTIVATION_DELAY, BankId, BenchmarkDigest, ChainError, Commitment, Digest, Round,
     RoundBenchmark,
 };
 
-use crate::{Client, Endpoint, ReadError, get_time_ms};
+use super::LedgerReader;
+use crate::{Endpoint, ReadError, get_time_ms};
 
-/// The mean time between the starts of two banks in a round.
-const START_INTERVAL_MS: u64 = 5;
-/// All banks start within this fraction of a round.
-const START_WINDOW_DIVISOR: u64 = 4;
-
-impl Client {
-    /// Waits until a bank should start its work in the open round.
-    ///
-    /// The time is random, so that all banks' requests do not arrive while the validators finalize the
-    /// previous round. See `journal/downloads.md`.
-    pub async fn wait_for_start_time(&self) {
-        let Some(closed_round) = self.get_open_round().checked_sub(1) else { return };
-        let configuration = self.get_configuration(closed_round + 1);
-        let window_ms = (configuration.banks.len() as u64 * START_INTERVAL_MS)
-            .min(configuration.timing.round_duration_ms / START_WINDOW_DIVISOR);
-        let start_ms =
-            configuration.timing.get_deadline_ms(closed_round) + rand::random_range(0..=window_ms);
-        sleep(Duration::from_millis(start_ms.saturating_sub(get_time_ms()))).await;
-    }
-
-    /// Waits until a bank should download the benchmark that `round`, the next one, starts to use.
-    /// Returns `None`, without that wait, if `round` starts to use none.
-    ///
-    /// The time is random within the first half of what is left until `round` opens, so that all
-    /// banks' downloads are spread out, and each has the second half to finish.
-    pub async fn wait_for_download_time(
-        &self,
-        round: Round,
-    ) -> Result<Option<BenchmarkDigest>, ReadError> {
-        let benchmark = self.fetch_round_benchmark(round).await?.map(|b| b.scheduled);
-        let Some(benchmark) = benchmark.filter(|b| b.first_round == round) else { return Ok(None) };
-        let opening_ms = self.get_configuration(round).timing.get_deadline_ms(round - 1);
-        let delay_ms = rand::random_range(0..=opening_ms.saturating_sub(get_time_ms()) / 2);
-        sleep(Duration::from_millis(delay_ms)).await;
-        Ok(Some(benchmark.digest))
-    }
-
+impl LedgerReader {
     /// Returns the commitment that the holdout of `round`, which is not final, admits for `bank_id`.
     /// No record commits to it, so f + 1 validators must give the same answer.
     pub async fn fetch_admitted_commitment(
@@ -58,7 +23,9 @@ impl Client {
         let fetch = |endpoint: Arc<Endpoint>| async move {
             endpoint.fetch_admitted_commitment(round, bank_id).await
         };
-        self.query_agreement(format!("the registration for round {round}"), fetch).await
+        self.get_validators()
+            .query_agreement(format!("the registration for round {round}"), fetch)
+            .await
     }
 
     /// Returns the digest of a public benchmark that has the feature schema `schema_digest`. No record
@@ -70,7 +37,20 @@ impl Client {
         let fetch = |endpoint: Arc<Endpoint>| async move {
             endpoint.find_schema_benchmark(schema_digest).await
         };
-        self.query_agreement(format!("a benchmark of feature schema {schema_digest}"), fetch).await
+        self.get_validators()
+            .query_agreement(format!("a benchmark of feature schema {schema_digest}"), fetch)
+            .await
+    }
+
+    /// Fails if the benchmark of `round` depends on a record, and at most f validators answer. A caller
+    /// without a timeout would otherwise wait for that record until the deadline.
+    pub async fn check_benchmark_source(&self, round: Round) -> Result<(), ReadError> {
+        if self.get_configuration(round).find_determining_round(round).is_some()
+            && !self.configurations.is_synchronized_since(self.get_open_round().max(1))
+        {
+            self.synchronize().await?.require_confirmation()?;
+        }
+        Ok(())
     }
 
     /// Returns what a submission to `round` must name, or `None` if the round has no benchmark.

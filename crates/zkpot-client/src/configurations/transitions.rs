@@ -10,13 +10,14 @@ use zkpot_ledger::{
     ConfigurationTransition, Ed25519, FinalHeader, InclusionProof, Round, Settings,
 };
 
-use crate::query::is_absence;
-use crate::reads::{BULK_HEDGE_DELAY, HEDGE_DELAY, check_answer};
-use crate::{Client, Endpoint, ReadError, RequestError, RoundSelector};
+use super::ConfigurationTracker;
+use crate::query::{BULK_HEDGE_DELAY, HEDGE_DELAY};
+use crate::read_error::{check_answer, is_absence};
+use crate::{Endpoint, ReadError, RequestError, RoundSelector};
 
-impl Client {
+impl ConfigurationTracker {
     /// Fetches changes from `endpoint` until `target` is known or it has no more.
-    pub(crate) async fn follow_configurations(
+    pub async fn follow_configurations(
         &self,
         endpoint: &Endpoint,
         target: ConfigurationHash,
@@ -25,8 +26,8 @@ impl Client {
             let newest = Arc::clone(self.get_chain().get_newest());
             let changes = self.fetch_changes(endpoint, &newest).await?;
             // A faulty validator must not be able to block the task that fails over from it.
-            let client = self.clone();
-            spawn_blocking(move || changes.into_iter().try_for_each(|c| client.add_change(c)))
+            let tracker = self.clone();
+            spawn_blocking(move || changes.into_iter().try_for_each(|c| tracker.add_change(c)))
                 .await
                 .map_err(RequestError::from_invalid)??;
             if self.get_chain().get_newest().get_hash() == newest.get_hash() {
@@ -58,22 +59,21 @@ impl Client {
                 Ok(page)
             };
             let resource = format!("the approvals of configuration {hash}");
-            changes.extend(self.query_existing(resource, BULK_HEDGE_DELAY, fetch).await?);
+            changes.extend(
+                self.get_validators().query_existing(resource, BULK_HEDGE_DELAY, fetch).await?,
+            );
         }
         Ok(changes)
     }
 
     /// Makes the chain start at `ancestor`, with the approved changes from it to the trusted
     /// configuration. They must end in that configuration's hash, so retired keys cannot forge them.
-    pub(crate) async fn prepend_ancestor(
-        &self,
-        ancestor: &Arc<Configuration>,
-    ) -> Result<(), ReadError> {
+    pub async fn prepend_ancestor(&self, ancestor: &Arc<Configuration>) -> Result<(), ReadError> {
         let checkpoint_hash = self.get_chain().get_trusted().get_hash();
         let fetch = |endpoint: Arc<Endpoint>| async move {
-            let client = Self::new(Arc::clone(ancestor), None);
-            client.follow_configurations(&endpoint, checkpoint_hash).await?;
-            let mut history = client.get_chain().get_history().clone();
+            let tracker = Self::new(Arc::clone(ancestor), self.connections.clone());
+            tracker.follow_configurations(&endpoint, checkpoint_hash).await?;
+            let mut history = tracker.get_chain().get_history().clone();
             let index = history.iterate_hashes().position(|(_, hash)| hash == checkpoint_hash);
             let cause = "the changes since the genesis do not lead to the checkpoint";
             history.truncate(index.ok_or_else(|| RequestError::from_invalid(cause))? + 1);
@@ -81,14 +81,16 @@ impl Client {
         };
         let resource = "the changes before the checkpoint".to_owned();
         let mut chain = ConfigurationChain::new(Arc::clone(ancestor), &Ed25519);
-        chain.restore_history(self.query_existing(resource, BULK_HEDGE_DELAY, fetch).await?)?;
+        chain.restore_history(
+            self.get_validators().query_existing(resource, BULK_HEDGE_DELAY, fetch).await?,
+        )?;
         Ok(self.update_chain(|known| {
             chain.extend_history(known.get_history().clone()).map(|()| *known = chain)
         })?)
     }
 
     /// Checks the approvals of the configurations that release 0.1 stored without that check.
-    pub(crate) async fn check_stored_approvals(&self) -> Result<(), ReadError> {
+    pub async fn check_stored_approvals(&self) -> Result<(), ReadError> {
         while let Some(round) = self.get_chain().get_history().find_unapproved_round() {
             let (parent, child) =
                 &(self.get_configuration(round - 1), self.get_configuration(round));
@@ -99,7 +101,8 @@ impl Client {
                 verify_change(&self.get_chain(), change)
             };
             let resource = format!("the approvals of configuration {}", child.get_hash());
-            let (transition, change) = self.query_existing(resource, HEDGE_DELAY, fetch).await?;
+            let (transition, change) =
+                self.get_validators().query_existing(resource, HEDGE_DELAY, fetch).await?;
             self.update_chain(|chain| chain.extend_approved(&transition, change))?;
         }
         Ok(())
@@ -141,7 +144,7 @@ impl Client {
             .map_err(RequestError::from_invalid)
     }
 
-    pub(crate) fn is_known_configuration(&self, hash: ConfigurationHash) -> bool {
+    pub fn is_known_configuration(&self, hash: ConfigurationHash) -> bool {
         self.get_chain().contains_configuration(hash)
     }
 }

@@ -7,12 +7,12 @@ use std::sync::Arc;
 use zkpot_api::ErrorCode;
 use zkpot_ledger::{BenchmarkDigest, Digest, HoldoutQueue, Threshold};
 
-use crate::download::Resource;
-use crate::query::is_absence;
-use crate::reads::check_answer;
-use crate::{Client, Endpoint, ReadError, RequestError};
+use super::LedgerReader;
+use crate::endpoint::Resource;
+use crate::read_error::{check_answer, is_absence};
+use crate::{Endpoint, ReadError, RequestError};
 
-impl Client {
+impl LedgerReader {
     /// Returns the rolling holdouts after the latest round that a quorum reports.
     pub async fn fetch_holdout_queue(&self) -> Result<HoldoutQueue, ReadError> {
         let latest = self.fetch_latest_header().await?.require_quorum()?.value;
@@ -54,7 +54,7 @@ impl Client {
                 result => check_answer(result? == own_digest, "another benchmark"),
             }
         };
-        let read = self.query_quorum("the absence of a benchmark", fetch).await;
+        let read = self.get_validators().query_quorum("the absence of a benchmark", fetch).await;
         read.is_ok_and(|read| read.has_quorum())
     }
 
@@ -66,7 +66,7 @@ impl Client {
             let code = error.and_then(|error| error.get_code());
             check_answer(code == Some(ErrorCode::NotFound), "not a missing route")
         };
-        let read = self.query_quorum("the absence of a route", fetch).await;
+        let read = self.get_validators().query_quorum("the absence of a route", fetch).await;
         read.is_ok_and(|read| read.is_confirmed())
     }
 
@@ -84,7 +84,8 @@ impl Client {
                 }
             }
         };
-        let read = self.query_quorum(resource, fetch_answer).await?.require_quorum()?;
+        let read =
+            self.get_validators().query_quorum(resource, fetch_answer).await?.require_quorum()?;
         let digests = read.value.iter().flatten().copied();
         let is_confirmed = |digest: &BenchmarkDigest| {
             let count = digests.clone().filter(|other| other == digest).count();

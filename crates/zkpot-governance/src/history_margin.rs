@@ -2,17 +2,17 @@
 
 use futures::future::join_all;
 use zkpot_api::{Availability, HistoryMargin, HistoryStatus, Status};
+use zkpot_client::LedgerReader;
 use zkpot_ledger::{
     ACTIVATION_DELAY, Configuration, Round, Validator, get_fault_limit, get_quorum_size,
     get_required_spare_count,
 };
 
-use super::GovernanceError;
-use crate::Client;
+use crate::GovernanceError;
 
 /// Checks that the validators which `child` keeps would have the margin without the others.
-pub(super) async fn check_history_margin(
-    client: &Client,
+pub(crate) async fn check_history_margin(
+    reader: &LedgerReader,
     parent: &Configuration,
     child: &Configuration,
 ) -> Result<(), GovernanceError> {
@@ -20,7 +20,7 @@ pub(super) async fn check_history_margin(
     if parent.validators.iter().all(is_kept) {
         return Ok(());
     }
-    let queries = parent.validators.iter().map(|validator| fetch_status(client, validator));
+    let queries = parent.validators.iter().map(|validator| fetch_status(reader, validator));
     let (statuses, fault_limit) =
         (join_all(queries).await, get_fault_limit(parent.validators.len()));
     let (statuses, backfill_lags): (Vec<_>, Vec<_>) =
@@ -53,8 +53,8 @@ pub(super) async fn check_history_margin(
 }
 
 /// Returns the status of `validator`, and how many rounds its backfill lacks besides those in it.
-async fn fetch_status(client: &Client, validator: &Validator) -> Option<(Status, Round)> {
-    let endpoint = client.get_endpoint(validator);
+async fn fetch_status(reader: &LedgerReader, validator: &Validator) -> Option<(Status, Round)> {
+    let endpoint = reader.get_connections().get_endpoint(validator);
     let status = endpoint.fetch_status().await.ok()?;
     // Earlier releases report their backfill only as a metric.
     if !["0.2.", "0.3."].iter().any(|prefix| status.version.starts_with(prefix)) {

@@ -4,61 +4,59 @@
 //! leaked since. So an old record counts only if `previous_hash` leads to it from the latest record,
 //! and the latest record only if it leads to the one that this client verified before.
 
+mod certified_headers;
+mod hashes;
+
 use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
 use std::path::PathBuf;
-use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::atomic::AtomicU64;
 use std::sync::{Arc, Mutex, MutexGuard, OnceLock};
 
 use futures::{StreamExt, stream};
 use zkpot_api::MAX_PAGE_LENGTH;
 use zkpot_files::{Access, FileFormat, IfExists};
-use zkpot_ledger::{
-    ACTIVATION_DELAY, Configuration, FinalHeader, RecordHash, RecordHeader, Round, Verified,
-    get_fault_limit, get_quorum_size,
-};
+use zkpot_ledger::{ACTIVATION_DELAY, FinalHeader, RecordHash, RecordHeader, Round, Verified};
 
-use crate::config::get_directory;
-use crate::files::create_directory;
-use crate::reads::{BULK_HEDGE_DELAY, check_answer};
-use crate::record_hashes::RecordHashes;
-use crate::{Client, Endpoint, QuorumRead, ReadError, RecordReference};
+pub(crate) use self::certified_headers::check_round;
+pub(crate) use self::hashes::RecordHashes;
+pub use self::hashes::RecordReference;
+use crate::configurations::ConfigurationTracker;
+use crate::files::{create_directory, get_directory};
+use crate::query::BULK_HEDGE_DELAY;
+use crate::read_error::check_answer;
+use crate::{Endpoint, QuorumRead, ReadError};
 
 const CONCURRENT_PAGE_COUNT: usize = 8;
 /// A header determines the next two rounds.
 const RECENT_HEADER_COUNT: usize = 3;
 
-/// A client's linked hashes.
+/// The hashes of the verified records, and the reads that extend them.
 #[derive(Debug)]
-pub(crate) struct Links {
+pub(crate) struct RecordLinker {
+    configurations: ConfigurationTracker,
     hashes: Mutex<RecordHashes>,
     /// Held while `hashes` is extended, so that concurrent reads download each header once.
     extension_lock: tokio::sync::Mutex<()>,
     path: OnceLock<PathBuf>,
     /// The last few headers that were the newest linked one.
     recent_headers: Mutex<BTreeMap<Round, Verified<FinalHeader>>>,
-    /// The round that was open when a quorum was last asked for its configuration changes.
-    synchronized_round: AtomicU64,
+    /// The latest round that a read has proven to be final.
+    final_round: AtomicU64,
 }
 
-impl Links {
-    pub fn new(trusted: &Configuration) -> Self {
-        let hashes = Mutex::new(RecordHashes::new(trusted.chain_id));
+impl RecordLinker {
+    pub fn new(configurations: ConfigurationTracker) -> Self {
+        let hashes =
+            Mutex::new(RecordHashes::new(configurations.get_chain().get_trusted().chain_id));
         Self {
+            configurations,
             hashes,
             extension_lock: Default::default(),
             path: OnceLock::new(),
             recent_headers: Mutex::default(),
-            synchronized_round: AtomicU64::new(0),
+            final_round: AtomicU64::new(0),
         }
-    }
-
-    pub fn record_synchronization(&self, round: Round) {
-        self.synchronized_round.fetch_max(round, Ordering::Relaxed);
-    }
-
-    pub fn is_synchronized_since(&self, round: Round) -> bool {
-        self.synchronized_round.load(Ordering::Relaxed) >= round
     }
 
     /// Returns the header of `round`, if it is in memory and still linked.
@@ -103,34 +101,6 @@ impl Links {
         let _ = create_directory(get_directory(path), Access::OwnerOnly)
             .and_then(|()| stored.write_file(path, IfExists::Replace));
     }
-}
-
-impl Client {
-    /// Returns the newest verified record, to which all earlier reads are linked.
-    pub fn get_newest_record(&self) -> Option<RecordReference> {
-        self.links.lock_hashes().get_newest()
-    }
-
-    /// Returns the known hashes that more than f validators have confirmed, oldest first.
-    pub fn list_confirmed_records(&self) -> Vec<RecordReference> {
-        self.links.lock_hashes().list_confirmed().collect()
-    }
-
-    /// Returns whether at most f validators supplied the newest verified record.
-    pub fn is_newest_record_provisional(&self) -> bool {
-        let hashes = self.links.lock_hashes();
-        hashes.get_newest() != hashes.get_confirmed()
-    }
-
-    /// Returns whether keys that have been retired since `round` can sign a certificate for it.
-    pub fn has_retired_quorum(&self, round: Round) -> bool {
-        // The last rounds of a configuration become final while its successor's are open.
-        let settled_round = self.get_open_round().saturating_sub(ACTIVATION_DELAY).max(round);
-        can_retired_keys_sign(
-            &self.get_configuration(round),
-            &self.get_configuration(settled_round),
-        )
-    }
 
     /// Returns the header of the latest final round, or `None` before round 1 is final.
     pub async fn fetch_latest_header(
@@ -138,7 +108,7 @@ impl Client {
     ) -> Result<QuorumRead<Option<Verified<FinalHeader>>>, ReadError> {
         let read = self.query_latest_header().await?;
         if let Some(latest) = &read.value {
-            let _guard = self.links.extension_lock.lock().await;
+            let _guard = self.extension_lock.lock().await;
             self.link_latest(latest, read.is_confirmed()).await?;
         }
         Ok(read)
@@ -146,13 +116,13 @@ impl Client {
 
     /// Returns the hash that the newest verified record implies for the final `round`.
     pub async fn fetch_record_hash(&self, round: Round) -> Result<RecordHash, ReadError> {
-        self.get_chain().get_committee(round)?;
+        self.configurations.get_chain().get_committee(round)?;
         loop {
-            let descendant = self.links.lock_hashes().find_descendant(round);
+            let descendant = self.lock_hashes().find_descendant(round);
             match descendant {
                 Some(known) if known.round == round => return Ok(known.hash),
                 Some(_) => {
-                    let _guard = self.links.extension_lock.lock().await;
+                    let _guard = self.extension_lock.lock().await;
                     self.link_ancestor(round).await?;
                 }
                 None => self.link_new_header(self.fetch_certified_header(round).await?).await?,
@@ -164,17 +134,18 @@ impl Client {
     ///
     /// No other validator is asked if the round is too recent for its keys to have been retired, and
     /// a quorum has lately confirmed which keys those are.
-    pub(crate) async fn link_polled_header(
+    pub async fn link_polled_header(
         &self,
         header: Verified<FinalHeader>,
     ) -> Result<Option<Verified<FinalHeader>>, ReadError> {
-        let (round, open_round) = (header.header.round, self.get_open_round());
+        let (round, open_round) = (header.header.round, self.configurations.get_open_round());
         self.record_finality(&header);
         if open_round <= round.saturating_add(ACTIVATION_DELAY)
-            && self.links.is_synchronized_since(round.max(open_round.saturating_sub(1)))
-            && self.get_configuration(round).get_hash() == header.header.configuration_hash
+            && self.configurations.is_synchronized_since(round.max(open_round.saturating_sub(1)))
+            && self.configurations.get_configuration(round).get_hash()
+                == header.header.configuration_hash
         {
-            let _guard = self.links.extension_lock.lock().await;
+            let _guard = self.extension_lock.lock().await;
             self.link_latest(&header, true).await?;
         } else {
             Box::pin(self.link_new_header(header.clone())).await?;
@@ -186,9 +157,9 @@ impl Client {
     /// Extends the linked hashes to the round of `header`. The header itself is used only if the
     /// validators that answer first have not reported its round yet.
     async fn link_new_header(&self, header: Verified<FinalHeader>) -> Result<(), ReadError> {
-        let _guard = self.links.extension_lock.lock().await;
+        let _guard = self.extension_lock.lock().await;
         let round = header.header.round;
-        let is_covered = || self.links.lock_hashes().find_descendant(round).is_some();
+        let is_covered = || self.lock_hashes().find_descendant(round).is_some();
         if is_covered() {
             return Ok(());
         }
@@ -200,20 +171,20 @@ impl Client {
             return Ok(());
         }
         // The query may have learned that another configuration governs `round`.
-        let header = self.get_chain().verify_header(header.into_inner())?;
+        let header = self.configurations.get_chain().verify_header(header.into_inner())?;
         self.check_signers(round, 1, read.validator_count)?;
         self.link_latest(&header, read.is_confirmed()).await
     }
 
     /// Checks that a record of `round`, which `answer_count` validators supplied, can count as the
     /// latest. If retired keys can have signed it, a correct validator must be among those.
-    pub(crate) fn check_signers(
+    fn check_signers(
         &self,
         round: Round,
         answer_count: usize,
         validator_count: usize,
     ) -> Result<(), ReadError> {
-        if self.has_retired_quorum(round) {
+        if self.configurations.has_retired_quorum(round) {
             QuorumRead { value: (), answer_count, validator_count }.require_confirmation()?;
         }
         Ok(())
@@ -226,10 +197,10 @@ impl Client {
         final_header: &Verified<FinalHeader>,
         is_confirmed: bool,
     ) -> Result<(), ReadError> {
-        self.links.store_recent_header(final_header);
+        self.store_recent_header(final_header);
         let header = &final_header.header;
         let latest = RecordReference::from(header);
-        let confirmed = self.links.lock_hashes().get_confirmed();
+        let confirmed = self.lock_hashes().get_confirmed();
         let mut ancestors = Vec::new();
         if let Some(confirmed) = confirmed {
             if latest.round <= confirmed.round {
@@ -241,12 +212,12 @@ impl Client {
             check_same_record(confirmed, *ancestors.last().expect("the list starts with parent"))?;
         }
         {
-            let mut hashes = self.links.lock_hashes();
+            let mut hashes = self.lock_hashes();
             hashes.set_newest(latest, is_confirmed);
             hashes.add_ancestors(ancestors);
         }
         if is_confirmed {
-            self.links.store_file();
+            self.store_file();
         }
         Ok(())
     }
@@ -254,17 +225,16 @@ impl Client {
     /// Links `round` to its nearest known descendant, if it has one. The caller holds
     /// `extension_lock`.
     async fn link_ancestor(&self, round: Round) -> Result<Option<RecordReference>, ReadError> {
-        let Some(descendant) = self.links.lock_hashes().find_descendant(round) else {
+        let Some(descendant) = self.lock_hashes().find_descendant(round) else {
             return Ok(None);
         };
         let ancestors = self.fetch_ancestors(descendant, round).await?;
         let oldest = ancestors.last().copied();
-        let stored_count =
-            |links: &Links| links.lock_hashes().select_stored().list_confirmed().count();
-        let previous_count = stored_count(&self.links);
-        self.links.lock_hashes().add_ancestors(ancestors);
-        if stored_count(&self.links) > previous_count {
-            self.links.store_file();
+        let stored_count = || self.lock_hashes().select_stored().list_confirmed().count();
+        let previous_count = stored_count();
+        self.lock_hashes().add_ancestors(ancestors);
+        if stored_count() > previous_count {
+            self.store_file();
         }
         Ok(oldest)
     }
@@ -340,16 +310,8 @@ impl Client {
             check_answer(is_linked, UNLINKED_RECORD).map(|()| page)
         };
         let resource = format!("the headers of rounds {} to {}", rounds.start(), rounds.end());
-        self.query_existing(resource, BULK_HEDGE_DELAY, fetch).await
+        self.configurations.get_validators().query_existing(resource, BULK_HEDGE_DELAY, fetch).await
     }
-}
-
-/// Returns whether the keys that `current` has retired and f others are a quorum of `earlier`.
-pub fn can_retired_keys_sign(earlier: &Configuration, current: &Configuration) -> bool {
-    let (validators, validator_count) = (earlier.validators.iter(), earlier.validators.len());
-    let retired = validators.filter(|v| current.find_validator_index(&v.public_key).is_none());
-    earlier.activation_round < current.activation_round
-        && retired.count() + get_fault_limit(validator_count) >= get_quorum_size(validator_count)
 }
 
 /// Describes an answer that contradicts the linked hashes.
@@ -366,10 +328,7 @@ pub(crate) fn find_unlinked_header<'a>(
 }
 
 /// Checks that two certified records of one round are equal.
-pub(crate) fn check_same_record(
-    first: RecordReference,
-    second: RecordReference,
-) -> Result<(), ReadError> {
+fn check_same_record(first: RecordReference, second: RecordReference) -> Result<(), ReadError> {
     if first != second {
         return Err(ReadError::Fork { round: first.round, first: first.hash, second: second.hash });
     }

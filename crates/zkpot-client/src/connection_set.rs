@@ -1,0 +1,109 @@
+//! A process's connections to the validators.
+
+use std::collections::HashMap;
+use std::io;
+use std::sync::{Arc, Mutex, MutexGuard};
+
+use zkpot_ledger::{PublicKey, SecretKey, Validator};
+use zkpot_tls::Identity;
+
+use crate::query::ValidatorGroup;
+use crate::{ByteStream, Connector, Endpoint, RequestError, TcpConnector};
+
+/// Indexed by validator key and API URL.
+type Endpoints = HashMap<(PublicKey, String), Arc<Endpoint>>;
+
+/// One [`Endpoint`] for each validator, with one TLS identity. It has no state of the ledger or of a
+/// sender. Clones share the connections, which close when the last clone is dropped.
+#[derive(Clone, Debug)]
+pub struct ConnectionSet {
+    identity: Option<Identity>,
+    connector: Arc<dyn Connector>,
+    endpoints: Arc<Mutex<Endpoints>>,
+}
+
+impl ConnectionSet {
+    /// Creates an empty set of direct TCP connections. `key` authenticates them to validators that
+    /// serve TLS.
+    pub fn new(key: Option<&SecretKey>) -> Self {
+        Self::with_connector(key, Arc::new(TcpConnector))
+    }
+
+    /// Like [`ConnectionSet::new`], with another transport below TLS.
+    pub fn with_connector(key: Option<&SecretKey>, connector: Arc<dyn Connector>) -> Self {
+        Self::with_identity(key.map(|key| Identity::from_seed(key.expose_seed())), connector)
+    }
+
+    pub(crate) fn with_identity(identity: Option<Identity>, connector: Arc<dyn Connector>) -> Self {
+        Self { identity, connector, endpoints: Arc::default() }
+    }
+
+    /// Returns the shared connections to `validator`.
+    pub fn get_endpoint(&self, validator: &Validator) -> Arc<Endpoint> {
+        let key = (validator.public_key, validator.api_url.clone());
+        let create_endpoint = || {
+            let (identity, connector) = (self.identity.as_ref(), Arc::clone(&self.connector));
+            Arc::new(Endpoint::with_connector(validator.clone(), identity, connector))
+        };
+        Arc::clone(self.lock_endpoints().entry(key).or_insert_with(create_endpoint))
+    }
+
+    pub(crate) fn get_group(&self, validators: &[Validator]) -> ValidatorGroup {
+        ValidatorGroup::new(validators.iter().map(|entry| self.get_endpoint(entry)).collect())
+    }
+
+    /// Opens a stream to the `peer_address` of `validator`, through any proxy and without a timeout.
+    pub async fn connect_peer_port(
+        &self,
+        validator: &Validator,
+    ) -> io::Result<Box<dyn ByteStream>> {
+        self.connector.connect(validator, &validator.peer_address).await
+    }
+
+    /// Closes the connections that earlier reads have left open. A program whose next read is minutes
+    /// away calls it, because each validator would hold them for two minutes.
+    pub fn close_idle_connections(&self) {
+        self.list_endpoints().iter().for_each(|endpoint| endpoint.close_idle_connections());
+    }
+
+    /// Keeps a submission channel open to each of `validators`, and closes those to all others.
+    pub(crate) fn open_channels(&self, validators: &[Validator]) {
+        for validator in validators {
+            self.get_endpoint(validator).open_channel();
+        }
+        for endpoint in self.list_endpoints() {
+            let Validator { public_key, api_url, .. } = endpoint.get_validator();
+            let is_same =
+                |other: &Validator| other.public_key == *public_key && other.api_url == *api_url;
+            if !validators.iter().any(is_same) {
+                endpoint.close_channel();
+            }
+        }
+    }
+
+    /// Adds any proxy of `validators` to an `error` of a connection that was abandoned before it could
+    /// fail.
+    pub(crate) fn name_proxy(
+        &self,
+        validators: &[Validator],
+        mut error: RequestError,
+    ) -> RequestError {
+        let proxy =
+            validators.iter().find_map(|validator| self.connector.describe_proxy(validator));
+        if let RequestError::NotSent(cause) | RequestError::Unanswered(cause) = &mut error
+            && let Some(proxy) = proxy.filter(|proxy| !cause.contains(proxy))
+        {
+            *cause += &format!(" (through {proxy})");
+        }
+        error
+    }
+
+    /// Returns every endpoint that has been created, including those of retired validators.
+    fn list_endpoints(&self) -> Vec<Arc<Endpoint>> {
+        self.lock_endpoints().values().cloned().collect()
+    }
+
+    fn lock_endpoints(&self) -> MutexGuard<'_, Endpoints> {
+        self.endpoints.lock().expect("the lock is never held across a panic")
+    }
+}
