@@ -10,8 +10,8 @@ use zkpot_consensus::Parameters;
 use zkpot_files::{FileError, FormatVersion, read_toml};
 use zkpot_ledger::PublicKey;
 
-use crate::threads::CorePinning;
-use crate::workers::WorkerSettings;
+use crate::process::threads::CorePinning;
+use crate::verification::WorkerSettings;
 use crate::{NodeError, TrustedProxies};
 
 /// More threads would outrun the single consensus thread.

@@ -13,20 +13,20 @@ use zkpot_consensus::{
 };
 use zkpot_ledger::{Balances, LedgerState, Outcome, PublicKey, Round, UnsupportedRules};
 use zkpot_model::{MAX_ROW_COUNT, Statement};
+use zkpot_transport::{PeerMessage, Transport};
 
 use crate::MessageDecorator;
-use crate::arrival::ArrivalWatermark;
 use crate::benchmarks::{BenchmarkStore, Lookup};
-use crate::discovery::PeerSelector;
-use crate::inbox::{CheckedRequest, Envelope, Inbox, InboxReceiver, Input};
+use crate::intake::arrival::ArrivalWatermark;
+use crate::intake::inbox::{CheckedRequest, Envelope, Inbox, InboxReceiver, Input};
+use crate::intake::requests::{ClientRequest, RequestBacklog, RequestLabel, ResponseSender};
 use crate::metrics::Metrics;
-use crate::requests::{ClientRequest, RequestBacklog, RequestLabel, ResponseSender};
-use crate::storage::StorageService;
-use crate::supervisor::Supervisor;
-use crate::threads::measure_cpu_time;
-use crate::transport::{PeerMessage, Transport};
+use crate::peers::discovery::PeerSelector;
+use crate::process::supervisor::Supervisor;
+use crate::process::threads::measure_cpu_time;
+use crate::storage_service::StorageService;
+use crate::verification::{Candidate, TableService, WorkerPool};
 use crate::view::ReplicaView;
-use crate::workers::{Candidate, TableService, WorkerPool};
 
 /// During a backlog, the status is published at this interval; otherwise before every wait.
 const STATUS_INTERVAL: Duration = Duration::from_millis(20);

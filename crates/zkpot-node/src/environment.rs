@@ -4,12 +4,10 @@ use std::sync::Arc;
 use std::time::{SystemTime, UNIX_EPOCH};
 
 use bytes::Bytes;
-use tokio::io::{AsyncRead, AsyncWrite};
 use zkpot_consensus::Message;
 use zkpot_ledger::PublicKey;
 use zkpot_secrets::Keyring;
-
-use crate::ArchiveRequest;
+use zkpot_transport::{ArchiveRequest, ByteStream, StreamDecorator};
 
 /// The source of the time that deadlines are compared with.
 pub trait WallClock: Send + Sync {
@@ -31,18 +29,6 @@ impl WallClock for SystemClock {
     fn get_time(&self) -> SystemTime {
         SystemTime::now()
     }
-}
-
-/// A reliable, ordered byte stream.
-pub trait ByteStream: AsyncRead + AsyncWrite + Send + Unpin {}
-
-impl<T: AsyncRead + AsyncWrite + Send + Unpin> ByteStream for T {}
-
-/// Wraps each connection between validators, beneath TLS.
-pub trait StreamDecorator: Send + Sync {
-    /// Returns the stream that replaces `stream`. It is called inside a Tokio runtime, on both ends
-    /// of a connection. Like TCP, the result may delay bytes or fail, but must not skip any.
-    fn decorate_stream(&self, peer: PublicKey, stream: Box<dyn ByteStream>) -> Box<dyn ByteStream>;
 }
 
 /// Rewrites what the consensus core sends, to make a validator Byzantine.

@@ -1,63 +1,50 @@
 //! A validator process: the I/O around the state machines of `zkpot-consensus`.
 //!
-//! | Module | Threads | Job |
-//! | --- | --- | --- |
-//! | `driver` | 1 | owns the replica, and turns its effects into work for the others |
-//! | `transport` | 2 | TLS links to the other validators, and their signatures |
-//! | `storage` | 2, and up to 2 readers | the log, its index and catch-up reads |
-//! | `repair` | 1 | finds damage in the data directory, and repairs it from peers |
-//! | `archive` | 3, and 4 readers | keeps old proofs and holdouts as shards, and restores them |
-//! | `workers` | one per core, and one more than that in the background | proofs and background requests |
-//! | `workers::signatures` | one per two cores | the signatures of clients' requests |
-//! | `api` | one per core, 1 in the background, 2 that accept and stamp, and up to 4 readers | streams and the HTTP API |
+//! | Module | Job |
+//! | --- | --- |
+//! | `driver` | owns the replica, and turns its effects into work for the others |
+//! | `http` | clients' connections: streams and the HTTP API |
+//! | `intake` | stamps, limits and checks clients' requests, and queues the replica's inputs |
+//! | `verification` | verifies proofs |
+//! | `benchmarks` | stores and fetches benchmarks, and holds their verifiers |
+//! | `peers` | connects `zkpot-transport` to the ledger and to the consumers of messages |
+//! | `storage_service` | the threads that write and read `zkpot-storage` for the replica |
+//! | `maintenance` | repairs damage, archives old proofs and derives the states of periods |
+//! | `process` | the allocator, the log, signals and threads |
 //!
-//! Results come back to the driver as events in its `inbox`. A failed write or a panic in any of
-//! them stops the whole validator.
+//! Results come back to the driver as events in its inbox. A failed write or a panic in any thread
+//! stops the whole validator. `docs/architecture.md` lists the threads.
 
-mod allocator;
-mod api;
-mod archive;
-mod arrival;
 mod benchmarks;
-mod budget;
 mod config;
-mod discovery;
 mod driver;
 mod environment;
 mod error;
 mod fair_queue;
-mod fork_detection;
-mod inbox;
-mod listener;
-mod logging;
+mod http;
+mod intake;
+mod maintenance;
 mod metrics;
 mod node;
-mod origin;
-mod proxy_protocol;
-mod repair;
-mod requests;
-mod signal;
+mod peers;
+mod process;
 mod signatures;
-mod states;
-mod storage;
-mod supervisor;
+mod storage_service;
 #[cfg(test)]
 mod tests;
-mod threads;
-mod transport;
+mod verification;
 mod view;
-mod workers;
 
-pub use allocator::BurstAllocator;
-pub use archive::ArchiveRequest;
 pub use config::{ApiAccess, PeerAddress, Retention, ValidatorConfig};
 pub use environment::{
-    ArchiveDecorator, ByteStream, ClientProtocol, ClientStreamDecorator, Environment,
-    MessageDecorator, StreamDecorator, SystemClock, WallClock,
+    ArchiveDecorator, ClientProtocol, ClientStreamDecorator, Environment, MessageDecorator,
+    SystemClock, WallClock,
 };
 pub use error::NodeError;
-pub use logging::{LogFormat, LogQueue, initialize_logging};
-pub use node::{Node, confirm_ledger, raise_file_descriptor_limit, run_validator};
-pub use proxy_protocol::TrustedProxies;
-pub use signal::run_until_signal;
-pub use storage::StorageError;
+pub use node::{Node, confirm_ledger, run_validator};
+pub use process::allocator::BurstAllocator;
+pub use process::descriptors::raise_file_descriptor_limit;
+pub use process::logging::{LogFormat, LogQueue, initialize_logging};
+pub use process::signal::run_until_signal;
+pub use zkpot_storage::StorageError;
+pub use zkpot_transport::{ArchiveRequest, ByteStream, StreamDecorator, TrustedProxies};

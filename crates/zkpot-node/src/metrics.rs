@@ -8,6 +8,7 @@ use prometheus_client::metrics::family::Family;
 use prometheus_client::metrics::gauge::Gauge;
 use prometheus_client::metrics::histogram::{Histogram, exponential_buckets};
 use prometheus_client::registry::Registry;
+use zkpot_transport::TransportMetrics;
 
 type FloatGauge = Gauge<f64, AtomicU64>;
 
@@ -162,6 +163,17 @@ fn create_latency_histogram() -> Histogram {
 }
 
 impl Metrics {
+    /// Returns handles of the counters that the transport increments.
+    pub fn get_transport_metrics(&self) -> TransportMetrics {
+        TransportMetrics {
+            sent_bytes: self.peer_sent_bytes.clone(),
+            received_bytes: self.peer_received_bytes.clone(),
+            dropped_messages: self.peer_dropped_messages.clone(),
+            disconnects: self.peer_disconnects.clone(),
+            refused_connections: self.peer_refused_connections.clone(),
+        }
+    }
+
     /// Returns the metrics in the OpenMetrics text format.
     pub fn encode_text(&self) -> String {
         let mut text = String::new();

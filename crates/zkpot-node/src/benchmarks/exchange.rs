@@ -15,43 +15,26 @@ use std::io::{self, Read, Seek, SeekFrom, Write};
 use std::path::Path;
 use std::sync::Arc;
 
-use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
+use tokio::sync::OwnedSemaphorePermit;
 use tokio::sync::mpsc::UnboundedReceiver;
 use tokio::task::spawn_blocking;
 use tokio::time::{Instant, sleep_until};
 use zkpot_files::FileFormat;
 use zkpot_ledger::{BenchmarkDigest, Digest, PublicKey};
 use zkpot_model::Benchmark;
+use zkpot_transport::{BenchmarkMessage, PeerMessage, Transport};
 
 use self::download::{Download, Request};
 use self::optional::OptionalDownloads;
 use self::schema_search::SchemaSearch;
 use super::BenchmarkStore;
-use crate::transport::{BenchmarkDelivery, PeerMessage, Transport};
 
 /// Every chunk but the last has this length.
 const CHUNK_LENGTH: usize = 1 << 20;
 
-/// A message about a benchmark's file.
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub(crate) enum BenchmarkMessage {
-    /// Asks for an `Offer`.
-    Query(BenchmarkDigest),
-    /// The sender holds the benchmark.
-    Offer(BenchmarkDigest),
-    /// Asks for the chunk with this index.
-    ChunkRequest(BenchmarkDigest, u32),
-    /// The chunk with this index.
-    Chunk(BenchmarkDigest, u32, Bytes),
-}
-
-impl BenchmarkMessage {
-    /// Returns whether it asks for data. A retired peer supplies benchmarks, but gets none.
-    pub fn is_request(&self) -> bool {
-        matches!(self, Self::Query(_) | Self::ChunkRequest(..))
-    }
-}
+/// A received message with its share of the connection's receive window.
+pub(crate) type BenchmarkDelivery = (PublicKey, BenchmarkMessage, OwnedSemaphorePermit);
 
 struct Exchange {
     store: Arc<BenchmarkStore>,

@@ -15,11 +15,11 @@ use zkpot_devnet::testing::wait_for_value;
 use zkpot_ledger::testing::TestConsortium;
 use zkpot_ledger::{BenchmarkDigest, Ed25519, LedgerState, RecordHash, Round, Signer, Transaction};
 use zkpot_proof::Prover;
+use zkpot_storage::{DataDirectory, DirectoryIdentity, Origin, StoreWriter};
 
 use super::cluster::{TestCluster, assert_recorded};
 use super::{TIMEOUT, wait_until};
 use crate::ApiAccess;
-use crate::storage::{DataDirectory, DirectoryIdentity, Origin, StoreWriter};
 
 #[global_allocator]
 pub(super) static HEAP: PeakAlloc = PeakAlloc;

@@ -3,11 +3,11 @@
 use std::sync::Arc;
 
 use zkpot_ledger::Transaction;
+use zkpot_storage::StoreFiles;
+use zkpot_storage::testing::{EIO, SimulatedDisk};
 
 use super::cluster::TestCluster;
 use super::wait_until;
-use crate::storage::StoreFiles;
-use crate::storage::tests::simulated_disk::{EIO, SimulatedDisk};
 use crate::{ApiAccess, Node, confirm_ledger};
 
 fn start_on_files(cluster: &TestCluster, files: StoreFiles) -> Option<Node> {

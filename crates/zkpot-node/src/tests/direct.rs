@@ -12,13 +12,12 @@ use zkpot_ledger::{
     DirectResponse, Ed25519, Nonce, Progress, Receipt, Signer, Transaction, ValidatorSignature,
     VoteRequest, VoteSignature, get_quorum_size,
 };
+use zkpot_storage::testing::{EIO, ENOSPC, SimulatedDisk};
 
 use super::TIMEOUT;
 use super::cluster::{TestCluster, assert_recorded};
 use super::faults::start_on_disk;
-use crate::ApiAccess;
-use crate::storage::tests::simulated_disk::{EIO, ENOSPC, SimulatedDisk};
-use crate::{Environment, Node, NodeError, StorageError, WallClock};
+use crate::{ApiAccess, Environment, Node, NodeError, StorageError, WallClock};
 
 impl TestCluster {
     /// Signs a request for the vote of validator `index`, with the key of the transaction's sender.

@@ -6,10 +6,10 @@ use zkpot_api::{Availability, ErrorCode};
 use zkpot_client::RoundSelector;
 use zkpot_consensus::{Event, Verdict};
 use zkpot_ledger::Transaction;
+use zkpot_storage::testing::SimulatedDisk;
 
 use super::cluster::{TestCluster, assert_recorded};
 use super::wait_until;
-use crate::storage::tests::simulated_disk::SimulatedDisk;
 use crate::{ApiAccess, Node, NodeError, StorageError};
 
 pub fn start_on_disk(cluster: &mut TestCluster, index: usize, disk: &SimulatedDisk) {

@@ -140,7 +140,11 @@ fn a_burst_at_busy_api_threads_evicts_the_idle_connection() {
     assert!(idle_stream.read(&mut [0; 1_024]).unwrap() > 0);
     wait_until(|| is_open(&idle_stream));
     let (sender, receiver) = std::sync::mpsc::sync_channel(0);
-    cluster.nodes[0].as_ref().unwrap().runtimes[1]
+    cluster.nodes[0]
+        .as_ref()
+        .unwrap()
+        .get_runtimes()
+        .api
         .spawn(async move { [sender.send(()), sender.send(())] });
     receiver.recv().unwrap();
     let streams: Vec<_> = (0..1_100).map(|_| cluster.send_raw(b"GET /hea")).collect();

@@ -60,9 +60,10 @@ impl TestCluster {
 
     /// Blocks the threads that run handshakes and read requests, until the result is dropped.
     fn block_api_threads(&self) -> [mpsc::Sender<()>; 2] {
-        [1, 2].map(|index| {
+        let runtimes = self.nodes[0].as_ref().unwrap().get_runtimes();
+        [&runtimes.api, &runtimes.background_api].map(|runtime| {
             let (sender, receiver) = mpsc::channel();
-            self.nodes[0].as_ref().unwrap().runtimes[index].spawn(async move { receiver.recv() });
+            runtime.spawn(async move { receiver.recv() });
             sender
         })
     }
@@ -323,7 +324,7 @@ fn an_upload_does_not_time_out_while_the_api_threads_are_blocked() {
     let barrier = Arc::new(Barrier::new(2));
     let api_barrier = Arc::clone(&barrier);
     let block_api_thread = async move { [api_barrier.wait(), api_barrier.wait()] };
-    cluster.nodes[0].as_ref().unwrap().runtimes[1].spawn(block_api_thread);
+    cluster.nodes[0].as_ref().unwrap().get_runtimes().api.spawn(block_api_thread);
     barrier.wait();
     stream.write_all(&file[..1]).unwrap();
     std::thread::sleep(Duration::from_millis(10_500));
@@ -473,7 +474,7 @@ fn a_round_does_not_wait_for_the_queued_handshakes_of_strangers() {
     }
     // This stands for the handshakes of a flood, on cores that the verifiers keep busy.
     let (sender, receiver) = mpsc::sync_channel(0);
-    node.runtimes[2].spawn(async move { [sender.send(()), sender.send(())] });
+    node.get_runtimes().background_api.spawn(async move { [sender.send(()), sender.send(())] });
     receiver.recv().unwrap();
     let _stream = cluster.send_raw(b"\x16");
     assert_prompt_records(&cluster, &endpoint, "a stranger's handshake delays the record");

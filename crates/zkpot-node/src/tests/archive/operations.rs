@@ -12,10 +12,10 @@ use zkpot_ledger::{
     SignedChange, Signer, Transaction,
 };
 use zkpot_proof::testing::{ValueDistribution, generate_benchmark};
+use zkpot_storage::StoreFiles;
+use zkpot_storage::testing::{ENOSPC, SimulatedDisk};
 
 use super::{ArchiveCluster, EXPIRY_ROUND, LAST_OLD_ROUND, Lie};
-use crate::storage::StoreFiles;
-use crate::storage::tests::simulated_disk::{ENOSPC, SimulatedDisk};
 use crate::tests::cluster::TestCluster;
 use crate::tests::{TIMEOUT, wait_until};
 use crate::{ApiAccess, Node, Retention};

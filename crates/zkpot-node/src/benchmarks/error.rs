@@ -1,0 +1,19 @@
+//! The errors of imports.
+
+use zkpot_files::FileErrorKind;
+use zkpot_ledger::{BenchmarkDigest, Digest};
+
+/// Why a benchmark was not stored.
+#[derive(Debug, thiserror::Error)]
+pub(crate) enum ImportError {
+    #[error(transparent)]
+    Malformed(FileErrorKind),
+    #[error("the file is benchmark {actual}, expected {expected}")]
+    WrongDigest { expected: BenchmarkDigest, actual: BenchmarkDigest },
+    #[error("the benchmark has feature schema {actual}, but the configuration has {expected}")]
+    WrongSchema { expected: Digest, actual: Digest },
+    #[error("the benchmark is a holdout that is not scheduled or announced")]
+    UnscheduledHoldout,
+    #[error("the validator cannot write to its data directory")]
+    WriteFailed,
+}

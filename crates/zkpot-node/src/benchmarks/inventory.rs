@@ -1,0 +1,61 @@
+//! The state that the store shares with the exchange.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::path::PathBuf;
+
+use zkpot_ledger::{BenchmarkDigest, Digest, PublicKey, Round};
+
+/// Which benchmarks are held, and which ones should be.
+#[derive(Debug, Default)]
+pub(super) struct Inventory {
+    /// Has one file per benchmark, named by digest. It can gain one per round, so it is never listed.
+    pub directory: PathBuf,
+    /// Those that count as missing until this process has stored them, even if their file exists.
+    pub unavailable: BTreeSet<BenchmarkDigest>,
+    /// Those of all later rounds whose rows may have been released, each with the schema that it must
+    /// have from a round on.
+    pub scheduled: BTreeMap<BenchmarkDigest, BTreeMap<Round, Digest>>,
+    /// The scheduled ones that have turned out to have another schema, and so are not fetched.
+    pub refused: BTreeSet<BenchmarkDigest>,
+    /// The missing ones that earlier rounds need, whichever schema the next rounds have.
+    pub historical: BTreeSet<BenchmarkDigest>,
+    /// Those that a proof waits for.
+    pub required: BTreeSet<BenchmarkDigest>,
+    /// The missing ones that past records list. They are fetched only if a peer offers them.
+    pub optional: BTreeSet<BenchmarkDigest>,
+    /// The current and the next feature schema, each of which should have a public benchmark.
+    pub schemas: BTreeSet<Digest>,
+    /// The current validators, whose answers name those benchmarks.
+    pub validator_keys: BTreeSet<PublicKey>,
+    /// The files that this process has stored. A look-up is outdated once it changes.
+    pub write_count: u64,
+}
+
+impl Inventory {
+    /// Notes that a proof of `round` waits for the missing `digest`. Returns whether that is new.
+    pub fn mark_required(&mut self, digest: BenchmarkDigest, round: Round) -> bool {
+        // A file that the operator copies in meanwhile would wake no waiting proof.
+        self.unavailable.insert(digest);
+        let is_historical =
+            self.find_expected_schema(digest, round).is_none() && round < Round::MAX;
+        let is_refusal_lifted = is_historical && self.refused.contains(&digest);
+        if is_historical {
+            self.mark_historical(digest);
+        }
+        self.required.insert(digest) || is_refusal_lifted
+    }
+
+    /// Returns the schema that `digest` must have in `round`, unless its entry has left the schedule.
+    pub fn find_expected_schema(&self, digest: BenchmarkDigest, round: Round) -> Option<Digest> {
+        self.scheduled.get(&digest)?.range(..=round).next_back().map(|(_, schema)| *schema)
+    }
+
+    pub fn mark_historical(&mut self, digest: BenchmarkDigest) {
+        self.historical.insert(digest);
+        self.refused.remove(&digest);
+    }
+
+    pub fn get_path(&self, digest: BenchmarkDigest) -> PathBuf {
+        self.directory.join(digest.to_string())
+    }
+}

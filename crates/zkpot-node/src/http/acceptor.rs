@@ -1,0 +1,450 @@
+//! Accepts clients' connections, authenticates them, and chooses the runtime that serves each.
+
+use std::io;
+use std::net::IpAddr;
+use std::sync::Arc;
+use std::time::Instant;
+
+use axum::Router;
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
+use parking_lot::Mutex;
+use rustix::event::PollFlags;
+use tokio::runtime::Handle;
+use tokio::sync::Notify;
+use tokio::task::spawn_blocking;
+use tokio::time::timeout;
+use tokio_rustls::LazyConfigAcceptor;
+use tokio_rustls::server::TlsStream;
+use zkpot_api::{NOTICE_ALPN_PREFIX, STREAM_PROTOCOL};
+use zkpot_ledger::PublicKey;
+use zkpot_tls::rustls::ServerConfig;
+use zkpot_tls::{ClientPolicy, parse_alpn_value};
+use zkpot_transport::budget::{Holder, Owner, Reservation};
+use zkpot_transport::read_proxy_header;
+
+use super::Api;
+use super::handshake_queue::{HandshakeQueue, Placement, Priority};
+use super::request::STEP_TIMEOUT;
+use super::server::{ApiListener, BUFFER_LENGTH, Client, serve_connection};
+use crate::intake::arrival::{ClientSocket, ClientStream, SocketTable, accept_until_stopped};
+use crate::intake::quota::Quota;
+use crate::{ApiAccess, ByteStream, ClientProtocol};
+
+/// The limit on the background connections, and the least one on the others.
+pub(super) const MIN_CONNECTION_LIMIT: usize = 1_024;
+/// Handshakes in the foreground get the slots that the open connections leave, and at least this many.
+const MIN_HANDSHAKE_LIMIT: usize = 256;
+/// A connection can hold about 45 KB, so the limit grows with the number of banks that need one.
+const CONNECTIONS_PER_BANK: usize = 3;
+/// The descriptors of peers, their handshakes, storage, downloads and background connections.
+const RESERVED_FILE_DESCRIPTOR_COUNT: usize = 4_096;
+/// The least limit on the files that requests hold open. It grows by one for two banks.
+pub(super) const MIN_OPEN_FILE_LIMIT: usize = 256;
+/// The part of the reserved descriptors that those files may use.
+const RESERVED_OPEN_FILE_COUNT: usize = 1_024;
+/// At least one in this many of the other descriptors is for the connections that await a handshake.
+const QUEUE_SHARE_DIVISOR: usize = 8;
+#[cfg(target_os = "linux")]
+const CLOSED_FLAG: PollFlags = PollFlags::RDHUP;
+#[cfg(not(target_os = "linux"))]
+const CLOSED_FLAG: PollFlags = PollFlags::HUP;
+
+/// An accepted connection that no runtime polls yet, and its source.
+type Incoming = (Arc<ClientSocket>, IpAddr);
+
+/// A server that names any protocol refuses a client that offers only others, such as a notice.
+struct TlsConfigs {
+    http: Arc<ServerConfig>,
+    frames: Arc<ServerConfig>,
+}
+
+impl TlsConfigs {
+    fn new(identity: &zkpot_tls::Identity) -> Self {
+        let http = zkpot_tls::create_server_config(identity, ClientPolicy::Optional);
+        let mut frames = http.clone();
+        frames.alpn_protocols = vec![STREAM_PROTOCOL.to_vec()];
+        Self { http: Arc::new(http), frames: Arc::new(frames) }
+    }
+}
+
+struct Acceptor {
+    api: Arc<Api>,
+    router: Router,
+    tls_configs: TlsConfigs,
+    socket_table: Arc<SocketTable>,
+    foreground_runtime: Handle,
+    queue: Mutex<HandshakeQueue<Incoming>>,
+    /// Indexed by [`Priority`].
+    connection_queued: [Notify; 2],
+    /// The file descriptors for open and for waiting connections.
+    descriptor_count: usize,
+}
+
+/// Accepts on a thread of its own, so that a backlog of handshakes cannot fill the listen queue, and
+/// a connection that is refused costs no thread that serves requests any time.
+pub(super) async fn accept_clients(api: Arc<Api>, router: Router, listener: ApiListener) {
+    let ApiListener { socket_table, sampler_poll, stop_reader, stop_writer: _closed_on_drop } =
+        listener;
+    let acceptor = Arc::new(Acceptor::new(api, router, Arc::clone(&socket_table)));
+    for priority in [Priority::Foreground, Priority::Background] {
+        acceptor.get_runtime(priority).spawn(Arc::clone(&acceptor).serve_queue(priority));
+    }
+    let stop_pipe = Arc::new(stop_reader);
+    let sampler_stop_pipe = Arc::clone(&stop_pipe);
+    let sampling = spawn_blocking(move || {
+        socket_table
+            .run_sampler(sampler_poll, &sampler_stop_pipe)
+            .expect("the sampler's descriptors are valid");
+    });
+    let accepting = spawn_blocking(move || {
+        while let Some((socket, address)) = accept_until_stopped(&acceptor.socket_table, &stop_pipe)
+        {
+            acceptor.identify_source(socket, address.ip());
+        }
+    });
+    let result = tokio::try_join!(sampling, accepting);
+    assert!(
+        !result.is_err_and(|error| error.is_panic()),
+        "a thread of the API's listener panicked"
+    );
+}
+
+impl Acceptor {
+    fn new(api: Arc<Api>, router: Router, socket_table: Arc<SocketTable>) -> Self {
+        let tls_configs = TlsConfigs::new(&api.identity);
+        let limit = api.file_descriptor_limit;
+        let descriptor_count = limit.saturating_sub(RESERVED_FILE_DESCRIPTOR_COUNT).max(limit / 4);
+        api.background_connections.set_capacity(MIN_CONNECTION_LIMIT.min(limit / 4));
+        Self {
+            api,
+            router,
+            tls_configs,
+            socket_table,
+            foreground_runtime: Handle::current(),
+            queue: Mutex::new(HandshakeQueue::new(0)),
+            connection_queued: Default::default(),
+            descriptor_count,
+        }
+    }
+
+    /// Returns the limits on the open and on the waiting connections. As far as the descriptors
+    /// allow, all banks can wait at once without an eviction.
+    fn compute_capacities(&self) -> (usize, usize) {
+        let (bank_count, total) = (self.api.view.count_banks(), self.descriptor_count);
+        let (bank_share, min_waiting) =
+            (CONNECTIONS_PER_BANK * bank_count, total / QUEUE_SHARE_DIVISOR);
+        let open_count = (MIN_CONNECTION_LIMIT + bank_share).min(total - min_waiting);
+        (open_count, bank_share.clamp(min_waiting, total - open_count))
+    }
+
+    /// Places a connection from `address`, under the source that a trusted proxy names for it.
+    fn identify_source(self: &Arc<Self>, socket: Arc<ClientSocket>, address: IpAddr) {
+        let is_trusted = self.api.trusted_proxies.contains(address);
+        match if is_trusted { read_proxy_header(&socket) } else { Ok(None) } {
+            Ok(source) => {
+                let source = source.map_or(address, |source| source.ip());
+                self.place_connection((socket, Holder::compute_source(source)));
+            }
+            Err(error) if error.kind() == io::ErrorKind::WouldBlock => {
+                self.wait_for_proxy_header(socket, address);
+            }
+            Err(error) => tracing::debug!(%address, %error, "a proxy's connection failed"),
+        }
+    }
+
+    /// The wait counts as a handshake of `address`. It reads nothing, so it changes no arrival time.
+    fn wait_for_proxy_header(self: &Arc<Self>, socket: Arc<ClientSocket>, address: IpAddr) {
+        let (acceptor, holder) = (Arc::clone(self), Holder::new(address));
+        let reservation = self.acquire_reservation(&holder, Priority::Foreground, false);
+        self.foreground_runtime.spawn(async move {
+            let waiting = async { ClientStream::new(Arc::clone(&socket))?.wait_for_input().await };
+            let waiting = timeout(STEP_TIMEOUT, socket.observe_future(waiting));
+            if let Some(Ok(Ok(()))) = holder.evicted.run_until_cancelled(waiting).await {
+                drop(reservation);
+                acceptor.identify_source(socket, address);
+            }
+        });
+    }
+
+    /// Returns `None` while the API is plaintext.
+    fn get_tls_configs(&self) -> Option<&TlsConfigs> {
+        (self.api.get_access() != ApiAccess::Plaintext).then_some(&self.tls_configs)
+    }
+
+    fn place_connection(self: &Arc<Self>, incoming: Incoming) {
+        let (open_count, capacity) = self.compute_capacities();
+        let max_file_count =
+            RESERVED_OPEN_FILE_COUNT.saturating_add(self.descriptor_count - open_count - capacity);
+        let file_count = MIN_OPEN_FILE_LIMIT + self.api.view.count_banks() / 2;
+        self.api.open_files.set_capacity(file_count.min(max_file_count));
+        if self.get_tls_configs().is_none() {
+            return self.serve_plaintext(incoming);
+        }
+        let placement = {
+            let mut queue = self.queue.lock();
+            queue.set_capacity(capacity);
+            queue.push_connection(incoming.1, incoming)
+        };
+        match placement {
+            Placement::Foreground(incoming) => self.start_task(incoming),
+            Placement::Queued { evicted } => {
+                self.api.metrics.refused_connections.inc_by(evicted.is_some().into());
+                self.wake_queue_task();
+            }
+        }
+    }
+
+    /// The connection takes its slot here, in the order of arrival. While it awaited a busy runtime in a
+    /// handshake's slot, a burst would evict it instead of an idle connection.
+    fn serve_plaintext(&self, (socket, source): Incoming) {
+        self.socket_table.start_sampling(&socket);
+        let _guard = self.foreground_runtime.enter();
+        match ClientStream::new(Arc::clone(&socket)) {
+            Ok(stream) => {
+                let holder = Holder::new(source);
+                let client = Client { public_key: None, holder, quota: Arc::default(), socket };
+                let stream = (Box::new(stream) as _, ClientProtocol::Http);
+                self.start_serving(stream, client, Priority::Foreground);
+            }
+            Err(error) => tracing::debug!(%source, %error, "a client's connection failed"),
+        }
+    }
+
+    fn wake_queue_task(&self) {
+        let priority = self.queue.lock().get_next_priority();
+        priority.inspect(|&priority| self.connection_queued[priority as usize].notify_one());
+    }
+
+    /// Runs the handshakes of waiting connections in one task, and so on at most one core. It starts
+    /// another only when none of them can advance.
+    async fn serve_queue(self: Arc<Self>, priority: Priority) {
+        let (mut handshakes, replacement_quota) = (FuturesUnordered::new(), Quota::default());
+        loop {
+            let incoming = tokio::select! {
+                biased;
+                Some(()) = handshakes.next() => continue,
+                incoming = self.wait_for_connection(priority) => incoming,
+            };
+            // An address that evicts its own connections would repeat their handshakes forever.
+            let is_replacement = priority == Priority::Background
+                && self.api.background_connections.is_share_exhausted(Owner::Address(incoming.1));
+            if is_replacement && !replacement_quota.charge_connection() {
+                self.api.metrics.refused_connections.inc();
+            } else {
+                handshakes.push(self.create_handshake(incoming, priority));
+            }
+            tokio::task::yield_now().await;
+        }
+    }
+
+    async fn wait_for_connection(&self, priority: Priority) -> Incoming {
+        loop {
+            if let Some(incoming) = self.queue.lock().pop_connection(priority) {
+                return incoming;
+            }
+            // The remaining connections may have the other priority now.
+            self.wake_queue_task();
+            self.connection_queued[priority as usize].notified().await;
+        }
+    }
+
+    fn get_runtime(&self, priority: Priority) -> &Handle {
+        match priority {
+            Priority::Foreground => &self.foreground_runtime,
+            Priority::Background => &self.api.background_runtime,
+        }
+    }
+
+    /// Returns a slot for a connection that is open, or else for its handshake.
+    fn acquire_reservation(
+        &self,
+        holder: &Holder,
+        priority: Priority,
+        is_open: bool,
+    ) -> Reservation {
+        let api = &self.api;
+        if priority == Priority::Background {
+            return api.background_connections.acquire_reservation(holder, 1);
+        }
+        let (pool, mut capacity) =
+            (if is_open { &api.connections } else { &api.handshakes }, self.compute_capacities().0);
+        if !is_open {
+            capacity =
+                capacity.saturating_sub(api.connections.get_total_cost()).max(MIN_HANDSHAKE_LIMIT);
+        }
+        pool.set_capacity(capacity);
+        pool.acquire_reservation(holder, 1)
+    }
+
+    fn start_task(self: &Arc<Self>, incoming: Incoming) {
+        self.foreground_runtime.spawn(self.create_handshake(incoming, Priority::Foreground));
+    }
+
+    fn create_handshake(
+        self: &Arc<Self>,
+        (socket, source): Incoming,
+        priority: Priority,
+    ) -> impl Future<Output = ()> + use<> {
+        let (acceptor, holder) = (Arc::clone(self), Holder::new(source));
+        let (reservation, queue_time) =
+            (self.acquire_reservation(&holder, priority, false), Instant::now());
+        if priority == Priority::Foreground {
+            self.socket_table.start_sampling(&socket);
+        }
+        async move {
+            let metrics = &acceptor.api.metrics;
+            match priority {
+                Priority::Foreground => {
+                    metrics.handshake_wait_seconds.observe(queue_time.elapsed().as_secs_f64())
+                }
+                Priority::Background => _ = metrics.background_handshakes.inc(),
+            }
+            let evicted = holder.evicted.clone();
+            let client = Client { public_key: None, holder, quota: Arc::default(), socket };
+            let opening = Arc::clone(&client.socket).observe_future(acceptor.open_connection(
+                client,
+                source,
+                reservation,
+                priority,
+            ));
+            if let Some(Err(error)) = evicted.run_until_cancelled(opening).await {
+                tracing::debug!(%source, %error, "a client's handshake failed");
+            }
+        }
+    }
+
+    /// Authenticates the client, and starts to serve it: a member within its quota in the foreground.
+    async fn open_connection(
+        self: &Arc<Self>,
+        mut client: Client,
+        source: IpAddr,
+        handshake_reservation: Reservation,
+        handshake_priority: Priority,
+    ) -> io::Result<()> {
+        let Some(tls_configs) = self.get_tls_configs() else {
+            let stream = ClientStream::new(Arc::clone(&client.socket))?;
+            self.start_serving(
+                (Box::new(stream), ClientProtocol::Http),
+                client,
+                handshake_priority,
+            );
+            return Ok(());
+        };
+        let handshake = accept_unless_closed(tls_configs, &client.socket);
+        let mut stream = client.socket.limit_client_delay(STEP_TIMEOUT, handshake).await??;
+        drop(handshake_reservation);
+        let (transport, session) = stream.get_mut();
+        session.set_buffer_limit(Some(BUFFER_LENGTH));
+        let protocol =
+            session.alpn_protocol().map_or(ClientProtocol::Http, |_| ClientProtocol::Frames);
+        client.public_key = zkpot_tls::get_peer_key(session).map(PublicKey);
+        let mut priority = Priority::Background;
+        if self.charge_member(&mut client) {
+            priority = Priority::Foreground;
+            let promoted = self.queue.lock().record_authentication(source);
+            promoted.into_iter().for_each(|other| self.start_task(other));
+            self.wake_queue_task();
+        }
+        if priority != handshake_priority {
+            let _guard = self.get_runtime(priority).enter();
+            *transport = ClientStream::new(Arc::clone(&client.socket))?;
+            if priority == Priority::Foreground {
+                self.socket_table.start_sampling(&client.socket);
+            }
+        }
+        self.start_serving((Box::new(stream), protocol), client, priority);
+        Ok(())
+    }
+
+    /// Gives a member the quota of its key, and returns whether this connection is within it.
+    fn charge_member(&self, client: &mut Client) -> bool {
+        let is_member = |key: &PublicKey| self.api.view.ledger.borrow().is_participant(key);
+        let Some(key) = client.public_key.filter(is_member) else { return false };
+        client.quota = self.api.member_quotas.get_quota(key);
+        let is_within_quota = client.quota.charge_connection();
+        if is_within_quota {
+            client.holder.owner = Owner::Member(key);
+        }
+        is_within_quota
+    }
+
+    /// Serves the connection at `priority`, and in the background once it exceeds its quota.
+    fn start_serving(
+        &self,
+        stream: (Box<dyn ByteStream>, ClientProtocol),
+        client: Client,
+        priority: Priority,
+    ) {
+        let (api, router) = (Arc::clone(&self.api), self.router.clone());
+        let reservation = self.acquire_reservation(&client.holder, priority, true);
+        let Holder { owner, evicted } = client.holder.clone();
+        let moved_to_background = client.socket.moved_to_background.clone();
+        if priority == Priority::Background {
+            moved_to_background.cancel();
+        }
+        let serving = Arc::clone(&client.socket).observe_future(async move {
+            if let Err(error) = serve_connection(stream, router, client, reservation, &api).await {
+                tracing::debug!(?owner, %error, "a client's connection failed");
+            }
+        });
+        let mut connection = Box::pin(evicted.run_until_cancelled_owned(serving));
+        let background_runtime = self.api.background_runtime.clone();
+        self.get_runtime(priority).spawn(async move {
+            if moved_to_background.run_until_cancelled(&mut connection).await.is_none() {
+                background_runtime.spawn(connection);
+            }
+        });
+    }
+}
+
+/// After a pause, the listen queue holds thousands of connections whose clients have given up. A
+/// handshake with each would delay the clients behind them by seconds.
+async fn accept_unless_closed(
+    configs: &TlsConfigs,
+    socket: &Arc<ClientSocket>,
+) -> io::Result<TlsStream<ClientStream>> {
+    if socket.is_ready(CLOSED_FLAG) {
+        return Err(io::ErrorKind::ConnectionAborted.into());
+    }
+    let stream = ClientStream::new(Arc::clone(socket))?;
+    let handshake = LazyConfigAcceptor::new(Default::default(), stream).await?;
+    let client_hello = handshake.client_hello();
+    socket.set_notice(parse_alpn_value(&client_hello, NOTICE_ALPN_PREFIX));
+    let offers_frames =
+        client_hello.alpn().into_iter().flatten().any(|name| name == STREAM_PROTOCOL);
+    handshake
+        .into_stream(Arc::clone(if offers_frames { &configs.frames } else { &configs.http }))
+        .await
+}
+
+#[cfg(all(test, target_os = "linux"))]
+mod tests {
+    use std::io::{ErrorKind, Write};
+    use std::net::TcpListener;
+
+    use zkpot_tls::Identity;
+
+    use super::*;
+    use crate::intake::inbox::Clock;
+
+    #[tokio::test]
+    async fn starts_no_handshake_with_a_client_that_has_closed() {
+        let configs = TlsConfigs::new(&Identity::from_seed(&[1; 32]));
+        let clock = Clock::new(Arc::new(crate::SystemClock));
+        let (socket_table, _) =
+            SocketTable::new(TcpListener::bind("127.0.0.1:0").unwrap(), clock).unwrap();
+        let listener = socket_table.get_listener();
+        // A handshake reads the bytes, and finds that they are not TLS.
+        for (is_closed, expected) in
+            [(false, ErrorKind::InvalidData), (true, ErrorKind::ConnectionAborted)]
+        {
+            let mut client = std::net::TcpStream::connect(listener.local_addr().unwrap()).unwrap();
+            client.write_all(b"not a handshake").unwrap();
+            let _open_client = (!is_closed).then_some(client);
+            let (socket, _) = socket_table.accept_socket().unwrap();
+            let error = accept_unless_closed(&configs, &socket).await.err().unwrap();
+            assert_eq!(error.kind(), expected);
+        }
+    }
+}

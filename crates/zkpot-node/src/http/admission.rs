@@ -1,0 +1,212 @@
+//! The route of a client's request to the replica and back, and `POST /v1/direct`, which adapts HTTP to it.
+
+use std::sync::Arc;
+
+use axum::body::Body;
+use axum::extract::State;
+use axum::response::Response as HttpResponse;
+use tokio::sync::mpsc;
+use zkpot_api::{ApiError, ErrorCode, paths};
+use zkpot_consensus::{Event, Response, StreamId};
+use zkpot_ledger::{DirectRequest, DirectResponse, Progress, Round, TransactionId};
+use zkpot_transport::budget::{EvictingBudget, Reservation};
+
+use super::request::{STEP_TIMEOUT, decode_bytes, read_body};
+use super::response::{ApiResult, Responder};
+use super::server::Client;
+use super::{Api, ApiState, MEMORY_BUDGET};
+use crate::intake::requests::{ClientRequest, RequestLabel, ResponseSender};
+
+pub(super) type DirectResult = Result<DirectResponse, ApiError>;
+
+/// A request that has just been read.
+pub(super) struct ReceivedRequest {
+    pub request: DirectRequest,
+    /// The length of its encoding, for which it holds `reservation`.
+    pub length: usize,
+    pub reservation: Reservation,
+    /// The stream that carried it, and its number there.
+    pub origin: Option<(StreamId, u32)>,
+}
+
+/// Answers one request of a sender that collects the votes and acks of its transaction.
+#[utoipa::path(
+    post,
+    path = paths::DIRECT,
+    request_body(description = "A Borsh `DirectRequest`", content_type = "application/octet-stream"),
+    responses((status = 200, body = DirectResponse), (status = "default", body = ApiError))
+)]
+pub(super) async fn post_direct(
+    State(api): ApiState,
+    client: Client,
+    responder: Responder,
+    body: Body,
+) -> ApiResult<HttpResponse> {
+    // The body may be a poll of release 0.2, whose sender would take `recovering` for a refusal.
+    api.check_member(&client, ErrorCode::Unauthorized).map_err(|error| match error.code {
+        ErrorCode::Recovering => ApiError { code: ErrorCode::OutcomeUnknown, ..error },
+        _ => error,
+    })?;
+    let budget = api.get_reception_budget(&client);
+    let (bytes, reservation) =
+        read_body(body, DirectRequest::MAX_ENCODED_LENGTH, budget, &client).await?;
+    let (length, request) = (bytes.len(), decode_bytes(bytes)?);
+    let (sender, mut responses) = mpsc::unbounded_channel();
+    api.submit_request(
+        &client,
+        ReceivedRequest { request, length, reservation, origin: None },
+        sender,
+    )
+    .await?;
+    let (label, response) = *responses.recv().await.ok_or_else(describe_unknown_outcome)?;
+    Ok(responder.build_response(&api.convert_response(&client, label, response).await?))
+}
+
+impl Api {
+    /// Returns the budget for the bytes of a request of `client` that is being received.
+    pub(super) fn get_reception_budget(&self, client: &Client) -> &EvictingBudget {
+        let [foreground, background] = &self.received_request_bytes;
+        if client.socket.moved_to_background.is_cancelled() {
+            return background;
+        }
+        foreground.set_capacity(MEMORY_BUDGET * (1 + self.view.count_banks() / 2_048));
+        foreground
+    }
+
+    /// Stamps a request with the time at which the kernel received it or its notice (rule A1), and
+    /// queues it for the replica, whose responses go to `sender`.
+    pub(super) async fn submit_request(
+        &self,
+        client: &Client,
+        ReceivedRequest { request, length, reservation, origin }: ReceivedRequest,
+        sender: ResponseSender,
+    ) -> Result<(), ApiError> {
+        let attempt = match &request {
+            DirectRequest::Vote(request) => Some(request.compute_attempt()),
+            _ => None,
+        };
+        let is_named =
+            |notice| attempt.is_some_and(|a| a.compute_notice(self.public_key) == notice);
+        let arrival_time = client.socket.get_arrival_time(is_named);
+        let arrival = match client.socket.moved_to_background.is_cancelled() {
+            true => self.requests.insert_background_arrival(arrival_time),
+            false => self.requests.insert_arrival(arrival_time),
+        };
+        // The notice has kept the round open until the backlog does.
+        client.socket.set_notice(None);
+        if let Some(attempt) = attempt {
+            tracing::debug!(
+                // `docs/workloads.md` names this target.
+                target: "zkpot_node::api::admission",
+                transaction_id = %attempt.transaction_id,
+                arrival_ms = arrival.time.wall_ms,
+                last_byte_ms = client.socket.get_arrival_time(|_| false).wall_ms,
+                "read a vote request"
+            );
+            client
+                .quota
+                .charge_vote_request()
+                .inspect_err(|error| self.count_outcome(error.code.into()))?;
+        }
+        let (quota, is_background) =
+            (Arc::clone(&client.quota), client.socket.moved_to_background.is_cancelled());
+        let queue_bytes = Arc::clone(&self.queued_request_bytes[usize::from(is_background)]);
+        let acquire_permits = async {
+            let queue_slot = quota.acquire_queue_slot().await;
+            [
+                queue_slot,
+                queue_bytes.acquire_many_owned(length as u32).await.expect("it is never closed"),
+            ]
+        };
+        let _permits = client.socket.pause_reading(acquire_permits).await;
+        // Until here, an eviction of the connection frees the request.
+        drop(reservation);
+        let (stream_id, number) = origin.unzip();
+        let label = RequestLabel {
+            number: number.unwrap_or_default(),
+            transaction_id: attempt
+                .map_or_else(|| request.get_transaction_id(), |a| a.transaction_id),
+            arrived_at: arrival.time.monotonic,
+        };
+        let event = Event::Request { request_id: arrival.request_id, request, stream_id };
+        let received_at =
+            (!is_background).then(|| client.socket.get_arrival_time(|_| false).monotonic);
+        let request = ClientRequest { arrival, received_at, label, sender, quota, _permits };
+        if is_background {
+            self.workers.queue_background_request(event, request);
+        } else {
+            self.checker.queue_request(event, request);
+        }
+        Ok(())
+    }
+
+    /// Returns what the client gets for the replica's `response`. It waits only for
+    /// [`Response::RoundFinal`].
+    pub(super) async fn convert_response(
+        self: &Arc<Self>,
+        client: &Client,
+        label: RequestLabel,
+        response: Response,
+    ) -> DirectResult {
+        let result = match response {
+            Response::Progress(progress) => Ok(DirectResponse::Progress(progress)),
+            Response::Refused(refusal) => Err(refusal.into()),
+            Response::RoundFinal(round) => {
+                Box::pin(self.settle_from_record(client, round, label.transaction_id)).await
+            }
+            Response::Unknown | Response::Superseded => Err(describe_unknown_outcome()),
+        };
+        let metrics = &self.metrics;
+        let (outcome, histogram) = match &result {
+            Ok(DirectResponse::Progress(progress)) => match progress {
+                Progress::Vote { .. } => ("vote", Some(&metrics.vote_seconds)),
+                Progress::UnverifiedVote { .. } => {
+                    ("unverified_vote", Some(&metrics.unverified_vote_seconds))
+                }
+                Progress::Ack { .. } => ("ack", Some(&metrics.ack_seconds)),
+                Progress::Pending => ("pending", None),
+                Progress::Admitted(_) => ("admitted", None),
+            },
+            Ok(DirectResponse::Saved(_) | DirectResponse::Included(_)) => ("saved", None),
+            Err(error) => (error.code.into(), None),
+        };
+        self.count_outcome(outcome);
+        let now = self.inbox.get_clock().get_timestamp().monotonic;
+        histogram.inspect(|h| h.observe(now.saturating_sub(label.arrived_at).as_secs_f64()));
+        result
+    }
+
+    fn count_outcome(&self, outcome: &'static str) {
+        self.metrics.attempts.get_or_create(&[("outcome", outcome)]).inc();
+    }
+
+    /// Returns the inclusion proof of the transaction `id`, once the final `round` is reported.
+    async fn settle_from_record(
+        self: &Arc<Self>,
+        client: &Client,
+        round: Round,
+        id: TransactionId,
+    ) -> DirectResult {
+        if self.view.wait_for_report(round, STEP_TIMEOUT).await < Some(round) {
+            return Err(describe_unknown_outcome());
+        }
+        let proof = self.run_read(client, move |api| api.prove_inclusion(round, id)).await;
+        // A record that is still being fetched may contain the transaction.
+        let proof = proof.map_err(|failure| match failure.0.code {
+            ErrorCode::Recovering => describe_unknown_outcome(),
+            _ => failure.0,
+        });
+        let proof = proof?.ok_or_else(|| {
+            ApiError::new(
+                ErrorCode::Late,
+                format!("round {round} is final without this transaction"),
+            )
+        })?;
+        Ok(DirectResponse::Included(Box::new(proof)))
+    }
+}
+
+fn describe_unknown_outcome() -> ApiError {
+    let message = "the transaction may be in the record; send it again or read the record";
+    ApiError::new(ErrorCode::OutcomeUnknown, message)
+}

@@ -1,0 +1,349 @@
+//! The download of benchmarks, and their upload by a curator.
+
+use std::io::{self, SeekFrom};
+use std::sync::Arc;
+use std::time::Duration;
+
+use axum::body::Body;
+use axum::extract::State;
+use axum::http::{HeaderMap, StatusCode, header};
+use axum::response::{IntoResponse, Response};
+use futures::StreamExt;
+use parking_lot::Mutex;
+use tempfile::TempPath;
+use tokio::fs::File;
+use tokio::io::{AsyncReadExt, AsyncSeekExt};
+use tokio_util::io::ReaderStream;
+use zkpot_api::{ApiError, BORSH_MEDIA_TYPE, BenchmarkRelease, ErrorCode, Manifest, paths};
+use zkpot_files::ChecksumStream;
+use zkpot_ledger::{
+    BenchmarkDigest, Configuration, Digest, Ed25519, Evaluation, ScheduledBenchmark,
+    SignatureScheme,
+};
+use zkpot_model::Benchmark;
+use zkpot_storage::is_transient;
+use zkpot_transport::budget::Reservation;
+
+use super::downloads::{FRAME_LENGTH, Part};
+use super::request::{PathParameters, QueryParameters, refuse_malformed};
+use super::response::{ApiResult, Failure, Responder};
+use super::server::Client;
+use super::upload::{receive_upload, refuse_write, reserve_file};
+use super::{Api, ApiState, check_recovered};
+use crate::StorageError;
+use crate::benchmarks::{BenchmarkStore, ImportError, check_schema_benchmark};
+
+/// Each has about 1 KB.
+const CACHED_MANIFEST_COUNT: usize = 256;
+/// An estimate of the time to read, hash, encrypt and send.
+const DOWNLOAD_NANOSECONDS_PER_BYTE: u64 = 2;
+/// The curator may have seen the cut-off round on a validator that reported it a moment earlier.
+const CUTOFF_TIMEOUT: Duration = Duration::from_secs(2);
+
+/// The manifests of the benchmarks that were last asked for. The most recent one is last.
+#[derive(Default)]
+pub(super) struct ManifestCache(Mutex<Vec<(BenchmarkDigest, ManifestEntry)>>);
+
+/// It is locked while the manifest is computed.
+type ManifestEntry = Arc<tokio::sync::Mutex<Option<Manifest>>>;
+
+impl ManifestCache {
+    fn get_entry(&self, digest: BenchmarkDigest) -> ManifestEntry {
+        let mut entries = self.0.lock();
+        let cached = entries.extract_if(.., |entry| entry.0 == digest).next();
+        let entry = cached.map(|(_, entry)| entry).unwrap_or_default();
+        if entries.len() == CACHED_MANIFEST_COUNT {
+            entries.remove(0);
+        }
+        entries.push((digest, Arc::clone(&entry)));
+        entry
+    }
+}
+
+impl Api {
+    /// Returns the file of a stored benchmark or of a pruned holdout, its length, and the reservation of
+    /// its descriptor.
+    async fn open_benchmark(
+        self: &Arc<Self>,
+        client: &Client,
+        digest: BenchmarkDigest,
+    ) -> ApiResult<(File, u64, Reservation)> {
+        self.get_reported_round()?;
+        let reservation = self.open_files.acquire_reservation(&client.holder, 1);
+        let stored = match self.benchmarks.run_blocking(move |store| store.find_path(digest)).await
+        {
+            Some(path) => File::open(path).await,
+            None => Err(io::ErrorKind::NotFound.into()),
+        };
+        let file = match stored {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => {
+                File::open(&*self.restore_holdout(client, digest).await?).await
+            }
+            stored => stored,
+        };
+        let open = async {
+            let file = file?;
+            let length = file.metadata().await?.len();
+            // An empty file has no frame that could fail the checksum.
+            let result = ChecksumStream::new(length).add_bytes(&[]);
+            result.inspect_err(|error| report_damage(self, digest, error))?;
+            Ok((file, length, reservation))
+        };
+        self.check_read(open.await.map_err(StorageError::Io))
+    }
+
+    async fn restore_holdout(
+        self: &Arc<Self>,
+        client: &Client,
+        digest: BenchmarkDigest,
+    ) -> ApiResult<Arc<TempPath>> {
+        let find_round =
+            move |api: &Arc<Self>| api.check_read(api.store.get_packs().find_holdout(digest));
+        let round = self.run_read(client, find_round).await?.ok_or_else(|| {
+            let message = format!("this validator does not hold benchmark {digest}");
+            Failure::new(ErrorCode::BenchmarkUnavailable, message)
+        })?;
+        Ok(self.archive.restore_holdout(round, digest, &client.quota).await?)
+    }
+}
+
+/// Returns a benchmark file, or the bytes of it that a `Range` header selects.
+#[utoipa::path(
+    get,
+    path = paths::BENCHMARK,
+    params(("digest" = BenchmarkDigest, Path)),
+    responses(
+        (status = 200, content_type = "application/octet-stream"),
+        (status = 206, content_type = "application/octet-stream"),
+        (status = "default", body = ApiError)
+    )
+)]
+pub(super) async fn get_benchmark(
+    State(api): ApiState,
+    client: Client,
+    PathParameters(digest): PathParameters<BenchmarkDigest>,
+    headers: HeaderMap,
+) -> ApiResult<Response> {
+    let (mut file, file_length, file_reservation) = api.open_benchmark(&client, digest).await?;
+    let part = match Part::from_headers(&headers, file_length) {
+        Ok(part) => part,
+        Err(error) => return Ok(error.into_response()),
+    };
+    let length = part.range.end - part.range.start;
+    api.check_read(file.seek(SeekFrom::Start(part.range.start)).await.map_err(StorageError::Io))?;
+    client.quota.charge_read(Duration::from_nanos(length * DOWNLOAD_NANOSECONDS_PER_BYTE));
+    // The file and the stream each buffer one frame.
+    let reservation = api.response_bytes.acquire_reservation(&client.holder, 2 * FRAME_LENGTH);
+    let mut checksum = (length == file_length).then(|| ChecksumStream::new(length));
+    let pacer = api.download_pacer.clone();
+    // The error replaces the last frame, so no client receives a whole damaged file.
+    let frames = ReaderStream::with_capacity(file.take(length), FRAME_LENGTH).map(move |frame| {
+        let _ = (&reservation, &file_reservation);
+        let result = frame.and_then(|frame| {
+            checksum.as_mut().map_or(Ok(()), |checksum| checksum.add_bytes(&frame)).map(|()| frame)
+        });
+        result.inspect_err(|error| report_damage(&api, digest, error))
+    });
+    let response = ([(header::CONTENT_TYPE, BORSH_MEDIA_TYPE)], Body::from_stream(frames));
+    Ok(pacer.pace_response(&client.quota, &part, response.into_response()))
+}
+
+/// Returns the length of a benchmark file, and the hashes of its chunks.
+#[utoipa::path(
+    get,
+    path = paths::BENCHMARK_MANIFEST,
+    params(("digest" = BenchmarkDigest, Path)),
+    responses((status = 200, body = Manifest), (status = "default", body = ApiError))
+)]
+pub(super) async fn get_benchmark_manifest(
+    State(api): ApiState,
+    client: Client,
+    PathParameters(digest): PathParameters<BenchmarkDigest>,
+    responder: Responder,
+) -> ApiResult<Response> {
+    // Requests for unknown digests must not evict an entry.
+    let is_stored =
+        api.benchmarks.run_blocking(move |store| store.contains_benchmark(digest)).await;
+    let entry = if is_stored { api.manifest_cache.get_entry(digest) } else { Arc::default() };
+    loop {
+        if let Some(manifest) = &*entry.lock().await {
+            return Ok(responder.build_response(manifest));
+        }
+        let ((file, length, _reservation), entry) =
+            (api.open_benchmark(&client, digest).await?, Arc::clone(&entry));
+        let file = CheckedFile(file.into_std().await, ChecksumStream::new(length));
+        // Only a running read locks the entry, so that no client waits in the queue of another.
+        api.run_read(&client, move |api| {
+            if let Ok(manifest @ None) = entry.try_lock().as_deref_mut() {
+                let result = Manifest::from_reader(file, length);
+                let result = result.inspect_err(|error| report_damage(api, digest, error));
+                *manifest = Some(api.check_read(result.map_err(StorageError::Io))?);
+            }
+            Ok(())
+        })
+        .await?;
+    }
+}
+
+/// A file whose last read fails if its checksum does not match.
+struct CheckedFile(std::fs::File, ChecksumStream);
+
+impl io::Read for CheckedFile {
+    fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
+        let length = self.0.read(buffer)?;
+        self.1.add_bytes(&buffer[..length]).map(|()| length)
+    }
+}
+
+fn report_damage(api: &Api, digest: BenchmarkDigest, error: &io::Error) {
+    if is_transient(error) {
+        return tracing::warn!(%digest, %error, "cannot read a stored benchmark at present");
+    }
+    tracing::error!(%digest, %error, "cannot read a stored benchmark");
+    api.metrics.storage_read_errors.inc();
+    api.benchmarks.refetch_benchmark(digest);
+}
+
+/// Returns the digest of a public benchmark that has a feature schema.
+#[utoipa::path(
+    get,
+    path = paths::SCHEMA_BENCHMARK,
+    params(("digest" = Digest, Path)),
+    responses((status = 200, body = BenchmarkDigest), (status = "default", body = ApiError))
+)]
+pub(super) async fn get_schema_benchmark(
+    State(api): ApiState,
+    client: Client,
+    PathParameters(digest): PathParameters<Digest>,
+    responder: Responder,
+) -> ApiResult<Response> {
+    api.run_read(&client, move |api| {
+        let found = api.benchmarks.find_schema_benchmark(digest).ok_or_else(|| {
+            let message = format!("this validator holds no public benchmark of schema {digest}");
+            Failure::new(ErrorCode::BenchmarkUnavailable, message)
+        })?;
+        Ok(responder.build_response(&found))
+    })
+    .await
+}
+
+/// Stores a scheduled benchmark durably, and the other validators fetch it from this one. A curator
+/// can also store an unscheduled public benchmark of the current or the next feature schema.
+#[utoipa::path(
+    put,
+    path = paths::BENCHMARK,
+    params(("digest" = BenchmarkDigest, Path), BenchmarkRelease),
+    request_body(description = "The benchmark file", content_type = "application/octet-stream"),
+    responses((status = 204), (status = "default", body = ApiError))
+)]
+pub(super) async fn put_benchmark(
+    State(api): ApiState,
+    client: Client,
+    PathParameters(digest): PathParameters<BenchmarkDigest>,
+    QueryParameters(release): QueryParameters<BenchmarkRelease>,
+    body: Body,
+) -> ApiResult<StatusCode> {
+    let (configuration, entry) = check_release(&api, digest, release).await?;
+    let is_curator = |key| match entry.map(|entry| entry.evaluation) {
+        Some(Evaluation::Holdout { curator, .. }) => curator == key,
+        _ => configuration.is_curator(&key),
+    };
+    let has_reservation =
+        client.public_key.is_some_and(|key| is_curator(key) || configuration.is_operator(&key));
+    let budgets = api.upload_budgets.get_budgets(client.public_key, has_reservation);
+    let import = async {
+        let reserved = has_reservation.then(|| &*budgets[0]);
+        let _reservation = reserve_file(reserved, &api.open_files, &client.holder);
+        let file = api.benchmarks.run_blocking(BenchmarkStore::create_upload_file).await;
+        let mut file: File = file.map_err(refuse_write)?.into();
+        let blocks = receive_upload(body, &client.socket, &mut file, &budgets).await?;
+        let round = api.get_reported_round()? + 1;
+        let select_schema = move |benchmark: &Benchmark| match entry {
+            Some(entry) => Ok(configuration.get_benchmark_schema(&entry)),
+            None => {
+                let next = configuration.get_next_schema(round).map(|next| next.schema_digest);
+                check_schema_benchmark(benchmark, configuration.get_schema_digest(round), next)
+            }
+        };
+        // An empty body only asks whether the benchmark is stored.
+        if file.stream_position().await.map_err(refuse_write)? == 0 {
+            return Err(refuse_malformed("the body is empty, expected a benchmark file"));
+        }
+        let (store, file) = (Arc::clone(&api.benchmarks), file.into_std().await);
+        let mut guards = Vec::new();
+        for budget in &budgets {
+            guards.push(Arc::clone(&budget.import_lock).lock_owned().await);
+        }
+        // The task holds the budgets until the import ends, even if the client disconnects.
+        let task = tokio::spawn(async move {
+            let _resources = (budgets, blocks, guards);
+            let select_schema = move |benchmark: &Benchmark| select_schema(benchmark).map(Some);
+            store.import_upload(digest, select_schema, file).await
+        });
+        let result = task.await.unwrap_or(Err(ImportError::WriteFailed));
+        result.map_err(|error| {
+            let code = match error {
+                ImportError::Malformed(_) => ErrorCode::MalformedRequest,
+                ImportError::WrongDigest { .. }
+                | ImportError::WrongSchema { .. }
+                | ImportError::UnscheduledHoldout => ErrorCode::WrongBenchmark,
+                ImportError::WriteFailed => ErrorCode::Internal,
+            };
+            Failure::new(code, error)
+        })
+    };
+    // Another upload or a peer may supply the benchmark first, and then this body is not needed.
+    if !api.benchmarks.is_stored(digest).await {
+        tokio::select! {
+            biased;
+            () = api.benchmarks.wait_until_stored(digest) => {}
+            result = import => result?,
+        }
+    }
+    if entry.is_none_or(|entry| entry.evaluation == Evaluation::Public) {
+        api.run_read(&client, move |api| api.check_read(api.benchmarks.index_by_schema(digest)))
+            .await?;
+    }
+    api.benchmarks.notify_replica(digest).await;
+    Ok(StatusCode::NO_CONTENT)
+}
+
+/// Checks that the benchmark is scheduled and, if it is a holdout, that it may be published now.
+/// Returns the configuration that schedules it, and its entry. An unscheduled one that a curator has
+/// signed has the newest configuration, and no entry.
+async fn check_release(
+    api: &Api,
+    digest: BenchmarkDigest,
+    release: BenchmarkRelease,
+) -> ApiResult<(Arc<Configuration>, Option<ScheduledBenchmark>)> {
+    let view = api.view.get_ledger_view();
+    check_recovered(view.reported_round)?;
+    let rolling = view.ledger.get_holdout_queue().find_holdout(digest);
+    let scheduled = view.get_configurations().into_iter().find_map(|configuration| {
+        let entry = configuration.schedule.iter().copied().find(|entry| entry.digest == digest);
+        Some((configuration, entry.or(rolling.map(|holdout| holdout.to_scheduled()))?))
+    });
+    let newest = view.ledger.get_newest_configuration();
+    let signed_digest = BenchmarkRelease::compute_digest(newest.chain_id, digest);
+    let has_signed =
+        |key| release.signature.is_some_and(|s| Ed25519.is_valid(&signed_digest, key, &s));
+    let Some((configuration, entry)) = scheduled else {
+        if newest.curators.iter().any(|curator| has_signed(&curator.public_key)) {
+            return Ok((Arc::clone(newest), None));
+        }
+        let message = format!("benchmark {digest} is not scheduled or announced");
+        return Err(Failure::new(ErrorCode::WrongBenchmark, message));
+    };
+    let Evaluation::Holdout { cutoff_round, curator } = entry.evaluation else {
+        return Ok((Arc::clone(configuration), Some(entry)));
+    };
+    if !has_signed(&curator) {
+        let message = format!("the release lacks a valid signature of curator {curator}");
+        return Err(Failure::new(ErrorCode::InvalidSignature, message));
+    }
+    if api.view.wait_for_report(cutoff_round, CUTOFF_TIMEOUT).await < Some(cutoff_round) {
+        let message = format!("cut-off round {cutoff_round} is not final here yet");
+        return Err(Failure::new(ErrorCode::ReleaseTooEarly, message));
+    }
+    Ok((Arc::clone(configuration), Some(entry)))
+}

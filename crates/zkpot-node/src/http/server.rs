@@ -1,0 +1,172 @@
+//! One client's connection after its handshake, and its limits.
+
+use std::io::{PipeReader, PipeWriter};
+use std::net::SocketAddr;
+use std::sync::Arc;
+
+use axum::Router;
+use futures::{FutureExt, TryFutureExt};
+use http_body_util::BodyExt;
+use hyper::Method;
+use hyper::server::conn::http1;
+use hyper::service::{Service, service_fn};
+use hyper_util::rt::{TokioIo, TokioTimer};
+use hyper_util::service::TowerToHyperService;
+use parking_lot::Mutex;
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::time::timeout;
+use zkpot_api::{CONFIGURATION_HEADER, NOTICE_HEADER};
+use zkpot_ledger::PublicKey;
+use zkpot_transport::budget::{Holder, Reservation};
+use zkpot_transport::listener::bind_listener;
+
+use super::parse_failure::{ParseFailureFilter, ResponseTracker};
+use super::request::STEP_TIMEOUT;
+use super::short_reads::ShortReads;
+use super::stream::serve_frames;
+use super::{Api, MEMORY_BUDGET};
+use crate::intake::arrival::{ClientSocket, SocketTable};
+use crate::intake::inbox::Clock;
+use crate::intake::quota::{IDLE_TIMEOUT, Quota};
+use crate::{ByteStream, ClientProtocol};
+
+/// The limit on a request's header, and on what a connection buffers in each direction.
+pub(super) const BUFFER_LENGTH: usize = 16 << 10;
+
+/// The other end of a connection.
+#[derive(Clone)]
+pub(super) struct Client {
+    /// The key that it proved to hold in the TLS handshake.
+    pub public_key: Option<PublicKey>,
+    pub holder: Holder,
+    pub quota: Arc<Quota>,
+    pub socket: Arc<ClientSocket>,
+}
+
+impl Client {
+    /// Counts a request or a frame, and moves the connection to the background if that exceeds the quota.
+    pub fn charge_request(&self, api: &Api) {
+        if !self.quota.charge_request() {
+            api.metrics.requests_past_quota.inc();
+            self.socket.moved_to_background.cancel();
+        }
+    }
+
+    /// Notes the notice in the header of `request`. Only a `POST` can use an earlier notice.
+    fn record_notice<B>(&self, request: &hyper::Request<B>) {
+        if !(request.method() == Method::POST && self.socket.has_notice()) {
+            let notice = request.headers().get(NOTICE_HEADER);
+            let notice = notice.and_then(|value| value.to_str().ok()?.parse().ok());
+            self.socket.set_notice(notice);
+        }
+    }
+}
+
+/// A non-blocking listener, with the pipe whose closing stops its threads.
+pub(crate) struct ApiListener {
+    pub socket_table: Arc<SocketTable>,
+    pub sampler_poll: mio::Poll,
+    pub stop_reader: PipeReader,
+    pub stop_writer: PipeWriter,
+}
+
+impl ApiListener {
+    /// Listens on `address`. It must be called inside a Tokio runtime.
+    pub fn bind(address: SocketAddr, clock: Clock) -> std::io::Result<Self> {
+        let socket = bind_listener(address)?.into_std()?;
+        // The accepted sockets inherit these options.
+        let options = socket2::SockRef::from(&socket);
+        options.set_tcp_nodelay(true)?;
+        // Otherwise the kernel buffers up to 4 MiB, without a timeout, for a client that never reads.
+        #[cfg(target_os = "linux")]
+        {
+            options.set_tcp_notsent_lowat(2 * BUFFER_LENGTH as u32)?;
+            options.set_tcp_user_timeout(Some(IDLE_TIMEOUT))?;
+        }
+        // Acknowledgements then travel with the responses, instead of in packets of their own.
+        #[cfg(target_os = "linux")]
+        options.set_tcp_quickack(false)?;
+        let (stop_reader, stop_writer) = std::io::pipe()?;
+        let (socket_table, sampler_poll) = SocketTable::new(socket, clock)?;
+        Ok(Self { socket_table: Arc::new(socket_table), sampler_poll, stop_reader, stop_writer })
+    }
+}
+
+/// Serves `protocol` on `stream`, and then closes it.
+pub(super) async fn serve_connection(
+    (mut stream, protocol): (Box<dyn ByteStream>, ClientProtocol),
+    router: Router,
+    client: Client,
+    mut reservation: Reservation,
+    api: &Arc<Api>,
+) -> std::io::Result<()> {
+    if let Some((decorator, key)) = api.client_stream_decorator.as_ref().zip(client.public_key) {
+        stream = decorator.decorate_client_stream(key, protocol, stream);
+    }
+    let result = match protocol {
+        ClientProtocol::Http => {
+            serve_requests(&mut stream, router, client, &mut reservation, api).await
+        }
+        ClientProtocol::Frames => serve_frames(&mut *stream, &client, &mut reservation, api).await,
+    };
+    // A client that has closed needs no TLS alert, which would cost a packet and a reset.
+    if matches!(stream.read(&mut [0]).now_or_never(), Some(Ok(0) | Err(_))) {
+        return result;
+    }
+    // Closing a socket with unread input resets it, which can destroy the last response. So after a
+    // refusal the rest of the request is discarded.
+    let linger = async {
+        stream.shutdown().await?;
+        tokio::io::copy(&mut stream.take(MEMORY_BUDGET as u64), &mut tokio::io::sink()).await
+    };
+    timeout(STEP_TIMEOUT, linger).await?.and(result)
+}
+
+async fn serve_requests(
+    stream: &mut Box<dyn ByteStream>,
+    router: Router,
+    client: Client,
+    reservation: &mut Reservation,
+    api: &Api,
+) -> std::io::Result<()> {
+    let (router, reservation) = (TowerToHyperService::new(router), &Mutex::new(reservation));
+    let tracker = &Arc::new(ResponseTracker::default());
+    let service = service_fn(move |mut request: hyper::Request<_>| {
+        let guard = tracker.begin_response();
+        client.charge_request(api);
+        client.record_notice(&request);
+        // Idle connections are evicted before those that wait for a receipt.
+        reservation.lock().renew();
+        request.extensions_mut().insert(client.clone());
+        router.call(request).map_ok(move |mut response| {
+            let hash = api.view.get_newest_configuration_hash();
+            let value = hash.to_string().try_into().expect("hexadecimal digits are a valid value");
+            response.headers_mut().insert(CONFIGURATION_HEADER, value);
+            // Unlike `map_frame`, this keeps the body's length.
+            response.map(|body| {
+                body.map_err(move |error| {
+                    let _ = &guard;
+                    error
+                })
+            })
+        })
+    });
+    let filter = ParseFailureFilter { stream: ShortReads(&mut *stream), tracker };
+    let result = http1::Builder::new()
+        .timer(TokioTimer::new())
+        .header_read_timeout(IDLE_TIMEOUT)
+        // Otherwise hyper discards a complete request as soon as its client closes.
+        .half_close(true)
+        .max_buf_size(BUFFER_LENGTH)
+        .max_header_size(BUFFER_LENGTH)
+        // hyper then holds a response's bytes, and so its reservation, until they are written.
+        .writev(true)
+        .serve_connection(TokioIo::new(filter), service)
+        .without_shutdown()
+        .await
+        .map(drop);
+    if let Err(error) = &result {
+        timeout(STEP_TIMEOUT, tracker.write_failure(stream, error)).await??;
+    }
+    result.map_err(std::io::Error::other)
+}

@@ -1,0 +1,205 @@
+//! A stream: a lasting connection that carries frames in both directions at any time.
+
+use std::io;
+use std::pin::pin;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+
+use futures::StreamExt;
+use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
+use tokio::sync::mpsc;
+use tokio::task::JoinSet;
+use tokio::time::timeout;
+use zkpot_api::{ApiError, ClientFrame, ErrorCode, ServerFrame};
+use zkpot_consensus::{Response, StreamId};
+use zkpot_ledger::DirectRequest;
+use zkpot_transport::budget::Reservation;
+
+use super::Api;
+use super::admission::{DirectResult, ReceivedRequest};
+use super::request::{decode_bytes, get_body_timeout, refuse_length};
+use super::server::Client;
+use crate::ByteStream;
+use crate::intake::quota::IDLE_TIMEOUT;
+use crate::intake::requests::{RequestLabel, ResponseSender};
+
+/// A request follows the frame's variant and its number.
+const MAX_FRAME_LENGTH: usize = 1 + size_of::<u32>() + DirectRequest::MAX_ENCODED_LENGTH;
+/// The most requests of one stream that await their last response.
+const MAX_OPEN_REQUEST_COUNT: usize = 64;
+/// The request number in the response to a frame that cannot be decoded.
+const UNKNOWN_REQUEST_NUMBER: u32 = 0;
+
+static NEXT_STREAM_ID: AtomicU64 = AtomicU64::new(0);
+
+/// A frame, with the length of its encoding and the reservation of that many bytes.
+type ReceivedFrame = (ClientFrame, usize, Reservation);
+
+struct Session<'a> {
+    api: &'a Arc<Api>,
+    client: &'a Client,
+    stream_id: StreamId,
+    response_sender: ResponseSender,
+    /// The responses that wait for a final round's report, each with its request's number.
+    settlements: JoinSet<(u32, DirectResult)>,
+    open_request_count: usize,
+    /// The encoded frames that have yet to be written.
+    output: Vec<u8>,
+}
+
+/// Serves frames until the connection fails, or is to be closed.
+pub(super) async fn serve_frames(
+    stream: &mut dyn ByteStream,
+    client: &Client,
+    connection_reservation: &mut Reservation,
+    api: &Arc<Api>,
+) -> io::Result<()> {
+    let ((reader, mut writer), (response_sender, mut responses)) =
+        (tokio::io::split(stream), mpsc::unbounded_channel());
+    // The stream keeps a partial frame while the other branches of the `select` run.
+    let mut frames = pin!(futures::stream::unfold(reader, |mut reader| async move {
+        Some((read_frame(&mut reader, client, api).await, reader))
+    }));
+    let mut session = Session {
+        api,
+        client,
+        stream_id: NEXT_STREAM_ID.fetch_add(1, Ordering::Relaxed),
+        response_sender,
+        settlements: JoinSet::new(),
+        open_request_count: 0,
+        output: Vec::new(),
+    };
+    let mut is_open = true;
+    while is_open {
+        tokio::select! {
+            biased;
+            Some(response) = responses.recv() => session.handle_response(response.0, response.1).await,
+            Some(settlement) = session.settlements.join_next() => {
+                let (number, result) = settlement?;
+                session.end_request(number, result);
+            }
+            Some(frame) = frames.next() => match frame? {
+                Ok(frame) => {
+                    connection_reservation.renew();
+                    // A request's state would otherwise enlarge the task of every idle stream.
+                    is_open = Box::pin(session.handle_frame(frame)).await;
+                }
+                Err(error) => {
+                    session.queue_response(UNKNOWN_REQUEST_NUMBER, Err(error));
+                    is_open = false;
+                }
+            },
+        }
+        session.write_output(&mut writer).await?;
+    }
+    Ok(())
+}
+
+/// The outer error is that of the connection, and the inner one that of the frame.
+async fn read_frame(
+    reader: &mut (impl AsyncRead + Unpin),
+    client: &Client,
+    api: &Api,
+) -> io::Result<Result<Box<ReceivedFrame>, ApiError>> {
+    let length = timeout(IDLE_TIMEOUT, reader.read_u32_le()).await?? as usize;
+    if length > MAX_FRAME_LENGTH {
+        return Ok(Err(refuse_length(MAX_FRAME_LENGTH)));
+    }
+    let reservation = api.get_reception_budget(client).acquire_reservation(&client.holder, length);
+    let mut bytes = vec![0; length];
+    client
+        .socket
+        .limit_client_delay(get_body_timeout(length), reader.read_exact(&mut bytes))
+        .await??;
+    Ok(decode_bytes(bytes).map(|frame| Box::new((frame, length, reservation))))
+}
+
+impl Session<'_> {
+    /// Returns whether the stream stays open.
+    async fn handle_frame(&mut self, received: Box<ReceivedFrame>) -> bool {
+        let ((frame, length, reservation), Self { api, client, .. }) = (*received, &*self);
+        client.charge_request(api);
+        match frame {
+            ClientFrame::Notice(notice) => client.socket.set_notice(Some(notice)),
+            // A connection never returns to the foreground, so its idle client had better reconnect.
+            ClientFrame::Ping if client.socket.moved_to_background.is_cancelled() => return false,
+            ClientFrame::Ping => {
+                client.socket.set_notice(None);
+                self.queue_configuration();
+            }
+            ClientFrame::Request(number, request) => {
+                let origin = Some((self.stream_id, number));
+                self.open_request_count += 1;
+                if let Err(error) = self
+                    .submit_request(ReceivedRequest { request, length, reservation, origin })
+                    .await
+                {
+                    self.client.socket.set_notice(None);
+                    self.end_request(number, Err(error));
+                }
+            }
+        }
+        true
+    }
+
+    async fn submit_request(&self, request: ReceivedRequest) -> Result<(), ApiError> {
+        self.api.check_member(self.client, ErrorCode::Unauthorized)?;
+        if self.open_request_count > MAX_OPEN_REQUEST_COUNT {
+            let message =
+                format!("{MAX_OPEN_REQUEST_COUNT} requests of this stream await a response");
+            return Err(ApiError::new(ErrorCode::Overloaded, message));
+        }
+        self.api.submit_request(self.client, request, self.response_sender.clone()).await
+    }
+
+    async fn handle_response(&mut self, label: RequestLabel, response: Response) {
+        match response {
+            Response::Superseded => self.open_request_count -= 1,
+            Response::RoundFinal(_) => {
+                let (api, client) = (Arc::clone(self.api), self.client.clone());
+                self.settlements.spawn(async move {
+                    (label.number, api.convert_response(&client, label, response).await)
+                });
+            }
+            response => {
+                self.open_request_count -= usize::from(response.is_final());
+                let result = self.api.convert_response(self.client, label, response).await;
+                self.queue_response(label.number, result);
+            }
+        }
+    }
+
+    fn end_request(&mut self, number: u32, result: DirectResult) {
+        self.open_request_count -= 1;
+        self.queue_response(number, result);
+    }
+
+    fn queue_response(&mut self, number: u32, result: DirectResult) {
+        if result.is_err() {
+            self.queue_configuration();
+        }
+        self.queue_frame(&ServerFrame::Response(number, result));
+    }
+
+    fn queue_configuration(&mut self) {
+        self.queue_frame(&ServerFrame::Configuration(
+            self.api.view.get_newest_configuration_hash(),
+        ));
+    }
+
+    fn queue_frame(&mut self, frame: &ServerFrame) {
+        let length = borsh::object_length(frame).expect("a frame has a total Borsh encoding");
+        self.output.reserve(size_of::<u32>() + length);
+        borsh::to_writer(&mut self.output, &(length as u32, frame))
+            .expect("a vector accepts every write");
+    }
+
+    async fn write_output(&mut self, writer: &mut (impl AsyncWrite + Unpin)) -> io::Result<()> {
+        if self.output.is_empty() {
+            return Ok(());
+        }
+        // The socket's user timeout ends a write that the client never reads.
+        writer.write_all(&std::mem::take(&mut self.output)).await?;
+        writer.flush().await
+    }
+}

@@ -1,0 +1,84 @@
+//! What clients have sent, from the kernel's sockets until it is a stamped request (rules A1 and S2).
+//!
+//! A request is stamped with the time at which the kernel received it or its [`Notice`], so a
+//! saturated API makes nothing late. Such a stamp lies in the past, so the replica must not close a
+//! round before the [`ArrivalWatermark`] has passed its deadline. That takes one pass
+//! over the sockets per round. See `journal/arrival-stamps.md`.
+//!
+//! [`Notice`]: zkpot_ledger::Notice
+
+mod accept;
+mod activity;
+mod sampler;
+mod scan;
+mod socket;
+mod stream;
+mod tcp_info;
+
+use std::io;
+use std::net::{SocketAddr, TcpListener};
+use std::os::fd::AsRawFd;
+use std::sync::{Arc, Weak};
+
+use parking_lot::Mutex;
+
+pub(crate) use self::accept::accept_until_stopped;
+pub(crate) use self::scan::ArrivalWatermark;
+pub(crate) use self::socket::ClientSocket;
+pub(crate) use self::stream::ClientStream;
+use crate::intake::inbox::Clock;
+
+/// The API's non-blocking listener, and the sockets that it has accepted.
+pub(crate) struct SocketTable {
+    listener: TcpListener,
+    /// Held during each `accept`, so that a connection is always in the listen queue or in here.
+    accepted: Mutex<AcceptedSockets>,
+    sampled_sockets: mio::Registry,
+    clock: Clock,
+}
+
+#[derive(Default)]
+struct AcceptedSockets {
+    /// Indexed by file descriptor.
+    sockets: Vec<Weak<ClientSocket>>,
+    /// How many connections have left the listen queue.
+    total_count: u64,
+}
+
+impl SocketTable {
+    /// The second result is for [`Self::run_sampler`].
+    pub fn new(listener: TcpListener, clock: Clock) -> io::Result<(Self, mio::Poll)> {
+        let poll = mio::Poll::new()?;
+        let sampled_sockets = poll.registry().try_clone()?;
+        Ok((Self { listener, accepted: Mutex::default(), sampled_sockets, clock }, poll))
+    }
+
+    pub fn get_listener(&self) -> &TcpListener {
+        &self.listener
+    }
+
+    pub fn accept_socket(&self) -> io::Result<(Arc<ClientSocket>, SocketAddr)> {
+        let AcceptedSockets { sockets, total_count } = &mut *self.accepted.lock();
+        let (stream, address) = self.listener.accept()?;
+        *total_count += 1;
+        let index = stream.as_raw_fd() as usize;
+        let socket = Arc::new(ClientSocket::new(stream, self.clock.clone()));
+        sockets.resize(sockets.len().max(index + 1), Weak::new());
+        sockets[index] = Arc::downgrade(&socket);
+        Ok((socket, address))
+    }
+
+    /// Returns how many connections the kernel has completed, accepted or not.
+    fn count_connections(&self) -> u64 {
+        let accepted = self.accepted.lock();
+        accepted.total_count + u64::from(tcp_info::read_tcp_info(&self.listener).queue_length)
+    }
+
+    /// Returns the accepted sockets, once the first `connection_count` are among them.
+    fn list_sockets(&self, connection_count: u64) -> Option<Vec<Weak<ClientSocket>>> {
+        let accepted = self.accepted.lock();
+        let has_accepted = accepted.total_count >= connection_count
+            || tcp_info::read_tcp_info(&self.listener).queue_length == 0;
+        has_accepted.then(|| accepted.sockets.clone())
+    }
+}

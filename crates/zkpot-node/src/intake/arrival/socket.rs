@@ -1,0 +1,256 @@
+//! One client's socket, when its input arrived, and how far the API has come with it.
+
+use std::collections::VecDeque;
+use std::io::{self, Read};
+use std::net::TcpStream;
+use std::os::fd::{AsFd, AsRawFd, BorrowedFd, RawFd};
+use std::pin::pin;
+use std::sync::Arc;
+use std::time::Duration;
+
+use parking_lot::{Mutex, MutexGuard};
+use rustix::event::{PollFd, PollFlags, Timespec, poll};
+use tokio::time::timeout;
+use tokio_util::sync::CancellationToken;
+use zkpot_consensus::Timestamp;
+use zkpot_ledger::Notice;
+
+use super::activity::Activity;
+use super::tcp_info::read_tcp_info;
+use crate::intake::inbox::Clock;
+
+/// Input beyond this many unread samples gets the time of the socket's newest input.
+const MAX_SAMPLE_COUNT: usize = 32;
+/// How long a client may take in all to follow its notice with the request. Time in which the validator
+/// has work on the connection does not count.
+pub(super) const NOTICE_TIMEOUT: Duration = Duration::from_secs(2);
+
+/// It closes with its last handle.
+pub(crate) struct ClientSocket {
+    pub(super) stream: TcpStream,
+    /// Cancelled once the client is known to be no member, or past its quota. The connection then
+    /// runs in the background until it closes, and delays no round.
+    pub moved_to_background: CancellationToken,
+    pub(super) activity: Arc<Activity>,
+    clock: Clock,
+    input: Mutex<InputState>,
+}
+
+#[derive(Default)]
+struct InputState {
+    /// Consecutive ranges from the start of the unread input: the length, and when all of it had arrived.
+    samples: VecDeque<(usize, Timestamp)>,
+    /// When the bytes of the last read had arrived.
+    last_read_time: Option<Timestamp>,
+    /// The notice of the next request, and when it had arrived.
+    notice: Option<(Notice, Timestamp)>,
+    /// What the client has left of [`NOTICE_TIMEOUT`].
+    notice_allowance: Duration,
+    /// When the last [stall](Activity::stalls) ended. A notice that was unread then counts from this time.
+    stall_end_time: Option<Timestamp>,
+    /// The total time for which the task was idle before the input that it has read arrived.
+    client_delay: Duration,
+    /// Whether reading pauses until the replica has taken the client's earlier requests.
+    is_paused: bool,
+}
+
+impl InputState {
+    /// Counts a `delay` of the client that ended at `arrival`. Any delay beyond the allowance
+    /// postpones the notice, so a long upload that ends soon after the deadline is still on time.
+    fn charge_notice(&mut self, delay: Duration, arrival: Timestamp) {
+        let excess = delay.saturating_sub(self.notice_allowance);
+        self.notice_allowance = self.notice_allowance.saturating_sub(delay);
+        match &mut self.notice {
+            Some((_, time)) if delay > NOTICE_TIMEOUT => *time = arrival,
+            Some((_, time)) if !excess.is_zero() => {
+                *time = subtract_age(
+                    arrival,
+                    arrival.monotonic.saturating_sub(time.monotonic + excess),
+                );
+            }
+            _ => {}
+        }
+    }
+}
+
+fn subtract_age(Timestamp { monotonic, wall_ms }: Timestamp, age: Duration) -> Timestamp {
+    let age = age.min(monotonic);
+    Timestamp {
+        monotonic: monotonic - age,
+        wall_ms: wall_ms.saturating_sub(age.as_millis() as u64),
+    }
+}
+
+/// Why a request with an earlier stamp can still come from a socket.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum PendingInput {
+    /// The validator has yet to process its input.
+    Unprocessed,
+    /// The request of a notice has not arrived, and the connection has been silent for this long.
+    AwaitingClient(Duration),
+}
+
+impl ClientSocket {
+    pub(super) fn new(stream: TcpStream, clock: Clock) -> Self {
+        let (moved_to_background, input) = Default::default();
+        Self { stream, moved_to_background, activity: Activity::new(), clock, input }
+    }
+
+    /// Wraps `future`, which reads this socket. Every such future must be wrapped.
+    pub fn observe_future<F: Future>(&self, future: F) -> impl Future<Output = F::Output> + use<F> {
+        Arc::clone(&self.activity).observe_future(Box::pin(future))
+    }
+
+    /// Awaits `future`, which waits for the validator itself. Unread input stays pending meanwhile.
+    pub async fn pause_reading<F: Future>(&self, future: F) -> F::Output {
+        self.charge_stalls().is_paused = true;
+        let output = future.await;
+        *self.activity.stalls.lock() = None;
+        self.input.lock().is_paused = false;
+        *self.activity.idle_start_time.lock() = None;
+        output
+    }
+
+    /// Awaits `future`, which reads this socket, until the client has delayed it by `max_delay`. Unlike a
+    /// timeout, it counts no time for which the input waited in the validator.
+    pub async fn limit_client_delay<F: Future>(
+        &self,
+        max_delay: Duration,
+        future: F,
+    ) -> io::Result<F::Output> {
+        let max_total_delay = self.get_client_delay() + max_delay;
+        let (mut future, mut remaining) = (pin!(future), max_delay);
+        while !remaining.is_zero() {
+            if let Ok(output) = timeout(remaining, &mut future).await {
+                return Ok(output);
+            }
+            remaining = max_total_delay.saturating_sub(self.get_client_delay());
+        }
+        Err(io::ErrorKind::TimedOut.into())
+    }
+
+    /// Returns the client's total delay. That before unread input counts once the input is read.
+    pub fn get_client_delay(&self) -> Duration {
+        let idle_start_time = *self.activity.idle_start_time.lock();
+        let idle_start_time = idle_start_time.filter(|_| !self.is_ready(PollFlags::IN));
+        self.input.lock().client_delay
+            + idle_start_time.map_or(Duration::ZERO, |time| time.elapsed())
+    }
+
+    /// Charges the notice for the stalls so far, whenever their input arrived, and returns the locked state.
+    fn charge_stalls(&self) -> MutexGuard<'_, InputState> {
+        let mut input = self.input.lock();
+        if let Some((duration, end_time)) = self.activity.stalls.lock().take() {
+            let end_time = subtract_age(self.clock.get_timestamp(), end_time.elapsed());
+            input.charge_notice(duration, end_time);
+            input.stall_end_time = Some(end_time);
+        }
+        input
+    }
+
+    /// Notes that the input that has been read ends with `notice`, which replaces an earlier one.
+    pub fn set_notice(&self, notice: Option<Notice>) {
+        let mut input = self.charge_stalls();
+        let times = input.last_read_time.into_iter().chain(input.stall_end_time);
+        input.notice = notice.zip(times.max_by_key(|time| time.monotonic));
+        input.notice_allowance = NOTICE_TIMEOUT;
+    }
+
+    pub fn has_notice(&self) -> bool {
+        self.input.lock().notice.is_some()
+    }
+
+    /// Returns when the request that has just been read arrived: with its notice, if `is_named`
+    /// accepts that, and otherwise with its last byte.
+    pub fn get_arrival_time(&self, is_named: impl FnOnce(Notice) -> bool) -> Timestamp {
+        let input = self.charge_stalls();
+        let notice = input.notice.filter(|(notice, _)| is_named(*notice));
+        let times = notice.map(|(_, time)| time).into_iter().chain(input.last_read_time);
+        times.min_by_key(|time| time.monotonic).expect("a request has been read")
+    }
+
+    /// Returns whether the kernel reports any of `flags`, an error or a hang-up.
+    pub fn is_ready(&self, flags: PollFlags) -> bool {
+        let mut descriptors = [PollFd::new(&self.stream, flags)];
+        poll(&mut descriptors, Some(&Timespec::default())).is_ok_and(|count| count > 0)
+    }
+
+    /// Reads without blocking, and not beyond the end of a sample. Returns the length.
+    pub(super) fn read_input(&self, buffer: &mut [u8]) -> io::Result<usize> {
+        let mut input = self.charge_stalls();
+        let max_length =
+            input.samples.front().map_or(usize::MAX, |sample| sample.0).min(buffer.len());
+        let length = (&self.stream).read(&mut buffer[..max_length])?;
+        let arrival = match input.samples.front_mut() {
+            Some((unread_length, time)) => {
+                *unread_length -= length;
+                *time
+            }
+            None => self.get_newest_input_time(),
+        };
+        input.last_read_time = Some(arrival);
+        if let Some(idle_start_time) = self.activity.idle_start_time.lock().take() {
+            let idle_duration = idle_start_time.elapsed();
+            let input_age = self.clock.get_timestamp().monotonic.saturating_sub(arrival.monotonic);
+            let delay = idle_duration.saturating_sub(input_age);
+            input.client_delay += delay;
+            input.charge_notice(delay, arrival);
+        }
+        input.samples.pop_front_if(|(unread_length, _)| *unread_length == 0);
+        Ok(length)
+    }
+
+    /// Fixes the arrival time of the unread input that has none yet.
+    pub(super) fn sample_input(&self) {
+        if self.moved_to_background.is_cancelled() {
+            return;
+        }
+        let samples = &mut self.input.lock().samples;
+        let unread_length = rustix::io::ioctl_fionread(self).unwrap_or(0) as usize;
+        let length = unread_length.saturating_sub(samples.iter().map(|sample| sample.0).sum());
+        if length > 0 && samples.len() < MAX_SAMPLE_COUNT {
+            samples.push_back((length, self.get_newest_input_time()));
+        }
+    }
+
+    /// Returns why this socket can still yield a request with a stamp before the monotonic `time`.
+    pub(super) fn find_pending_input(&self, time: Duration) -> Option<PendingInput> {
+        if self.moved_to_background.is_cancelled() {
+            return None;
+        }
+        // The lock keeps the task from starting a poll between the observations.
+        let (task, input) = (self.activity.state.lock(), self.input.lock());
+        let has_notice = input.notice.is_some_and(|(_, arrival)| arrival.monotonic < time);
+        let is_unprocessed = task.is_runnable()
+            || input.is_paused
+            || !task.awaited_flags.is_empty() && self.is_ready(task.awaited_flags);
+        if is_unprocessed {
+            // The buffers of TLS and HTTP may hold more of the last read.
+            let oldest_time = input.last_read_time.or(input.samples.front().map(|sample| sample.1));
+            let oldest_time = oldest_time.unwrap_or_else(|| self.get_newest_input_time());
+            return (has_notice || oldest_time.monotonic < time)
+                .then_some(PendingInput::Unprocessed);
+        }
+        let info = has_notice.then(|| read_tcp_info(self))?;
+        Some(PendingInput::AwaitingClient(info.input_age.min(info.output_age)))
+    }
+
+    /// Returns a time by which the kernel had received all input so far.
+    fn get_newest_input_time(&self) -> Timestamp {
+        // In this order, a preemption can only make the result later.
+        let age = read_tcp_info(self).input_age;
+        subtract_age(self.clock.get_timestamp(), age)
+    }
+}
+
+impl AsFd for ClientSocket {
+    fn as_fd(&self) -> BorrowedFd<'_> {
+        self.stream.as_fd()
+    }
+}
+
+impl AsRawFd for ClientSocket {
+    fn as_raw_fd(&self) -> RawFd {
+        self.stream.as_raw_fd()
+    }
+}

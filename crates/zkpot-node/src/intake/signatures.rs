@@ -1,0 +1,85 @@
+//! Checks the signatures of clients' requests in batches, at the priority of the API's threads.
+//!
+//! A certificate costs a third as much in a batch. It must not wait behind proofs, because it ends the
+//! urgency of one. See `journal/request-path.md`.
+
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use parking_lot::Mutex;
+use tokio::sync::mpsc::{self, UnboundedReceiver, UnboundedSender};
+use zkpot_consensus::{Checker, Event};
+
+use crate::NodeError;
+use crate::intake::inbox::Inbox;
+use crate::intake::requests::ClientRequest;
+use crate::process::supervisor::Supervisor;
+
+const MAX_BATCH_SIZE: usize = 64;
+/// The least time between the starts of two batches that are not full. A request to an idle validator
+/// does not wait, and a busy one wakes its other threads and writes its log less often.
+const BATCH_INTERVAL: Duration = Duration::from_millis(4);
+
+type Request = (Event, ClientRequest);
+
+/// The handle of the threads, which end when its last clone is dropped. The clients' quotas bound the
+/// queue.
+#[derive(Clone)]
+pub(crate) struct RequestChecker(UnboundedSender<Request>);
+
+/// One thread at a time collects a batch.
+struct BatchCollector {
+    requests: UnboundedReceiver<Request>,
+    next_batch_time: Instant,
+}
+
+impl RequestChecker {
+    pub fn start(
+        thread_count: usize,
+        checker: &Checker,
+        inbox: &Inbox,
+        supervisor: &Supervisor,
+    ) -> Result<Self, NodeError> {
+        let (sender, requests) = mpsc::unbounded_channel();
+        let collector =
+            Arc::new(Mutex::new(BatchCollector { requests, next_batch_time: Instant::now() }));
+        for (collector, checker, inbox) in
+            vec![(collector, checker.clone(), inbox.clone()); thread_count]
+        {
+            supervisor.spawn_thread("signatures", move || {
+                let batches = std::iter::from_fn(|| collector.lock().collect_batch());
+                batches.for_each(|batch| check_requests(&checker, batch, &inbox));
+                Ok(())
+            })?;
+        }
+        Ok(Self(sender))
+    }
+
+    pub fn queue_request(&self, event: Event, request: ClientRequest) {
+        // The threads end early only after they have reported a failure to the supervisor.
+        let _ = self.0.send((event, request));
+    }
+}
+
+impl BatchCollector {
+    fn collect_batch(&mut self) -> Option<Vec<Request>> {
+        if self.requests.len() < MAX_BATCH_SIZE {
+            std::thread::sleep(self.next_batch_time.saturating_duration_since(Instant::now()));
+        }
+        let mut batch = Vec::new();
+        self.requests.blocking_recv_many(&mut batch, MAX_BATCH_SIZE);
+        self.next_batch_time = Instant::now() + BATCH_INTERVAL;
+        (!batch.is_empty()).then_some(batch)
+    }
+}
+
+/// Checks the signatures of `requests` on this thread, and passes them to the replica's.
+pub(crate) fn check_requests(checker: &Checker, requests: Vec<Request>, inbox: &Inbox) {
+    let (events, requests): (Vec<_>, Vec<_>) = requests.into_iter().unzip();
+    let checked_requests = checker.check_batch(events).into_iter().zip(requests);
+    inbox.send_requests(checked_requests.inspect(|(event, request)| {
+        if event.is_invalid() {
+            request.quota.record_invalid_signature();
+        }
+    }));
+}

@@ -1,0 +1,8 @@
+//! The background jobs that keep the data directory complete, intact and small.
+
+pub(crate) mod archive;
+mod deadline_pause;
+pub(crate) mod mailbox;
+pub(crate) mod origin;
+pub(crate) mod repair;
+pub(crate) mod states;

@@ -1,0 +1,340 @@
+//! Starts a validator's components in the order of their dependencies, and connects them.
+
+use std::net::SocketAddr;
+use std::sync::Arc;
+
+use rand::RngExt;
+use tokio::net::TcpListener;
+use tokio::runtime::Handle;
+use zkpot_consensus::{Checker, Replica};
+use zkpot_ledger::{BootId, SecretKey, Signer};
+use zkpot_storage::{Store, StoreWriter};
+use zkpot_transport::listener::bind_listener;
+use zkpot_transport::{Transport, TransportSettings};
+
+use super::{Credentials, Node};
+use crate::benchmarks::{BenchmarkStore, exchange_benchmarks};
+use crate::driver::{Driver, Services};
+use crate::http::{ApiListener, ApiSettings, serve_api};
+use crate::intake::arrival::ArrivalWatermark;
+use crate::intake::signatures::RequestChecker;
+use crate::maintenance::archive::{ArchiveReader, ArchiveSettings, start_archive};
+use crate::maintenance::origin::OriginTracker;
+use crate::maintenance::repair::{RepairSettings, start_repairer};
+use crate::maintenance::states::PeriodStates;
+use crate::peers::discovery::{LedgerCommitteeChanges, PeerSelector};
+use crate::peers::dispatcher::MessageDispatcher;
+use crate::peers::fork_detection::LedgerForkDetector;
+use crate::process::descriptors::raise_file_descriptor_limit;
+use crate::signatures::ValidatorScheme;
+use crate::storage_service::StorageService;
+use crate::verification::{TableService, WorkerContext};
+use crate::view::ReplicaView;
+use crate::{ApiAccess, Environment, NodeError, StorageError, ValidatorConfig};
+
+/// What several components are built from.
+struct Assembly<'a> {
+    node: &'a Node,
+    config: &'a ValidatorConfig,
+    environment: Environment,
+    secret_key: Arc<SecretKey>,
+    boot_id: BootId,
+    file_descriptor_limit: usize,
+    checker: Checker,
+    store: Arc<Store>,
+    benchmarks: Arc<BenchmarkStore>,
+    view: Arc<ReplicaView>,
+}
+
+/// What the API reads of the maintenance jobs.
+struct HistoryReaders {
+    archive: Arc<ArchiveReader>,
+    states: Arc<PeriodStates>,
+}
+
+/// Starts everything but the consensus thread.
+pub(super) fn assemble_driver(
+    node: &Node,
+    config: &ValidatorConfig,
+    environment: Environment,
+    Credentials { secret_key, .. }: Credentials,
+    writer: StoreWriter,
+) -> Result<Driver, NodeError> {
+    let (clock, store) = (node.inbox.get_clock(), Arc::clone(writer.get_store()));
+    let file_descriptor_limit = raise_file_descriptor_limit();
+    let origin_tracker = OriginTracker::new(
+        node.directory.get_origin_file(),
+        Arc::clone(&store),
+        clock.get_timestamp().wall_ms,
+        config.allow_late_start,
+    )?;
+    let durable_state = origin_tracker.load_state()?;
+    let benchmarks = open_benchmarks(node, config)?;
+    let (secret_key, boot_id) = (Arc::new(secret_key), BootId(rand::rng().random()));
+    let identity =
+        zkpot_consensus::Identity { signer: secret_key.clone(), scheme: &ValidatorScheme, boot_id };
+    let replica =
+        Replica::new(identity, config.parameters.clone(), durable_state, clock.get_timestamp());
+    let assembly = Assembly {
+        node,
+        config,
+        environment,
+        secret_key,
+        boot_id,
+        file_descriptor_limit,
+        checker: replica.get_checker(),
+        store,
+        benchmarks,
+        view: Arc::new(ReplicaView::new(replica.get_ledger(), replica.get_status())),
+    };
+    let services = assembly.start_services(writer, origin_tracker)?;
+    Ok(Driver::new(replica, node.inbox.clone(), services))
+}
+
+/// Opens the stored benchmarks, and imports the configured ones.
+fn open_benchmarks(
+    node: &Node,
+    config: &ValidatorConfig,
+) -> Result<Arc<BenchmarkStore>, NodeError> {
+    let directory = node.directory.get_benchmark_directory();
+    let benchmarks = BenchmarkStore::open(directory, node.inbox.clone(), &node.supervisor);
+    let benchmarks = benchmarks.map_err(StorageError::Io)?;
+    config.benchmarks.iter().try_for_each(|path| benchmarks.import_file(path))?;
+    Ok(Arc::new(benchmarks))
+}
+
+impl Assembly<'_> {
+    fn start_services(
+        self,
+        writer: StoreWriter,
+        origin_tracker: OriginTracker,
+    ) -> Result<Services, NodeError> {
+        let Self { node, config, .. } = self;
+        let public_key = self.secret_key.get_public_key();
+        let own_entry = self.view.get_ledger_view().find_validator(&public_key);
+        let access = config.resolve_api_access(own_entry.as_ref().map(|v| v.api_url.as_str()))?;
+        let peer_listener = register_listener(
+            node.get_runtimes().peer.handle(),
+            "peer_listen_address",
+            config.peer_listen_address,
+            bind_listener,
+        )?;
+        let api_listener = register_listener(
+            node.get_runtimes().api.handle(),
+            "api_listen_address",
+            config.api_listen_address,
+            |address| ApiListener::bind(address, node.inbox.get_clock().clone()),
+        )?;
+        let watermark = ArrivalWatermark::new(Arc::clone(&api_listener.socket_table));
+        let (transport, peer_selector) = self.start_transport(peer_listener);
+        let metrics = Arc::clone(&node.metrics);
+        let storage = StorageService::start(writer, node.inbox.clone(), metrics, &node.supervisor)?;
+        let readers = self.start_maintenance(&transport, &storage, origin_tracker)?;
+        self.start_api(api_listener, access, &transport, readers)?;
+        log_start(config, &self.view, public_key, access);
+        Ok(Services {
+            storage,
+            workers: node.workers.clone(),
+            tables: self.start_verification()?,
+            message_decorator: self.environment.message_decorator,
+            peer_selector,
+            transport,
+            lookups: self.benchmarks.start_lookups()?,
+            benchmarks: self.benchmarks,
+            requests: node.requests.clone(),
+            watermark,
+            view: self.view,
+            metrics: Arc::clone(&node.metrics),
+        })
+    }
+
+    /// Starts the links and the exchange of benchmarks.
+    fn start_transport(&self, listener: TcpListener) -> (Transport, PeerSelector) {
+        let Self { node, config, store, view, .. } = self;
+        let create_history =
+            || StorageService::create_history(Arc::clone(store), Arc::clone(&node.metrics));
+        let changes = Arc::new(LedgerCommitteeChanges::new(Arc::clone(view), create_history()));
+        let fork_detector = LedgerForkDetector::new(
+            Arc::clone(view),
+            create_history(),
+            Arc::clone(store),
+            store.get_genesis(),
+        );
+        let (benchmark_messages, benchmark_deliveries) = tokio::sync::mpsc::unbounded_channel();
+        let dispatcher = MessageDispatcher {
+            checker: self.checker.clone(),
+            inbox: node.inbox.clone(),
+            benchmark_messages,
+            mailbox: Arc::clone(&node.mailbox),
+        };
+        let (clock, supervisor) = (node.inbox.get_clock().clone(), node.supervisor.clone());
+        let runtime = node.get_runtimes().peer.handle().clone();
+        let settings = TransportSettings {
+            identity: self.create_tls_identity(),
+            genesis_hash: store.get_genesis().get_hash(),
+            boot_id: self.boot_id,
+            parameters: config.parameters.clone(),
+            handler: Arc::new(dispatcher),
+            fork_detector: Some(Arc::new(fork_detector)),
+            committee_changes: Some(changes.clone()),
+            trusted_proxies: config.trusted_proxies.clone(),
+            stream_decorator: self.environment.stream_decorator.clone(),
+            get_timestamp: Box::new(move || clock.get_timestamp()),
+            spawn_task: Box::new(move |name, task| {
+                drop(supervisor.spawn_task(&runtime, name, task))
+            }),
+            metrics: node.metrics.get_transport_metrics(),
+            temporary_directory: config.data_directory.clone(),
+        };
+        let transport = Transport::start(settings, listener);
+        let benchmarks = Arc::clone(&self.benchmarks);
+        let exchange = exchange_benchmarks(benchmarks, transport.clone(), benchmark_deliveries);
+        node.supervisor.spawn_task(
+            node.get_runtimes().peer.handle(),
+            "benchmark exchange",
+            exchange,
+        );
+        let selector =
+            PeerSelector::new(transport.clone(), changes, config.bootstrap_peers.clone());
+        (transport, selector)
+    }
+
+    fn start_maintenance(
+        &self,
+        transport: &Transport,
+        storage: &StorageService,
+        origin_tracker: OriginTracker,
+    ) -> Result<HistoryReaders, NodeError> {
+        let Self { node, config, store, benchmarks, view, .. } = self;
+        let Node { directory, mailbox, supervisor, .. } = node;
+        let states =
+            Arc::new(PeriodStates::new(directory.get_state_directory(), Arc::clone(store)));
+        Arc::clone(&states).start_thread(Arc::clone(mailbox), supervisor)?;
+        let settings = ArchiveSettings {
+            signer: self.secret_key.clone(),
+            store: Arc::clone(store),
+            benchmarks: Arc::clone(benchmarks),
+            transport: transport.clone(),
+            mailbox: Arc::clone(mailbox),
+            decorator: self.environment.archive_decorator.clone(),
+            view: Arc::clone(view),
+            inbox: node.inbox.clone(),
+            metrics: Arc::clone(&node.metrics),
+        };
+        let archive =
+            Arc::new(start_archive(settings, config, storage.create_repair_writer(), supervisor)?);
+        let settings = RepairSettings {
+            scrub_interval: config.get_scrub_interval(),
+            store: Arc::clone(store),
+            writer: storage.create_repair_writer(),
+            archive: Arc::clone(&archive),
+            states: Arc::clone(&states),
+            identity_file: directory.get_identity_file(),
+            benchmarks: Arc::clone(benchmarks),
+            transport: transport.clone(),
+            mailbox: Arc::clone(mailbox),
+            view: Arc::clone(view),
+            workers: node.workers.clone(),
+            inbox: node.inbox.clone(),
+            metrics: Arc::clone(&node.metrics),
+        };
+        start_repairer(settings, supervisor)?;
+        origin_tracker.start_thread(Arc::clone(view), Arc::clone(mailbox), supervisor)?;
+        Ok(HistoryReaders { archive, states })
+    }
+
+    fn start_api(
+        &self,
+        listener: ApiListener,
+        access: ApiAccess,
+        transport: &Transport,
+        HistoryReaders { archive, states }: HistoryReaders,
+    ) -> Result<(), NodeError> {
+        let Self { node, config, .. } = self;
+        let Node { inbox, supervisor, .. } = node;
+        let checker_count = config.get_api_thread_count().div_ceil(2);
+        let settings = ApiSettings {
+            archive,
+            states,
+            access: access.into(),
+            follows_api_url: config.api_access.is_none()
+                && config.api_listen_address.ip().is_loopback(),
+            trusted_proxies: config.trusted_proxies.clone(),
+            uplink_mbit_s: config.get_uplink_mbit_s(),
+            identity: self.create_tls_identity(),
+            boot_id: self.boot_id,
+            file_descriptor_limit: self.file_descriptor_limit,
+            background_runtime: node.get_runtimes().background_api.handle().clone(),
+            inbox: inbox.clone(),
+            requests: node.requests.clone(),
+            client_stream_decorator: self.environment.client_stream_decorator.clone(),
+            checker: RequestChecker::start(checker_count, &self.checker, inbox, supervisor)?,
+            workers: node.workers.clone(),
+            view: Arc::clone(&self.view),
+            genesis: Arc::clone(self.store.get_genesis()),
+            store: Arc::clone(&self.store),
+            benchmarks: Arc::clone(&self.benchmarks),
+            transport: transport.clone(),
+            metrics: Arc::clone(&node.metrics),
+        };
+        let runtime = node.get_runtimes().api.handle();
+        supervisor.spawn_task(runtime, "API listener", serve_api(settings, listener));
+        Ok(())
+    }
+
+    fn start_verification(&self) -> Result<TableService, NodeError> {
+        let Self { node, config, .. } = self;
+        let context = WorkerContext {
+            checker: self.checker.clone(),
+            store: Arc::clone(&self.store),
+            benchmarks: Arc::clone(&self.benchmarks),
+            inbox: node.inbox.clone(),
+            metrics: Arc::clone(&node.metrics),
+        };
+        node.workers.start_threads(context, config.create_core_pinning(), &node.supervisor)?;
+        TableService::start(
+            config.get_worker_settings(),
+            Arc::clone(&self.benchmarks),
+            Arc::clone(&self.view),
+            zkpot_proof::SECRET_RENEWAL_INTERVAL,
+            node.metrics.secret_renewals.clone(),
+            &node.supervisor,
+        )
+    }
+
+    fn create_tls_identity(&self) -> zkpot_tls::Identity {
+        zkpot_tls::Identity::from_seed(self.secret_key.expose_seed())
+    }
+}
+
+fn log_start(
+    config: &ValidatorConfig,
+    view: &ReplicaView,
+    public_key: zkpot_ledger::PublicKey,
+    api_access: ApiAccess,
+) {
+    let view = view.get_ledger_view();
+    let name = view.find_validator(&public_key).map(|validator| validator.name);
+    tracing::info!(
+        name,
+        %public_key,
+        final_round = view.ledger.get_round(),
+        peer_address = %config.peer_listen_address,
+        api_address = %config.api_listen_address,
+        ?api_access,
+        "started"
+    );
+    if name.is_none() {
+        tracing::warn!("this key is not a validator's yet; waiting for a configuration change");
+    }
+}
+
+fn register_listener<T>(
+    runtime: &Handle,
+    setting: &'static str,
+    address: SocketAddr,
+    bind: impl FnOnce(SocketAddr) -> std::io::Result<T>,
+) -> Result<T, NodeError> {
+    let _guard = runtime.enter();
+    bind(address).map_err(|cause| NodeError::Listen { setting, address, cause })
+}

@@ -1,0 +1,21 @@
+//! The limit on open files and sockets.
+
+use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+
+const MAX_FILE_DESCRIPTOR_COUNT: u64 = 1 << 16;
+
+/// Raises the soft limit, which is often 1,024, towards the hard one, and returns it.
+///
+/// It also grows the descriptor table to that size. Linux otherwise doubles the table on demand,
+/// and meanwhile blocks every thread that opens a socket, for longest on a saturated machine.
+pub fn raise_file_descriptor_limit() -> usize {
+    let Rlimit { current, maximum } = getrlimit(Resource::Nofile);
+    let current = current.unwrap_or(u64::MAX);
+    let target = maximum.unwrap_or(u64::MAX).min(MAX_FILE_DESCRIPTOR_COUNT);
+    let is_limited = current < target
+        && setrlimit(Resource::Nofile, Rlimit { current: Some(target), maximum }).is_err();
+    let limit = if is_limited { current } else { target };
+    // The duplicate is closed at once, and the table never shrinks. A failure costs only latency.
+    let _ = rustix::io::fcntl_dupfd_cloexec(std::io::stderr(), limit.saturating_sub(1) as i32);
+    limit as usize
+}
