@@ -4,6 +4,7 @@
 //! an [`ApiError`] in JSON.
 
 mod admission;
+mod conflict;
 mod error;
 mod former_members;
 mod manifest;
@@ -11,8 +12,10 @@ pub mod paths;
 mod reads;
 mod status;
 mod stream;
+mod timeline;
 
 pub use admission::{AdmissionProof, BenchmarkRelease};
+pub use conflict::{ClaimSubject, Conflict, InvalidConflict, RoundClaim, SignedClaim};
 pub use error::{ApiError, ErrorCode};
 pub use former_members::{FormerMember, FormerMembers};
 pub use manifest::Manifest;
@@ -23,6 +26,10 @@ pub use reads::{
 };
 pub use status::{Availability, GatewayStatus, HistoryMargin, HistoryStatus, PeerStatus, Status};
 pub use stream::{ClientFrame, STREAM_PROTOCOL, ServerFrame};
+pub use timeline::{
+    AckLatency, MAX_OPEN_VOTE_COUNT, MAX_TIMELINE_PAGE_LENGTH, MAX_VIEW_COUNT, OpenVote, PeerTimes,
+    PhaseTimes, ProposalState, RoundTimeline, ViewTimeline, Wait,
+};
 
 /// The media type of Borsh bodies.
 pub const BORSH_MEDIA_TYPE: &str = "application/octet-stream";

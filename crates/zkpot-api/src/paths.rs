@@ -56,6 +56,9 @@ pub const BENCHMARK_MANIFEST: &str = "/v1/benchmarks/{digest}/manifest";
 /// `GET` returns the [`BenchmarkDigest`](zkpot_ledger::BenchmarkDigest) of a public benchmark that
 /// has the feature schema `digest`.
 pub const SCHEMA_BENCHMARK: &str = "/v1/schemas/{digest}/benchmark";
+/// `GET` with [`PageQuery`](crate::PageQuery) returns a JSON list of the stored
+/// [`RoundTimeline`](crate::RoundTimeline)s of those rounds.
+pub const TIMELINES: &str = "/v1/timelines";
 /// `GET` answers 200 while the process runs.
 pub const HEALTH: &str = "/health";
 /// `GET` answers 200 while the validator can admit transactions, even if it lacks a benchmark, and

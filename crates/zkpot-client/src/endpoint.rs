@@ -16,7 +16,7 @@ use serde::Serialize;
 use tokio::sync::Semaphore;
 use zkpot_api::{
     AdjacentEntries, BalancesResponse, BenchmarkRelease, CONFIGURATION_PAGE_LENGTH,
-    ConfigurationQuery, GatewayStatus, HeaderQuery, Manifest, PageQuery, Status,
+    ConfigurationQuery, GatewayStatus, HeaderQuery, Manifest, PageQuery, RoundTimeline, Status,
     TRANSACTION_PAGE_LENGTH, TransactionQuery, WaitQuery, get_max_configuration_page_length, paths,
 };
 use zkpot_files::FileFormat;
@@ -164,6 +164,17 @@ impl Endpoint {
             *text = sanitize_text(text);
         }
         Ok(status)
+    }
+
+    /// Returns the validator's timelines of `rounds`, as far as it stores them and one page holds them.
+    pub async fn fetch_timelines(
+        &self,
+        rounds: RangeInclusive<Round>,
+    ) -> Result<Vec<RoundTimeline>, RequestError> {
+        let request = self.build_get(paths::TIMELINES, &[]).query(&PageQuery::from(rounds));
+        let request = RequestBuilder { is_json: true, ..request };
+        let body = self.fetch_bytes(request, PAGE_RESPONSE).await?;
+        serde_json::from_slice(&body).map_err(RequestError::from_invalid)
     }
 
     /// Returns a record. The validator waits for at most `wait` until it is final.

@@ -220,6 +220,15 @@ impl Committee {
     }
 
     pub(crate) fn compute_digest<C: Claim>(&self, claim: &C) -> Digest {
-        compute_hash(C::DOMAIN, &(self.get_configuration_hash(), self.round, claim))
+        compute_claim_digest(self.get_configuration_hash(), self.round, claim)
     }
+}
+
+/// Returns the digest that a validator signs for `claim` in `round`, which `configuration_hash` governs.
+pub fn compute_claim_digest<C: Claim>(
+    configuration_hash: ConfigurationHash,
+    round: Round,
+    claim: &C,
+) -> Digest {
+    compute_hash(C::DOMAIN, &(configuration_hash, round, claim))
 }

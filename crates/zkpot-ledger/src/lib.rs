@@ -58,8 +58,8 @@ pub use certificate::{Certificate, Claim, QuorumCollector, Signed, ValidatorSign
 pub use chain::{ChainError, ConfigurationChain, ConfigurationTransition, Receipt};
 pub use change::{Approval, Change, ChangeError, Edit, SignedChange};
 pub use committee::{
-    CertificateError, Committee, ValidatorIndex, get_fault_limit, get_quorum_size,
-    get_required_spare_count,
+    CertificateError, Committee, ValidatorIndex, compute_claim_digest, get_fault_limit,
+    get_quorum_size, get_required_spare_count,
 };
 pub use configuration::{Configuration, ConfigurationError, MAX_BANK_COUNT, MAX_VALIDATOR_COUNT};
 pub use context::{HeaderError, RoundContext};
