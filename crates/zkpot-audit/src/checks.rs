@@ -11,7 +11,7 @@ use zkpot_ledger::{
     Transaction, TransactionId, Verified,
 };
 use zkpot_model::Benchmark;
-use zkpot_proof::{PREFERRED_BATCH_SIZE, Statement, Verifier};
+use zkpot_proof::{PREFERRED_BATCH_SIZE, ProofVersion, Statement, TableKind, Verifier};
 
 use crate::source::{RoundData, needs_transaction};
 use crate::{AuditErrorKind, UnverifiedRegistration};
@@ -93,6 +93,11 @@ impl SharedVerifier {
     /// Builds the tables on all cores. Otherwise one thread builds them while the others wait.
     fn build_tables(&self, rewarded: &[ProofJob], others: &[ProofJob]) {
         let mut lengths = self.prepared_lengths.lock().expect("building a table does not panic");
+        let statements = rewarded.iter().chain(others).map(|job| &job.statement);
+        let kinds = statements
+            .filter(|statement| statement.context.proof_version >= ProofVersion::V3)
+            .map(|statement| TableKind::from_shape(&statement.shape));
+        self.verifier.compute_missing_tables(&Vec::from_iter(kinds));
         let warm_ups = [Verifier::warm_up_dalek_for, Verifier::warm_up_for];
         for ((jobs, warm_up), length) in [rewarded, others].iter().zip(warm_ups).zip(&mut *lengths)
         {

@@ -19,7 +19,7 @@ use zkpot_devnet::map_on_each_core;
 use zkpot_files::{FileFormat, IfExists};
 use zkpot_model::Benchmark;
 use zkpot_proof::{
-    MAX_PROOF_LENGTH, PREFERRED_BATCH_SIZE, ProofContext, Prover, Statement, Verifier,
+    MAX_PROOF_LENGTH, PREFERRED_BATCH_SIZE, ProofContext, Prover, Statement, TableKind, Verifier,
 };
 
 use crate::progress::Progress;
@@ -130,6 +130,9 @@ impl CacheContents {
             let prover = Prover::new(Arc::clone(verifier.get_benchmark()));
             let prove = |entry: CacheEntry| {
                 let model = scenario.train_model(entry.spec.bank, entry.spec.model_variant)?;
+                let kind = TableKind::from_shape(&model.model.get_shape());
+                verifier.compute_missing_tables(&[kind]);
+                prover.insert_table(verifier.get_table(kind)?)?;
                 let (statement, proof) = prover.prove(&entry.context, &model)?;
                 verifier.verify(&statement, &proof).context("an honest proof is invalid")?;
                 let proven = ProvenStatement { statement, proof: proof.into() };
@@ -214,6 +217,8 @@ fn read_batch(verifier: &Verifier, entries: &[CacheEntry]) -> Vec<Option<ProvenS
         proven.filter(|proven| proven.statement.context == entry.context)
     };
     let files: Vec<_> = entries.iter().map(read_file).collect();
+    let kinds = files.iter().flatten().map(|proven| TableKind::from_shape(&proven.statement.shape));
+    verifier.compute_missing_tables(&Vec::from_iter(kinds));
     let proofs = files.iter().flatten().map(|proven| (&proven.statement, &proven.proof[..]));
     let mut verdicts = verifier.verify_batch(&Vec::from_iter(proofs)).into_iter();
     let mut is_next_valid = || verdicts.next().expect("each proof has a verdict").is_ok();

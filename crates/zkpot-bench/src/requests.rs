@@ -128,7 +128,7 @@ mod tests {
         for request in requests {
             let transaction = request.transaction.as_ref().unwrap();
             let statement = genesis.build_statement(transaction.get_header()).unwrap();
-            let result = Verifier::new(scenario.public_benchmark.clone())
+            let result = Verifier::with_all_tables(scenario.public_benchmark.clone())
                 .verify(&statement, &transaction.proof);
             assert_eq!(result.is_ok(), request.is_authentic(), "{:?}", request.scheduled);
         }

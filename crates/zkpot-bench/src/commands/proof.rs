@@ -112,7 +112,8 @@ impl Arguments {
         rayon::ThreadPoolBuilder::new().num_threads(thread_count).build_global()?;
         let (benchmark, models) = self.prepare_inputs()?;
         let benchmark = Arc::new(benchmark);
-        let (prover, verifier) = (Prover::new(Arc::clone(&benchmark)), Verifier::new(benchmark));
+        let (prover, verifier) =
+            (Prover::new(Arc::clone(&benchmark)), Verifier::with_all_tables(benchmark));
 
         let (mut cpu_seconds, mut wall_seconds, mut verify_ms) =
             (Vec::new(), Vec::new(), Vec::new());

@@ -31,7 +31,7 @@ impl BenchmarkStore {
             fs::metadata(self.find_path(digest)?).map_or(0, |metadata| metadata.len());
         let evicted = self.cache.lock().evict_entries(file_length, 1);
         drop(evicted);
-        let verifier = Verifier::new(Arc::new(self.read_or_fetch(digest)?));
+        let verifier = Verifier::with_all_tables(Arc::new(self.read_or_fetch(digest)?));
         self.cache.lock().insert_entry(digest, file_length, verifier.clone());
         Some(verifier)
     }

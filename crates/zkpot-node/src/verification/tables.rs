@@ -8,6 +8,7 @@ use std::time::{Duration, Instant};
 use prometheus_client::metrics::counter::Counter;
 use rayon::{ThreadPool, ThreadPoolBuilder};
 use zkpot_ledger::BenchmarkDigest;
+use zkpot_proof::ProofVersion;
 
 use super::WorkerSettings;
 use crate::NodeError;
@@ -97,8 +98,15 @@ impl TableBuilder {
 
     fn build_tables(&self, digest: BenchmarkDigest) {
         if let Some(verifier) = self.benchmarks.load_verifier(digest) {
-            self.pool.install(|| verifier.warm_up());
-            self.background_pool.spawn(verifier.create_dalek_warm_up());
+            for version in [ProofVersion::V3, ProofVersion::V2] {
+                self.pool.install(|| verifier.warm_up(version));
+                let warm_up_dalek = verifier.create_dalek_warm_up(version);
+                self.background_pool.spawn(move || {
+                    if let Err(error) = warm_up_dalek() {
+                        tracing::error!(%digest, %error, "the second backend rejects a table");
+                    }
+                });
+            }
         }
     }
 

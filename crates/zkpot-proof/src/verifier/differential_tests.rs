@@ -11,8 +11,8 @@ use rand::seq::IndexedRandom;
 use rand::{RngExt, SeedableRng};
 use rustix::time::{ClockId, clock_gettime};
 use zkpot_model::{
-    ColumnEncoding, ConfusionMatrix, FeatureColumn, FeatureSchema, ForestShape, InputOptions, Knot,
-    Knots, MISSING_CODE, OTHER_CATEGORY_CODE, to_feature,
+    Architecture, ColumnEncoding, ConfusionMatrix, FeatureColumn, FeatureSchema, ForestShape,
+    InputOptions, Knot, Knots, MISSING_CODE, OTHER_CATEGORY_CODE, to_feature,
 };
 
 use super::*;

@@ -14,7 +14,7 @@ use zkpot_files::FileFormat;
 use zkpot_ledger::{BenchmarkDigest, HeaderError, Transaction};
 use zkpot_model::Benchmark;
 use zkpot_output::Output;
-use zkpot_proof::Verifier;
+use zkpot_proof::{ProofVersion, TableKind, Verifier};
 
 use crate::arguments::ConfigArgument;
 use crate::runtime::block_on;
@@ -76,6 +76,9 @@ impl Arguments {
         if let Some(statement) =
             committee.get_configuration().build_statement(transaction.get_header())
         {
+            if statement.context.proof_version >= ProofVersion::V3 {
+                verifier.compute_missing_tables(&[TableKind::from_shape(&statement.shape)]);
+            }
             verifier.warm_up_for(&statement);
         }
         verify_submission(&verifier, committee.get_configuration(), transaction)?;

@@ -89,7 +89,7 @@ impl Workspace {
             proof_version: ProofVersion::V2,
         };
         let (statement, proof) = Prover::new(benchmark.clone()).prove(&context, &model).unwrap();
-        Verifier::new(benchmark).verify(&statement, &proof).unwrap();
+        Verifier::with_all_tables(benchmark).verify(&statement, &proof).unwrap();
         assert_eq!(statement.score, serde_json::from_value(report).unwrap(), "{model_name}");
     }
 }

@@ -135,7 +135,10 @@ impl Costs {
         rayon::ThreadPoolBuilder::new().num_threads(1).build()?.install(|| {
             let (result, prove) = measure_duration(|| prover.prove(&context, &model));
             let (statement, proof) = result?;
-            let ((), warm_up) = measure_duration(|| verifier.warm_up());
+            let ((), warm_up) = measure_duration(|| {
+                verifier.compute_missing_tables(&verifier.list_missing_tables());
+                verifier.warm_up(context.proof_version);
+            });
             let (result, verify) = measure_duration(|| verifier.verify(&statement, &proof));
             result?;
             Ok(Self { prove, warm_up, verify })
