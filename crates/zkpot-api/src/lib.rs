@@ -22,7 +22,6 @@ pub use manifest::Manifest;
 pub use reads::{
     AdjacentEntries, BalancesResponse, CONFIGURATION_PAGE_LENGTH, ConfigurationQuery, HeaderQuery,
     MAX_PAGE_LENGTH, MAX_WAIT_MS, PageQuery, TRANSACTION_PAGE_LENGTH, TransactionQuery, WaitQuery,
-    get_max_configuration_page_length,
 };
 pub use status::{Availability, GatewayStatus, HistoryMargin, HistoryStatus, PeerStatus, Status};
 pub use stream::{ClientFrame, STREAM_PROTOCOL, ServerFrame};

@@ -6,10 +6,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 use utoipa::IntoParams;
 use utoipa::ToSchema;
-use zkpot_ledger::{
-    Balances, Configuration, FinalHeader, InclusionProof, MAX_HEADER_LENGTH, Record, Round,
-    TransactionId,
-};
+use zkpot_ledger::{Balances, FinalHeader, InclusionProof, Record, Round, TransactionId};
 
 /// The most record headers in one response.
 pub const MAX_PAGE_LENGTH: u32 = 256;
@@ -19,15 +16,6 @@ pub const MAX_WAIT_MS: u64 = 60_000;
 pub const CONFIGURATION_PAGE_LENGTH: usize = 256 << 10;
 /// A page of transactions stops growing at this many bytes.
 pub const TRANSACTION_PAGE_LENGTH: usize = 1 << 20;
-
-/// Returns the most bytes in a Borsh page of the configurations that follow `parent`.
-pub fn get_max_configuration_page_length(parent: &Configuration) -> usize {
-    let parent_length = borsh::object_length(parent).expect("a configuration has a Borsh encoding");
-    // The last configuration's parent is `parent` or lies within the page. A change adds no more
-    // than its own length, and a record's header with its certificate is shorter still.
-    let last_length = parent_length.max(CONFIGURATION_PAGE_LENGTH) + 2 * MAX_HEADER_LENGTH;
-    CONFIGURATION_PAGE_LENGTH + last_length
-}
 
 /// A range of rounds.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize, IntoParams)]

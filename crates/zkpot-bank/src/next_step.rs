@@ -40,7 +40,7 @@ pub(crate) struct RegistrationStatus {
 
 /// What is known in one round.
 #[derive(Clone, Copy, Debug)]
-pub(crate) struct Situation {
+pub(crate) struct PlanInputs {
     pub goal: Goal,
     pub round: Round,
     /// The commitment of the caller's model.
@@ -62,7 +62,7 @@ pub(crate) enum NextStep {
     WaitForNextRound,
 }
 
-impl Situation {
+impl PlanInputs {
     pub fn choose_next_step(&self) -> NextStep {
         let is_refused = |round| Some(round) <= self.refused_cutoff_round;
         match (self.goal, self.admitted_model) {
@@ -105,14 +105,14 @@ mod tests {
     const EARLIER: Commitment = Commitment([2; 32]);
     const CURATORS: Option<Round> = Some(Round::MAX);
 
-    /// Returns a situation in round 9.
-    fn build_situation(
+    /// Returns the inputs of round 9.
+    fn build_inputs(
         goal: Goal,
         admitted_model: AdmittedModel,
         saved: Option<(Round, Commitment)>,
         last_cutoff_round: Option<Round>,
-    ) -> Situation {
-        Situation {
+    ) -> PlanInputs {
+        PlanInputs {
             goal,
             round: 9,
             commitment: CURRENT,
@@ -134,7 +134,7 @@ mod tests {
             (Unknown, [Submit(CURRENT), Register]),
         ] {
             let actual = [EnterRound, SubmitModel]
-                .map(|goal| build_situation(goal, admitted_model, None, CURATORS));
+                .map(|goal| build_inputs(goal, admitted_model, None, CURATORS));
             assert_eq!(actual.map(|s| s.choose_next_step()), expected, "{admitted_model:?}");
         }
     }
@@ -150,7 +150,7 @@ mod tests {
             (None, None, [WaitForNextRound, Submit(CURRENT)]),
         ] {
             let actual = [KeepRegistered, SubmitModel]
-                .map(|goal| build_situation(goal, NoBenchmark, saved, last_cutoff_round));
+                .map(|goal| build_inputs(goal, NoBenchmark, saved, last_cutoff_round));
             assert_eq!(actual.map(|s| s.choose_next_step()), expected, "{saved:?}");
         }
     }
@@ -161,8 +161,8 @@ mod tests {
         for goal in [KeepRegistered, SubmitModel] {
             let steps = [5, 6].map(|round| {
                 let saved = Some((round, CURRENT));
-                let situation = build_situation(goal, admitted_model, saved, CURATORS);
-                Situation { refused_cutoff_round: Some(5), ..situation }.choose_next_step()
+                let inputs = build_inputs(goal, admitted_model, saved, CURATORS);
+                PlanInputs { refused_cutoff_round: Some(5), ..inputs }.choose_next_step()
             });
             assert_eq!(steps, [Register, WaitForNextRound]);
         }
@@ -171,8 +171,8 @@ mod tests {
     #[test]
     fn a_registration_does_not_wait_for_the_benchmark() {
         let steps = [KeepRegistered, EnterRound, SubmitModel].map(|goal| {
-            let situation = build_situation(goal, Any, None, None);
-            Situation { admitted_model: None, registration: None, ..situation }.choose_next_step()
+            let inputs = build_inputs(goal, Any, None, None);
+            PlanInputs { admitted_model: None, registration: None, ..inputs }.choose_next_step()
         });
         assert_eq!(steps, [ReadRegistration, ReadAdmittedModel, ReadAdmittedModel]);
     }

@@ -1,4 +1,4 @@
-//! Supplies the facts for [`Situation::choose_next_step`], and takes a model to a receipt in one
+//! Supplies the facts for [`PlanInputs::choose_next_step`], and takes a model to a receipt in one
 //! call, whatever the kind of the round's benchmark.
 //!
 //! A program that imports its model again draws a new blinding seed, and so has a new commitment.
@@ -16,7 +16,7 @@ use zkpot_model::PrivateModel;
 use zkpot_train::ModelFile;
 
 use crate::bank::MODEL_DIRECTORY;
-use crate::next_step::{AdmittedModel, Goal, NextStep, RegistrationStatus, Situation};
+use crate::next_step::{AdmittedModel, Goal, NextStep, PlanInputs, RegistrationStatus};
 use crate::registration::{UNSENT_PREFIX, format_model_name};
 use crate::{Bank, BankError, OutcomeName, ProgressEvent, SendOptions, SendReport};
 
@@ -29,7 +29,7 @@ const OUTAGE_RETRY_DELAY: Duration = Duration::from_secs(1);
 pub(crate) struct Plan {
     /// It is neither of the steps that read a fact.
     pub step: NextStep,
-    pub situation: Situation,
+    pub inputs: PlanInputs,
     /// The round's benchmark, if it has one and the goal needs it.
     pub benchmark: Option<RoundBenchmark>,
 }
@@ -184,7 +184,7 @@ impl Bank {
         model: &PrivateModel,
         refused_cutoff_round: Option<Round>,
     ) -> Result<Plan, BankError> {
-        let mut situation = Situation {
+        let mut inputs = PlanInputs {
             goal,
             round,
             commitment: self.compute_commitment(round, model)?,
@@ -194,26 +194,26 @@ impl Bank {
         };
         let mut benchmark = None;
         loop {
-            match situation.choose_next_step() {
+            match inputs.choose_next_step() {
                 NextStep::ReadAdmittedModel => {
                     benchmark = match self.fetch_round_benchmark(round).await {
                         Err(BankError::NoBenchmark(_)) => None,
                         result => Some(result?),
                     };
-                    situation.admitted_model =
-                        Some(self.read_admitted_model(&situation, benchmark).await?);
+                    inputs.admitted_model =
+                        Some(self.read_admitted_model(&inputs, benchmark).await?);
                 }
                 NextStep::ReadRegistration => {
-                    situation.registration = Some(self.read_registration(round, model).await?);
+                    inputs.registration = Some(self.read_registration(round, model).await?);
                 }
-                step => return Ok(Plan { step, situation, benchmark }),
+                step => return Ok(Plan { step, inputs, benchmark }),
             }
         }
     }
 
     async fn read_admitted_model(
         &self,
-        situation: &Situation,
+        inputs: &PlanInputs,
         benchmark: Option<RoundBenchmark>,
     ) -> Result<AdmittedModel, BankError> {
         let Some(benchmark) = benchmark else { return Ok(AdmittedModel::NoBenchmark) };
@@ -222,24 +222,24 @@ impl Bank {
         };
         let admit = |commitment| Ok(AdmittedModel::Registered { cutoff_round, commitment });
         let saved = self.find_registration(cutoff_round).await?;
-        let unrefuted = saved.filter(|(round, _)| Some(*round) > situation.refused_cutoff_round);
+        let unrefuted = saved.filter(|(round, _)| Some(*round) > inputs.refused_cutoff_round);
         // The answer to the submission confirms or refutes this, without a read before the proof.
-        if unrefuted.is_some_and(|(_, commitment)| commitment == situation.commitment) {
-            return admit(situation.commitment);
+        if unrefuted.is_some_and(|(_, commitment)| commitment == inputs.commitment) {
+            return admit(inputs.commitment);
         }
         // This state directory may be old, restored or one of several.
-        let (round, bank_id) = (situation.round, self.get_id(situation.round)?);
+        let (round, bank_id) = (inputs.round, self.get_id(inputs.round)?);
         match (self.get_reader().fetch_admitted_commitment(round, bank_id).await, unrefuted) {
             (Ok(Some(commitment)), _) => admit(commitment),
             (Ok(None), _) => Ok(AdmittedModel::Unregistered { cutoff_round }),
             // The outcome of that submission is the answer, also while no validator is reachable.
-            (Err(_), _) if self.find_sent_submission(round, situation.commitment)?.is_some() => {
-                admit(situation.commitment)
+            (Err(_), _) if self.find_sent_submission(round, inputs.commitment)?.is_some() => {
+                admit(inputs.commitment)
             }
             (Err(_), Some((_, commitment))) if self.has_stored_model(commitment) => {
                 admit(commitment)
             }
-            (Err(error), _) if saved.is_some() && situation.goal == Goal::EnterRound => {
+            (Err(error), _) if saved.is_some() && inputs.goal == Goal::EnterRound => {
                 Err(self.explain_read_error(error, round))
             }
             (Err(_), _) => Ok(AdmittedModel::Unknown),

@@ -88,7 +88,7 @@ impl Bank {
         let bank_id =
             self.get_id(self.session.get_next_round()).or_else(|_| self.get_id(final_round))?;
         match reader.fetch_admissible_commitments(final_round, bank_id).await {
-            // Release 0.3 lacks the route.
+            // Validators report a round at slightly different times. The next call asks again.
             Err(ReadError::Absent { .. } | ReadError::Unconfirmed { .. }) => copies.clear(),
             commitments => {
                 for commitment in commitments? {

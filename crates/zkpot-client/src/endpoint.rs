@@ -17,12 +17,12 @@ use tokio::sync::Semaphore;
 use zkpot_api::{
     AdjacentEntries, BalancesResponse, BenchmarkRelease, CONFIGURATION_PAGE_LENGTH,
     ConfigurationQuery, GatewayStatus, HeaderQuery, Manifest, PageQuery, RoundTimeline, Status,
-    TRANSACTION_PAGE_LENGTH, TransactionQuery, WaitQuery, get_max_configuration_page_length, paths,
+    TRANSACTION_PAGE_LENGTH, TransactionQuery, WaitQuery, paths,
 };
 use zkpot_files::FileFormat;
 use zkpot_ledger::{
-    BankId, BankResult, BenchmarkDigest, Commitment, Configuration, Digest, FinalHeader,
-    FinalRecord, InclusionProof, LedgerState, MAX_HEADER_LENGTH, RecordHeader, Round, Transaction,
+    BankId, BankResult, BenchmarkDigest, Commitment, Digest, FinalHeader, FinalRecord,
+    InclusionProof, LedgerState, MAX_HEADER_LENGTH, RecordHeader, Round, Transaction,
     TransactionId, Validator,
 };
 use zkpot_model::Benchmark;
@@ -391,18 +391,6 @@ impl Endpoint {
         let request = request.query(&release).body(file);
         self.fetch_value(request, Limits { timeout: LARGE_RESPONSE.timeout, ..SMALL_RESPONSE })
             .await
-    }
-
-    /// Returns the encoded transitions to configurations that follow `parent`.
-    /// Decoding validates every key, so the caller decodes only those that it still lacks.
-    pub(crate) async fn fetch_encoded_transitions(
-        &self,
-        parent: &Configuration,
-    ) -> Result<Vec<u8>, RequestError> {
-        let query = ConfigurationQuery { after_round: Some(parent.activation_round) };
-        let request = self.build_get(paths::CONFIGURATIONS, &[]).query(&query);
-        let max_length = get_max_configuration_page_length(parent);
-        self.fetch_bytes(request, Limits { max_length, ..MEDIUM_RESPONSE }).await
     }
 
     pub(crate) fn close_idle_connections(&self) {

@@ -4,15 +4,15 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 
+use futures::TryStreamExt;
 use futures::stream::FuturesOrdered;
-use futures::{StreamExt, TryStreamExt, stream};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::time::Instant;
 use zkpot_api::TransactionQuery;
 use zkpot_ledger::{Ed25519, FinalRecord, Record, Round, Transaction, TransactionId};
 
 use crate::query::BULK_HEDGE_DELAY;
-use crate::read_error::{check_answer, is_absence};
+use crate::read_error::check_answer;
 use crate::round_source::RoundSource;
 use crate::tasks::{spawn_blocking_task, spawn_task};
 use crate::{Endpoint, LedgerReader, ReadError, RequestError};
@@ -24,8 +24,6 @@ const INITIAL_PAGE_LENGTH: usize = 2;
 const MAX_PAGE_LENGTH: usize = 64;
 /// The hedge delay of a round's first page, for which a validator may have to decode its shards.
 const RECONSTRUCTION_HEDGE_DELAY: Duration = Duration::from_secs(3);
-/// The requests that replace one page at a validator of release 0.1.
-const CONCURRENT_SINGLE_REQUEST_COUNT: usize = 4;
 
 /// The request slots that all rounds of one audit or export share, in the order of their requests.
 #[derive(Debug)]
@@ -149,15 +147,7 @@ async fn fetch_page(
     query: TransactionQuery,
     ids: Vec<TransactionId>,
 ) -> Result<Vec<Transaction>, RequestError> {
-    let page: Vec<_> = match endpoint.fetch_transactions(round, query).await {
-        // Release 0.1 lacks that route.
-        Err(error) if is_absence(&error) => {
-            let requests =
-                stream::iter(ids.clone()).map(|id| endpoint.fetch_transaction(round, id));
-            requests.buffered(CONCURRENT_SINGLE_REQUEST_COUNT).try_collect().await?
-        }
-        result => result?,
-    };
+    let page = endpoint.fetch_transactions(round, query).await?;
     let check = spawn_blocking_task(move || {
         let is_authentic = (1..=ids.len()).contains(&page.len())
             && page.iter().zip(ids).all(|(transaction, id)| transaction.is_authentic(id, &Ed25519));

@@ -46,7 +46,7 @@ impl Publisher {
                 if reader.is_schema_benchmark_missing(schema_digest, digest).await {
                     let entry = ScheduledBenchmark { first_round: round, digest, evaluation };
                     upload_benchmark(reader, session.get_key()?, benchmark, entry).await?;
-                } else if !reader.is_schema_route_unsupported(schema_digest).await {
+                } else {
                     return Err(error.into());
                 }
             }

@@ -20,14 +20,14 @@ pub(crate) async fn check_history_margin(
     if parent.validators.iter().all(is_kept) {
         return Ok(());
     }
-    let queries = parent.validators.iter().map(|validator| fetch_status(reader, validator));
-    let (statuses, fault_limit) =
-        (join_all(queries).await, get_fault_limit(parent.validators.len()));
-    let (statuses, backfill_lags): (Vec<_>, Vec<_>) =
-        statuses.into_iter().map(Option::unzip).unzip();
+    let endpoints =
+        parent.validators.iter().map(|entry| reader.get_connections().get_endpoint(entry));
+    let statuses =
+        join_all(endpoints.map(async |endpoint| endpoint.fetch_status().await.ok())).await;
+    let fault_limit = get_fault_limit(parent.validators.len());
     let progress = Vec::from_iter(statuses.iter().flatten().map(get_progress));
-    let entries = parent.validators.iter().zip(&statuses).zip(backfill_lags);
-    let members = entries.filter_map(|((validator, status), backfill_lag)| {
+    let entries = parent.validators.iter().zip(&statuses);
+    let members = entries.filter_map(|(validator, status)| {
         let is_witness = |other: &&Status| {
             other.peers.iter().any(|peer| peer.name == validator.name && peer.is_reachable)
         };
@@ -36,8 +36,7 @@ pub(crate) async fn check_history_margin(
             None => statuses.iter().flatten().filter(is_witness).count() > fault_limit,
         };
         let history = status.as_ref().and_then(|status| status.history.as_ref());
-        let backfill_lag = backfill_lag.unwrap_or(0);
-        is_running.then(|| Member { validator, history, backfill_lag, is_kept: is_kept(validator) })
+        is_running.then(|| Member { validator, history, is_kept: is_kept(validator) })
     });
     let comparison = HolderComparison {
         members: members.collect(),
@@ -50,27 +49,6 @@ pub(crate) async fn check_history_margin(
         return Err(GovernanceError::NoCurrentQuorum { actual, expected });
     }
     comparison.check_shards().and_then(|()| comparison.check_whole_copies())
-}
-
-/// Returns the status of `validator`, and how many rounds its backfill lacks besides those in it.
-async fn fetch_status(reader: &LedgerReader, validator: &Validator) -> Option<(Status, Round)> {
-    let endpoint = reader.get_connections().get_endpoint(validator);
-    let status = endpoint.fetch_status().await.ok()?;
-    // Earlier releases report their backfill only as a metric.
-    if !["0.2.", "0.3."].iter().any(|prefix| status.version.starts_with(prefix)) {
-        return Some((status, 0));
-    }
-    let metrics = endpoint.fetch_metrics().await.unwrap_or_default();
-    let lag = compute_backfill_lag(&metrics, status.gateway.reported_round);
-    Some((status, lag))
-}
-
-/// Returns the rounds up to `reported_round`, without the last two, that `metrics` do not show as stored.
-fn compute_backfill_lag(metrics: &str, reported_round: Round) -> Round {
-    let mut values =
-        metrics.lines().filter_map(|line| line.strip_prefix("zkpot_backfilled_round "));
-    let backfilled_round = values.next().and_then(|value| value.parse().ok()).unwrap_or(0);
-    reported_round.saturating_sub(ACTIVATION_DELAY).saturating_sub(backfilled_round)
 }
 
 /// A validator's availability and its reported round.
@@ -101,8 +79,6 @@ fn is_participating(
 struct Member<'a> {
     validator: &'a Validator,
     history: Option<&'a HistoryStatus>,
-    /// The missing rounds that `history` does not count.
-    backfill_lag: Round,
     is_kept: bool,
 }
 
@@ -116,7 +92,7 @@ impl Member<'_> {
         self.history.is_some_and(|history| history.incomplete_period_count == 0)
     }
 
-    /// Returns whether `margin` lists it. That census may be a minute old, so its own status overrules it.
+    /// Returns whether `margin` lists it. That list may be a minute old, so its own status overrules it.
     fn is_holder(&self, margin: &HistoryMargin) -> bool {
         let is_listed =
             |margin: &HistoryMargin| margin.holders.contains(&self.validator.public_key);
@@ -161,10 +137,8 @@ impl HolderComparison<'_> {
     /// Checks that a correct member would hold all records, public benchmarks and unpruned proofs.
     fn check_whole_copies(&self) -> Result<(), GovernanceError> {
         let expected = self.fault_limit.min(get_fault_limit(self.child_validator_count)) + 1;
-        let is_complete = |member: &Member| {
-            member.backfill_lag == 0
-                && member.history.is_none_or(|history| history.missing_round_count == 0)
-        };
+        let is_complete =
+            |member: &Member| member.history.is_none_or(|history| history.missing_round_count == 0);
         let [old_count, actual] = self.count_members(is_complete);
         // Without any holder, only the present members are known to the former ones that have the rounds.
         let [running_count, kept_count] = self.count_members(|_| true);
@@ -187,7 +161,7 @@ mod tests {
 
     use super::*;
 
-    /// Checks the removal of the first of five validators. The censuses of the first four list
+    /// Checks the removal of the first of five validators. The margins of the first four list
     /// `listed_count` holders, and the last one reports `incomplete_period_count`.
     fn check_removal(
         listed_count: usize,
@@ -201,32 +175,10 @@ mod tests {
         let members = validators.iter().enumerate().map(|(index, validator)| Member {
             validator,
             history: Some(if index < 4 { &stale } else { &last }),
-            backfill_lag: 0,
             is_kept: index > 0,
         });
         HolderComparison { members: members.collect(), fault_limit: 1, child_validator_count: 4 }
             .check_shards()
-    }
-
-    #[test]
-    fn a_validator_of_release_0_3_is_no_holder_during_its_backfill() {
-        let validators = TestConsortium::new(1, 4, 1).settings.validators;
-        for (backfilled_round, is_allowed) in [(8, false), (48, true)] {
-            let metrics =
-                format!("zkpot_final_round 50\nzkpot_backfilled_round {backfilled_round}\n");
-            let members = validators.iter().enumerate().map(|(index, validator)| Member {
-                validator,
-                history: None,
-                backfill_lag: if index == 3 { compute_backfill_lag(&metrics, 50) } else { 0 },
-                is_kept: index >= 2,
-            });
-            let comparison = HolderComparison {
-                members: members.collect(),
-                fault_limit: 1,
-                child_validator_count: 4,
-            };
-            assert_eq!(comparison.check_whole_copies().is_ok(), is_allowed);
-        }
     }
 
     #[test]
@@ -246,7 +198,7 @@ mod tests {
     }
 
     #[test]
-    fn a_holders_own_status_overrules_the_censuses_of_its_peers() {
+    fn a_holders_own_status_overrules_the_margins_of_its_peers() {
         for listed_count in [4, 5] {
             check_removal(listed_count, 0).unwrap();
             let result = check_removal(listed_count, 1);

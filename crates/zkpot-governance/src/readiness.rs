@@ -122,19 +122,20 @@ async fn check_rules_support(
     }
     let Some(rules_version) = required_version else { return Ok(()) };
     let queries = validators.iter().map(|validator| async move {
-        Some((validator, find_obstacle(reader, validator, rules_version).await?))
+        Some((validator, describe_missing_support(reader, validator, rules_version).await?))
     });
-    let obstacles: Vec<_> = join_all(queries).await.into_iter().flatten().collect();
-    let causes: Vec<_> = (obstacles.iter().filter(|(entry, _)| !exceptions.contains(&entry.name)))
-        .map(|(entry, cause)| format!("{:?} {cause}", entry.name))
-        .collect();
+    let unsupported: Vec<_> = join_all(queries).await.into_iter().flatten().collect();
+    let causes: Vec<_> =
+        (unsupported.iter().filter(|(entry, _)| !exceptions.contains(&entry.name)))
+            .map(|(entry, cause)| format!("{:?} {cause}", entry.name))
+            .collect();
     if !causes.is_empty() {
         return Err(GovernanceError::RulesUnsupported { rules_version, causes });
     }
     for configuration in [&**chain.get_newest()].into_iter().chain(child) {
         let validators = &configuration.validators;
         let actual = (validators.iter())
-            .filter(|validator| obstacles.iter().any(|(entry, _)| entry == validator))
+            .filter(|validator| unsupported.iter().any(|(entry, _)| entry == validator))
             .count();
         let fault_limit = get_fault_limit(validators.len());
         if actual > fault_limit {
@@ -145,7 +146,7 @@ async fn check_rules_support(
 }
 
 /// Returns why `validator` is not known to support `rules_version`, or `None` if it is.
-async fn find_obstacle(
+async fn describe_missing_support(
     reader: &LedgerReader,
     validator: &Validator,
     rules_version: u32,

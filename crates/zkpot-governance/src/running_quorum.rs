@@ -26,7 +26,7 @@ const CONNECT_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// Why a validator does not count as running after a change.
 #[derive(Clone, Copy, PartialEq, Eq)]
-enum Obstacle {
+enum UnavailabilityCause {
     /// It keeps its key and its hosts, so it counts again once it has restarted.
     Down,
     /// It runs, and can take its new key or host only when the change takes effect.
@@ -55,9 +55,11 @@ pub(crate) async fn check_running_quorum(
     loop {
         let probe = |validator| probe_validator(reader, parent, child, validator);
         let Err(failures) = probe_quorum(child, probe).await else { return Ok(()) };
-        let count = |kind| failures.iter().filter(|(_, (obstacle, _))| *obstacle == kind).count();
+        let count = |kind| failures.iter().filter(|(_, (cause, _))| *cause == kind).count();
         let actual = validator_count - failures.len();
-        if actual + count(Obstacle::Unverified).min(count(Obstacle::Down)) >= expected {
+        if actual + count(UnavailabilityCause::Unverified).min(count(UnavailabilityCause::Down))
+            >= expected
+        {
             return Ok(());
         }
         if Instant::now() >= end_time {
@@ -111,7 +113,7 @@ async fn probe_validator(
     parent: &Configuration,
     child: &Configuration,
     validator: &Validator,
-) -> Result<(), (Obstacle, String)> {
+) -> Result<(), (UnavailabilityCause, String)> {
     let kept_entry = find_entry(parent, validator);
     let [is_peer_host_new, is_api_host_new] = [0, 1].map(|index| {
         kept_entry.is_none_or(|old| list_hosts(old)[index] != list_hosts(validator)[index])
@@ -129,7 +131,7 @@ async fn probe_validator(
     };
     let Err(cause) = probe_entry.await else { return Ok(()) };
     if !is_peer_host_new && !is_api_host_new {
-        return Err((Obstacle::Down, cause));
+        return Err((UnavailabilityCause::Down, cause));
     }
     let is_rotated = |old: &&Validator| {
         (&old.peer_address, &old.api_url) == (&validator.peer_address, &validator.api_url)
@@ -137,9 +139,9 @@ async fn probe_validator(
     };
     match kept_entry.or_else(|| parent.validators.iter().find(is_rotated)) {
         Some(old_entry) if probe_api(reader, old_entry, true).await.is_ok() => {
-            Err((Obstacle::Unverified, cause))
+            Err((UnavailabilityCause::Unverified, cause))
         }
-        _ => Err((Obstacle::Unreachable, cause)),
+        _ => Err((UnavailabilityCause::Unreachable, cause)),
     }
 }
 

@@ -230,20 +230,20 @@ fn creates_a_genesis_with_only_a_curator_and_a_change_to_another_schema() {
 }
 
 #[tokio::test]
-async fn a_removal_counts_only_running_validators_whose_metric_shows_a_complete_backfill() {
+async fn a_removal_counts_only_running_validators_whose_status_shows_a_complete_backfill() {
     let cluster = MockCluster::start(11).await;
     (0..10).for_each(|_| cluster.lock_ledger().append_round(&[]));
     let removed = cluster.genesis.validators[..3].iter();
     let edits =
         Vec::from_iter(removed.map(|entry| Edit::RemoveValidator { name: entry.name.clone() }));
     let change = Change { parent_hash: cluster.genesis.get_hash(), edits: edits.into() };
-    let review_removal = async |backfilled_rounds: &[u64]| {
-        cluster.lock_ledger().backfilled_rounds = backfilled_rounds.to_vec();
+    let review_removal = async |missing_round_counts: &[u64]| {
+        cluster.lock_ledger().missing_round_counts = missing_round_counts.to_vec();
         review_change(&cluster.create_reader(), &change, &[]).await
     };
-    review_removal(&[10, 10, 10, 10, 8, 7, 7]).await.unwrap();
-    let error = review_removal(&[10, 10, 10, 10, 7, 7, 7]).await.unwrap_err();
+    review_removal(&[0, 0, 0, 0, 0, 1, 1]).await.unwrap();
+    let error = review_removal(&[0, 0, 0, 0, 1, 1, 1]).await.unwrap_err();
     assert!(matches!(error, GovernanceError::TooFewHistoryHolders { actual: 1, .. }), "{error}");
-    let error = review_removal(&[10; 4]).await.unwrap_err();
+    let error = review_removal(&[0; 4]).await.unwrap_err();
     assert!(matches!(error, GovernanceError::NoCurrentQuorum { actual: 4, .. }), "{error}");
 }

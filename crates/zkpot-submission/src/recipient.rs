@@ -65,7 +65,7 @@ pub(crate) struct Context {
 
 /// Whether a validator can still contribute the signature that the submission needs next.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) enum Prospect {
+pub(crate) enum SigningFeasibility {
     Possible,
     NeedsWitnesses,
     Impossible,
@@ -197,9 +197,9 @@ impl Recipient {
             Phase::Ready => Some(Duration::ZERO),
             Phase::Late => context.has_witnesses.then_some(Duration::ZERO),
             Phase::Connecting(time) | Phase::Awaiting(_, time) => may_retry.then_some(time),
-            Phase::Failed(time) => match self.get_prospect(context) {
-                Prospect::NeedsWitnesses if !context.has_enough_votes => None,
-                Prospect::Impossible => None,
+            Phase::Failed(time) => match self.get_signing_feasibility(context) {
+                SigningFeasibility::NeedsWitnesses if !context.has_enough_votes => None,
+                SigningFeasibility::Impossible => None,
                 _ if context.has_pending_quorum => Some(time + SPARE_RETRY_DELAY),
                 _ => Some(time),
             },
@@ -207,24 +207,24 @@ impl Recipient {
         }
     }
 
-    pub fn get_prospect(&self, context: &Context) -> Prospect {
+    pub fn get_signing_feasibility(&self, context: &Context) -> SigningFeasibility {
         let Context { now, schedule, .. } = *context;
         match self.phase {
-            Phase::Excluded => Prospect::Impossible,
-            Phase::Late => Prospect::NeedsWitnesses,
-            Phase::Failed(_) if now >= schedule.retry_end_time => Prospect::Impossible,
+            Phase::Excluded => SigningFeasibility::Impossible,
+            Phase::Late => SigningFeasibility::NeedsWitnesses,
+            Phase::Failed(_) if now >= schedule.retry_end_time => SigningFeasibility::Impossible,
             Phase::Failed(_)
                 if now >= schedule.deadline
                     && !self.may_have_arrival
                     && !context.has_certificate =>
             {
                 if self.request_index.is_some() || now < schedule.first_contact_end_time {
-                    Prospect::NeedsWitnesses
+                    SigningFeasibility::NeedsWitnesses
                 } else {
-                    Prospect::Impossible
+                    SigningFeasibility::Impossible
                 }
             }
-            _ => Prospect::Possible,
+            _ => SigningFeasibility::Possible,
         }
     }
 

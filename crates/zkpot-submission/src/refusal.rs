@@ -117,17 +117,17 @@ pub(crate) fn select_refusal(
 fn has_arrived_in_time(requests: &[RequestRecord], committee: &Committee) -> bool {
     let has_code =
         |request: &RequestRecord, code| request.get_refusal().is_some_and(|e| e.code == code);
-    let (mut punctual_validators, mut late_validators) = (BTreeSet::new(), BTreeSet::new());
+    let (mut on_time_validators, mut late_validators) = (BTreeSet::new(), BTreeSet::new());
     for request in requests.iter().filter(|request| !request.has_witnesses) {
         if request.vote_time.is_some() || has_code(request, ErrorCode::Overloaded) {
-            punctual_validators.insert(request.validator);
+            on_time_validators.insert(request.validator);
         } else if has_code(request, ErrorCode::Late)
-            && !punctual_validators.contains(&request.validator)
+            && !on_time_validators.contains(&request.validator)
         {
             late_validators.insert(request.validator);
         }
     }
-    committee.has_reached(Threshold::OneCorrect, punctual_validators.len())
+    committee.has_reached(Threshold::OneCorrect, on_time_validators.len())
         && !committee.has_reached(Threshold::OneCorrect, late_validators.len())
 }
 

@@ -87,7 +87,7 @@ async fn an_export_that_retired_keys_can_sign_needs_a_trusted_record() {
 
 #[tokio::test]
 async fn clients_and_range_audits_refuse_a_change_that_lacks_one_approval() {
-    for (approval_count, has_change_route) in [(4, false), (4, true), (5, false), (5, true)] {
+    for approval_count in [4, 5] {
         let cluster = MockCluster::start(4).await;
         let operators = &cluster.get_consortium().validator_keys[..approval_count];
         let rule = RewardRule { reward_pool: 1_000_000_000, ..RewardRule::default() };
@@ -95,7 +95,6 @@ async fn clients_and_range_audits_refuse_a_change_that_lacks_one_approval() {
         let change = sign_change(&cluster.genesis, &operators[0], operators, 1, edits);
         let configuration = {
             let mut ledger = cluster.lock_ledger();
-            ledger.has_batch_routes = has_change_route;
             ledger.append_round(&[change]);
             ledger.append_round(&[]);
             Arc::clone(ledger.states[2].get_configuration())

@@ -203,11 +203,8 @@ async fn downloads_many_transactions_with_and_without_the_page_route() {
         cluster.lock_ledger().append_round(&transactions);
     }
     cluster.set_behaviours(&[Forging, Substituting]);
-    for has_batch_routes in [false, true] {
-        cluster.lock_ledger().has_batch_routes = has_batch_routes;
-        let summary = run_audit(&cluster, Source::Network(cluster.create_reader()), 2).await;
-        assert_eq!(summary.unwrap().transaction_count, 150);
-    }
+    let summary = run_audit(&cluster, Source::Network(cluster.create_reader()), 2).await;
+    assert_eq!(summary.unwrap().transaction_count, 150);
 }
 
 #[tokio::test]

@@ -60,12 +60,9 @@ async fn check_report(
 }
 
 #[tokio::test]
-async fn reads_a_record_only_for_an_absence_under_old_rules_or_without_the_route() {
-    for (rules_version, has_route, expected_count) in
-        [(3, true, 0), (2, true, 100), (3, false, 299)]
-    {
+async fn reads_a_record_only_for_an_absence_under_old_rules() {
+    for (rules_version, expected_count) in [(3, 0), (2, 100)] {
         let cluster = start_cluster(rules_version).await;
-        cluster.lock_ledger().has_results_route = has_route;
         for kind in [ReportKind::Statement, ReportKind::Payouts] {
             check_report(&cluster, kind, 0).await.unwrap();
         }

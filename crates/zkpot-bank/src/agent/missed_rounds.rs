@@ -69,7 +69,7 @@ async fn fetch_awaited_cutoff_round(context: &StepContext) -> Option<Round> {
     let (bank, model) = (&context.bank, context.model_file.get_private_model());
     let round = bank.session.get_next_round();
     let plan = bank.plan_round(Goal::EnterRound, round, model, context.refused_cutoff_round);
-    match plan.await.ok()?.situation.admitted_model? {
+    match plan.await.ok()?.inputs.admitted_model? {
         AdmittedModel::Unregistered { cutoff_round } if cutoff_round <= context.start_round => {
             Some(cutoff_round)
         }

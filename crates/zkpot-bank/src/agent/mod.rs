@@ -368,12 +368,12 @@ impl Agent {
         if step == Step::CheckInclusion {
             self.is_check_denied = result.as_ref().is_err_and(is_denial);
         }
-        let StepReport { is_complete, is_round_excused, refused_cutoff_round, events } = result
+        let StepReport { is_complete, is_round_ineligible, refused_cutoff_round, events } = result
             .unwrap_or_else(|error| {
                 self.report_error(step, round, error);
                 StepReport::default()
             });
-        if is_round_excused {
+        if is_round_ineligible {
             self.missed_rounds.settle_round(round);
         }
         events.into_iter().for_each(|event| self.report_event(round, event));

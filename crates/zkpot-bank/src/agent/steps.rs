@@ -36,7 +36,7 @@ pub(super) struct StepReport {
     /// has changed.
     pub is_complete: bool,
     /// Whether the round cannot count as missed, because it could admit no model of this bank.
-    pub is_round_excused: bool,
+    pub is_round_ineligible: bool,
     /// The cut-off round at which the validators did not hold the submitted model's registration.
     pub refused_cutoff_round: Option<Round>,
     pub events: Vec<Event>,
@@ -136,12 +136,12 @@ impl StepContext {
     }
 
     async fn keep_registered(&self, round: Round) -> Result<StepReport, BankError> {
-        let Plan { step, situation, .. } = self.plan_round(Goal::KeepRegistered, round).await?;
+        let Plan { step, inputs, .. } = self.plan_round(Goal::KeepRegistered, round).await?;
         if step != NextStep::Register {
             return Ok(StepReport::complete([]));
         }
-        let saved = situation.registration.and_then(|registration| registration.saved);
-        let is_replaced = saved.is_some_and(|(_, commitment)| commitment == situation.commitment);
+        let saved = inputs.registration.and_then(|registration| registration.saved);
+        let is_replaced = saved.is_some_and(|(_, commitment)| commitment == inputs.commitment);
         let cause = self.refused_cutoff_round.filter(|_| is_replaced).map(|cutoff_round| {
             let error = match self.lost_registration_round.load(Ordering::Relaxed) == cutoff_round {
                 true => BankError::LostRegistration(cutoff_round),
@@ -187,7 +187,7 @@ impl StepContext {
         }
         let plan = self.plan_round(Goal::EnterRound, round).await?;
         // The validators do not tell the registration of a round that has become final meanwhile.
-        if plan.situation.admitted_model == Some(AdmittedModel::Unknown)
+        if plan.inputs.admitted_model == Some(AdmittedModel::Unknown)
             && bank.get_reader().get_open_round() != round
         {
             return Ok(StepReport::default());
@@ -211,8 +211,8 @@ impl StepContext {
         let is_unregistered = report.get_error_code() == Some(ErrorCode::UnregisteredCommitment);
         let cutoff_round = benchmark.scheduled.get_cutoff_round();
         Ok(StepReport {
-            is_round_excused: is_unregistered
-                && plan.situation.admitted_model == Some(AdmittedModel::Unknown)
+            is_round_ineligible: is_unregistered
+                && plan.inputs.admitted_model == Some(AdmittedModel::Unknown)
                 && cutoff_round.is_none_or(|cutoff| !self.could_register(round, cutoff)),
             refused_cutoff_round: cutoff_round.filter(|_| is_unregistered),
             ..StepReport::from_send_report(report, Event::Submission)
@@ -345,10 +345,10 @@ impl StepContext {
         configuration.banks.get(bank_id as usize).is_some_and(|bank| bank.public_key.is_some())
     }
 
-    fn explain_skipped_round(&self, Plan { situation, .. }: &Plan) -> StepReport {
-        let round = situation.round;
+    fn explain_skipped_round(&self, Plan { inputs, .. }: &Plan) -> StepReport {
+        let round = inputs.round;
         let report_error = |error| Event::from_error(round, Step::Submit, &error);
-        let event = match situation.admitted_model {
+        let event = match inputs.admitted_model {
             Some(AdmittedModel::Unregistered { cutoff_round })
                 if self.could_register(round, cutoff_round) =>
             {
@@ -361,21 +361,21 @@ impl StepContext {
             _ => (self.bank.get_reader().get_configuration(round).has_curators())
                 .then(|| report_error(BankError::NoBenchmark(round))),
         };
-        StepReport { is_round_excused: true, ..StepReport::complete(event) }
+        StepReport { is_round_ineligible: true, ..StepReport::complete(event) }
     }
 
     /// Returns the benchmark and the model of the submission in `plan`, if it has one.
     fn select_model(
         &self,
-        &Plan { step, situation, benchmark }: &Plan,
+        &Plan { step, inputs, benchmark }: &Plan,
     ) -> Result<Option<(RoundBenchmark, PrivateModel)>, BankError> {
         self.store_schema_model()?;
         let (NextStep::Submit(commitment), Some(benchmark)) = (step, benchmark) else {
             return Ok(None);
         };
-        let model = match situation.admitted_model {
+        let model = match inputs.admitted_model {
             Some(AdmittedModel::Registered { cutoff_round, .. })
-                if commitment != situation.commitment =>
+                if commitment != inputs.commitment =>
             {
                 let load_model =
                     || self.bank.load_model(commitment).map(ModelFile::into_private_model);
@@ -393,7 +393,7 @@ impl StepContext {
                 }
                 self.model_file.get_private_model().clone()
             }
-            _ => self.select_schema_model(situation.round, benchmark)?,
+            _ => self.select_schema_model(inputs.round, benchmark)?,
         };
         Ok(Some((benchmark, model)))
     }
@@ -511,7 +511,7 @@ mod tests {
 
     use super::*;
     use crate::commitment_cache::mock::MockCluster;
-    use crate::next_step::Situation;
+    use crate::next_step::PlanInputs;
 
     #[tokio::test]
     async fn selects_a_known_registered_model_without_decoding_its_copy() {
@@ -533,7 +533,7 @@ mod tests {
             checked_registration_round: Arc::default(),
             lost_registration_round: Arc::default(),
         };
-        let situation = Situation {
+        let inputs = PlanInputs {
             goal: Goal::EnterRound,
             round: 3,
             commitment: new_commitment,
@@ -543,7 +543,7 @@ mod tests {
         };
         let scheduled = cluster.genesis.schedule[0];
         let benchmark = Some(RoundBenchmark { scheduled, cutoff_record_hash: None });
-        let plan = Plan { step: NextStep::Submit(commitment), situation, benchmark };
+        let plan = Plan { step: NextStep::Submit(commitment), inputs, benchmark };
         let (_, model) = context.select_model(&plan).unwrap().unwrap();
         assert!(model == *old.get_private_model());
     }

@@ -2,18 +2,17 @@
 //! operators' approvals show that it was allowed.
 
 use std::sync::Arc;
-use std::time::Duration;
 
 use tokio::task::spawn_blocking;
 use zkpot_ledger::{
     ACTIVATION_DELAY, Body, Change, Configuration, ConfigurationChain, ConfigurationHash,
-    ConfigurationTransition, Ed25519, FinalHeader, InclusionProof, Round, Settings,
+    ConfigurationTransition, Ed25519, InclusionProof, Round,
 };
 
 use super::ConfigurationTracker;
 use crate::query::{BULK_HEDGE_DELAY, HEDGE_DELAY};
-use crate::read_error::{check_answer, is_absence};
-use crate::{Endpoint, ReadError, RequestError, RoundSelector};
+use crate::read_error::check_answer;
+use crate::{Endpoint, ReadError, RequestError};
 
 impl ConfigurationTracker {
     /// Fetches changes from `endpoint` until `target` is known or it has no more.
@@ -24,7 +23,7 @@ impl ConfigurationTracker {
     ) -> Result<(), RequestError> {
         while !self.is_known_configuration(target) {
             let newest = Arc::clone(self.get_chain().get_newest());
-            let changes = self.fetch_changes(endpoint, &newest).await?;
+            let changes = endpoint.fetch_changes(newest.activation_round).await?;
             // A faulty validator must not be able to block the task that fails over from it.
             let tracker = self.clone();
             spawn_blocking(move || changes.into_iter().try_for_each(|c| tracker.add_change(c)))
@@ -49,7 +48,7 @@ impl ConfigurationTracker {
         while let remaining @ [(round, hash), ..] = &known[changes.len()..] {
             let parent = &self.get_configuration(round - 1);
             let fetch = |endpoint: Arc<Endpoint>| async move {
-                let mut page = self.fetch_changes(&endpoint, parent).await?;
+                let mut page = endpoint.fetch_changes(parent.activation_round).await?;
                 page.truncate(remaining.len());
                 check_answer(!page.is_empty(), "an empty page")?;
                 for (change, (_, hash)) in page.iter().zip(remaining) {
@@ -95,7 +94,8 @@ impl ConfigurationTracker {
             let (parent, child) =
                 &(self.get_configuration(round - 1), self.get_configuration(round));
             let fetch = |endpoint: Arc<Endpoint>| async move {
-                let mut changes = self.fetch_changes(&endpoint, parent).await?.into_iter();
+                let mut changes =
+                    endpoint.fetch_changes(parent.activation_round).await?.into_iter();
                 let change = changes.find(|change| get_result(change) == Some(child.get_hash()));
                 let change = change.ok_or_else(|| RequestError::from_invalid("no such change"))?;
                 verify_change(&self.get_chain(), change)
@@ -106,31 +106,6 @@ impl ConfigurationTracker {
             self.update_chain(|chain| chain.extend_approved(&transition, change))?;
         }
         Ok(())
-    }
-
-    /// Returns the entries of the next few changes after `parent`, unverified.
-    async fn fetch_changes(
-        &self,
-        endpoint: &Endpoint,
-        parent: &Configuration,
-    ) -> Result<Vec<InclusionProof>, RequestError> {
-        match endpoint.fetch_changes(parent.activation_round).await {
-            Err(error) if is_absence(&error) => {}
-            result => return result,
-        }
-        // Release 0.1 lacks that route, so the change is taken from its record.
-        let transitions: Vec<(FinalHeader, Settings)> =
-            borsh::from_slice(&endpoint.fetch_encoded_transitions(parent).await?)
-                .map_err(RequestError::from_invalid)?;
-        let mut headers = transitions.into_iter().map(|(final_header, _)| final_header);
-        let Some(header) = headers.find(|h| h.header.configuration_hash == parent.get_hash())
-        else {
-            return Ok(Vec::new());
-        };
-        let header = self.get_chain().verify_header(header).map_err(RequestError::from_invalid)?;
-        let round = RoundSelector::Number(header.header.round);
-        let record = endpoint.fetch_record(round, Duration::ZERO).await?;
-        Ok(Vec::from_iter(record.prove_applied_change()))
     }
 
     fn add_change(&self, change: InclusionProof) -> Result<(), RequestError> {

@@ -16,7 +16,7 @@ use futures::stream::FuturesUnordered;
 use rand::seq::SliceRandom;
 use tokio::sync::Semaphore;
 use tokio::time::{Instant, sleep, sleep_until, timeout};
-use zkpot_api::{ErrorCode, Manifest};
+use zkpot_api::Manifest;
 use zkpot_files::FileFormat;
 use zkpot_ledger::{BenchmarkDigest, FinalHeader, FinalRecord, Verified};
 use zkpot_model::Benchmark;
@@ -53,11 +53,7 @@ impl<'a> FileDownloader<'a> {
             None => {
                 // A validator that lacks the file says so here, without waiting for a download.
                 let probe = |endpoint: Arc<Endpoint>| async move {
-                    match endpoint.fetch_manifest(Resource::Benchmark { digest }).await {
-                        // Release 0.2 lacks the route.
-                        Err(error) if error.get_code() == Some(ErrorCode::NotFound) => Ok(()),
-                        result => result.map(drop),
-                    }
+                    endpoint.fetch_manifest(Resource::Benchmark { digest }).await.map(drop)
                 };
                 let download = Box::pin(self.download_whole_benchmark(digest, probe));
                 Box::pin(self.race_with_manifest(digest, download, MANIFEST_RETRY_INTERVAL)).await
@@ -100,7 +96,7 @@ impl<'a> FileDownloader<'a> {
         let decoding = tokio::task::spawn_blocking(move || Benchmark::decode_file(&file));
         match decoding.await {
             Ok(Ok(benchmark)) if benchmark.get_digest() == digest.0 => Ok(benchmark),
-            _ => Box::pin(self.download_whole_benchmark(digest, probe_gateway)).await,
+            _ => Box::pin(self.download_whole_benchmark(digest, probe_validator)).await,
         }
     }
 
@@ -116,8 +112,8 @@ impl<'a> FileDownloader<'a> {
         Ok(self.configurations.get_chain().verify_record(FinalRecord { record, certificate }).ok())
     }
 
-    /// Returns `None` if f + 1 validators do not agree on a manifest: fewer are reachable, hold
-    /// `resource`, or run a release after 0.2. One validator may still supply all of it.
+    /// Returns `None` if f + 1 validators do not agree on a manifest: fewer are reachable, or hold
+    /// `resource`. One validator may still supply all of it.
     async fn fetch_agreed_manifest(&self, resource: Resource) -> Option<Manifest> {
         let fetch =
             |endpoint: Arc<Endpoint>| async move { endpoint.fetch_manifest(resource).await };
@@ -148,7 +144,7 @@ impl<'a> FileDownloader<'a> {
         &self,
         digest: BenchmarkDigest,
     ) -> Result<Benchmark, ReadError> {
-        let download = Box::pin(self.download_whole_benchmark(digest, probe_gateway));
+        let download = Box::pin(self.download_whole_benchmark(digest, probe_validator));
         Box::pin(self.race_with_manifest(digest, download, PRUNED_MANIFEST_DELAY)).await
     }
 
@@ -190,7 +186,7 @@ impl<'a> FileDownloader<'a> {
     }
 }
 
-async fn probe_gateway(endpoint: Arc<Endpoint>) -> Result<(), RequestError> {
+async fn probe_validator(endpoint: Arc<Endpoint>) -> Result<(), RequestError> {
     endpoint.fetch_gateway_status().await.map(drop)
 }
 

@@ -35,11 +35,7 @@ impl LedgerReader {
         rounds: RangeInclusive<Round>,
         report_progress: impl Fn(Round),
     ) -> Result<Vec<BankRound>, ReadError> {
-        let results = match self.fetch_linked_results(bank_id, &rounds, &report_progress).await {
-            // Release 0.2 lacks the route.
-            Err(ReadError::Absent { .. }) => rounds.map(|round| (round, None)).collect(),
-            results => results?,
-        };
+        let results = self.fetch_linked_results(bank_id, &rounds, &report_progress).await?;
         let report_progress = &report_progress;
         let complete_result = |(round, proven): (Round, Option<BankRound>)| async move {
             if let Some(proven) = proven {

@@ -108,14 +108,13 @@ impl LedgerReader {
         };
         match self.get_validators().query_any(format!("round {round}"), HEDGE_DELAY, fetch).await {
             Err(ReadError::Absent { .. }) => {}
-            // A former member may read only the whole record.
             Err(ReadError::Failed { cause, .. }) if is_denial(&cause) => {}
             result => return result.map(Some),
         }
         if self.verify_absence(round, id).await.is_ok() {
             return Ok(None);
         }
-        // A validator of release 0.2 proves an absence only with the whole record.
+        // A former member may read only the whole record.
         let proof = Box::pin(self.fetch_record(round)).await?.prove_inclusion(id);
         Ok(proof.map(|proof| self.get_chain().verify_inclusion(proof)).transpose()?)
     }

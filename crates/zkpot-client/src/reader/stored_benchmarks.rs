@@ -58,18 +58,6 @@ impl LedgerReader {
         read.is_ok_and(|read| read.has_quorum())
     }
 
-    /// Returns whether more than f validators lack the route of a schema's benchmark, as release 0.2
-    /// does. No quorum can then confirm that the benchmark is missing, or accept its upload.
-    pub async fn is_schema_route_unsupported(&self, schema_digest: Digest) -> bool {
-        let fetch = |endpoint: Arc<Endpoint>| async move {
-            let error = endpoint.find_schema_benchmark(schema_digest).await.err();
-            let code = error.and_then(|error| error.get_code());
-            check_answer(code == Some(ErrorCode::NotFound), "not a missing route")
-        };
-        let read = self.get_validators().query_quorum("the absence of a route", fetch).await;
-        read.is_ok_and(|read| read.is_confirmed())
-    }
-
     async fn query_stored_digests<F: Future<Output = Result<BenchmarkDigest, RequestError>>>(
         &self,
         resource: &str,

@@ -16,8 +16,8 @@ use zkpot_ledger::{
     VoteSignature,
 };
 
-use self::outcome::Outlook;
-use crate::recipient::{Command, Context, Input, Phase, Prospect, Recipient};
+use self::outcome::Feasibility;
+use crate::recipient::{Command, Context, Input, Phase, Recipient, SigningFeasibility};
 use crate::schedule::{RENEWAL_INTERVAL, Schedule};
 use crate::signatures::SignatureCollector;
 use crate::{Action, Answer, RequestKind, RequestRecord, SubmitOptions};
@@ -86,13 +86,13 @@ impl SubmissionMachine {
     /// `Finish`. `sender` holds the key that signed the transaction.
     pub fn poll_action(&mut self, sender: &dyn Signer, now: Duration) -> Action {
         let context = self.build_context(now);
-        let outlook = self.check_failure(&context);
-        self.send_intent(sender, outlook, now);
+        let feasibility = self.check_failure(&context);
+        self.send_intent(sender, feasibility, now);
         if let Some(action) = self.actions.pop_front() {
             return action;
         }
-        for position in 0..self.recipients.len() {
-            let recipient = &mut self.recipients[position];
+        for recipient_index in 0..self.recipients.len() {
+            let recipient = &mut self.recipients[recipient_index];
             let Some(command) = recipient.handle_input(Input::Poll, &context) else { continue };
             let validator = recipient.key;
             return match command {
@@ -101,10 +101,12 @@ impl SubmissionMachine {
                     let notice = needs_notice.then(|| self.attempt.compute_notice(validator));
                     Action::Connect { validator, notice }
                 }
-                Command::Send(RequestKind::Vote) => self.send_vote_request(position, sender, now),
+                Command::Send(RequestKind::Vote) => {
+                    self.send_vote_request(recipient_index, sender, now)
+                }
                 Command::Send(RequestKind::Admission) => self.send_admission(validator),
                 Command::Disconnect => {
-                    self.record_closure(position, now);
+                    self.record_closure(recipient_index, now);
                     Action::Disconnect { validator }
                 }
             };
@@ -206,10 +208,10 @@ impl SubmissionMachine {
         let mut previous = std::mem::take(&mut self.recipients);
         for (index, validator) in (0..).zip(&self.committee.get_configuration().validators) {
             let key = validator.public_key;
-            let position = previous.iter().position(|recipient| recipient.key == key);
-            let mut recipient = position.map_or_else(
+            let recipient_index = previous.iter().position(|recipient| recipient.key == key);
+            let mut recipient = recipient_index.map_or_else(
                 || Recipient::new(key, index),
-                |position| previous.swap_remove(position),
+                |recipient_index| previous.swap_remove(recipient_index),
             );
             recipient.index = index;
             if let Phase::Voted | Phase::Acked | Phase::Awaiting(RequestKind::Admission, _) =
@@ -252,8 +254,13 @@ impl SubmissionMachine {
         }
     }
 
-    fn send_vote_request(&mut self, position: usize, sender: &dyn Signer, now: Duration) -> Action {
-        let recipient = &mut self.recipients[position];
+    fn send_vote_request(
+        &mut self,
+        recipient_index: usize,
+        sender: &dyn Signer,
+        now: Duration,
+    ) -> Action {
+        let recipient = &mut self.recipients[recipient_index];
         let witnesses = if recipient.is_late { self.witnesses.clone() } else { Vec::new() };
         (recipient.request_index, recipient.is_withdrawn) = (Some(self.requests.len()), false);
         self.requests.push(RequestRecord::new(recipient.key, !witnesses.is_empty(), now));
@@ -270,24 +277,25 @@ impl SubmissionMachine {
 
     /// Rule B5: renews the votes while they are expected to become a certificate, and otherwise withdraws
     /// them, so that the round does not wait.
-    fn send_intent(&mut self, sender: &dyn Signer, outlook: Outlook, now: Duration) {
+    fn send_intent(&mut self, sender: &dyn Signer, feasibility: Feasibility, now: Duration) {
         let context = self.build_context(now);
         let is_awaited = |r: &Recipient| {
-            r.get_prospect(&context) != Prospect::Impossible && !r.is_silent(&context)
+            r.get_signing_feasibility(&context) != SigningFeasibility::Impossible
+                && !r.is_silent(&context)
         };
-        let intent = match outlook {
+        let intent = match feasibility {
             _ if self.certificate.is_some() => return,
-            Outlook::Feasible if now < self.renewal_time => return,
-            Outlook::Feasible if !self.have_recipients(Threshold::Quorum, is_awaited) => return,
-            Outlook::Feasible => Intent::Renew,
-            Outlook::Unlikely | Outlook::Infeasible => Intent::Withdraw,
+            Feasibility::Feasible if now < self.renewal_time => return,
+            Feasibility::Feasible if !self.have_recipients(Threshold::Quorum, is_awaited) => return,
+            Feasibility::Feasible => Intent::Renew,
+            Feasibility::Unlikely | Feasibility::Infeasible => Intent::Withdraw,
         };
         self.renewal_time = now + RENEWAL_INTERVAL;
         for recipient in self.recipients.iter_mut().filter(|recipient| recipient.is_connected) {
             let is_addressed = match recipient.request_index.map(|i| &self.requests[i].answer) {
                 _ if intent == Intent::Withdraw && recipient.is_withdrawn => false,
                 Some(Answer::Accepted) => true,
-                Some(Answer::Pending) => outlook == Outlook::Infeasible,
+                Some(Answer::Pending) => feasibility == Feasibility::Infeasible,
                 _ => false,
             };
             if is_addressed {

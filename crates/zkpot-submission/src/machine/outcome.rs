@@ -6,13 +6,13 @@ use zkpot_api::{AdmissionProof, ApiError, ErrorCode};
 use zkpot_ledger::{InclusionProof, Threshold};
 
 use super::SubmissionMachine;
-use crate::recipient::{Context, Phase, Prospect, Recipient};
+use crate::recipient::{Context, Phase, Recipient, SigningFeasibility};
 use crate::refusal::{find_agreed_refusal, is_invalid, is_transient, select_refusal};
 use crate::{Action, RequestError, SubmitOutcome};
 
 /// Whether a quorum can still sign.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(super) enum Outlook {
+pub(super) enum Feasibility {
     Feasible,
     /// A quorum has answered, with too few votes for witnesses. The others may be silent, or only slow.
     Unlikely,
@@ -46,30 +46,33 @@ impl SubmissionMachine {
     }
 
     /// Sets the outcome or starts to read the record, if no receipt can be expected any more.
-    pub(super) fn check_failure(&mut self, context: &Context) -> Outlook {
+    pub(super) fn check_failure(&mut self, context: &Context) -> Feasibility {
         let now = context.now;
         let invalidity = find_agreed_refusal(&self.requests, &self.committee, is_invalid);
         if let Some(refusal) = invalidity.filter(|_| self.certificate_time.is_none()) {
             self.set_outcome(SubmitOutcome::Refused(refusal.clone()), now);
         }
         if self.delivery_end_time.is_some() {
-            return Outlook::Infeasible;
+            return Feasibility::Infeasible;
         }
-        let (outlook, may_be_recorded) = (self.assess_outlook(context), self.may_be_recorded());
-        if outlook == Outlook::Infeasible && !may_be_recorded {
+        let (feasibility, may_be_recorded) =
+            (self.assess_feasibility(context), self.may_be_recorded());
+        if feasibility == Feasibility::Infeasible && !may_be_recorded {
             self.set_outcome(self.describe_refusal(now), now);
         } else if now >= self.schedule.end_time
-            || (outlook == Outlook::Infeasible && self.is_idle() && !self.is_round_closed(now))
+            || (feasibility == Feasibility::Infeasible
+                && self.is_idle()
+                && !self.is_round_closed(now))
         {
             self.set_outcome(SubmitOutcome::Unknown { refusal: self.select_refusal(now) }, now);
         } else if !self.is_reading_record
             && (may_be_recorded && now >= self.schedule.record_time
-                || outlook != Outlook::Feasible && self.is_round_closed(now))
+                || feasibility != Feasibility::Feasible && self.is_round_closed(now))
         {
             self.is_reading_record = true;
             self.actions.push_back(Action::ReadRecord);
         }
-        outlook
+        feasibility
     }
 
     /// Rule B4 [M]: returns whether anyone else could build a certificate of this attempt.
@@ -82,26 +85,28 @@ impl SubmissionMachine {
             })
     }
 
-    fn assess_outlook(&self, context: &Context) -> Outlook {
-        let is_possible = |r: &Recipient| r.get_prospect(context) == Prospect::Possible;
-        let may_sign = |r: &Recipient| r.get_prospect(context) != Prospect::Impossible;
+    fn assess_feasibility(&self, context: &Context) -> Feasibility {
+        let is_possible =
+            |r: &Recipient| r.get_signing_feasibility(context) == SigningFeasibility::Possible;
+        let may_sign =
+            |r: &Recipient| r.get_signing_feasibility(context) != SigningFeasibility::Impossible;
         let is_feasible = self.have_recipients(Threshold::Quorum, may_sign)
             && self.have_recipients(Threshold::OneCorrect, is_possible);
         let is_timed_out = context.now >= self.schedule.settlement_time.min(self.schedule.end_time);
-        if is_timed_out || (!is_feasible && self.knows_reason()) {
-            Outlook::Infeasible
+        if is_timed_out || (!is_feasible && self.is_refusal_determined()) {
+            Feasibility::Infeasible
         } else if !context.has_certificate
             && !context.has_enough_votes
             && self.has_answered_quorum()
         {
-            Outlook::Unlikely
+            Feasibility::Unlikely
         } else {
-            Outlook::Feasible
+            Feasibility::Feasible
         }
     }
 
     /// Returns whether the answers that are outstanding cannot change the reason for a failure.
-    fn knows_reason(&self) -> bool {
+    fn is_refusal_determined(&self) -> bool {
         let has_refused = |recipient: &Recipient| {
             recipient
                 .request_index

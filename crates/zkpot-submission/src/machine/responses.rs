@@ -18,28 +18,28 @@ use crate::{Answer, Event, RequestError, RequestKind, RequestRecord, SubmitOutco
 impl SubmissionMachine {
     /// Handles an event of the connection to `validator`.
     pub fn handle_event(&mut self, validator: PublicKey, event: Event, now: Duration) {
-        let Some(position) = self.recipients.iter().position(|r| r.key == validator) else {
+        let Some(recipient_index) = self.recipients.iter().position(|r| r.key == validator) else {
             return self.handle_retired_event(validator, event, now);
         };
         // A new connection does not answer an earlier request.
-        if event != Event::Connected || self.recipients[position].request_index.is_none() {
-            self.recipients[position].silence_start_time = None;
+        if event != Event::Connected || self.recipients[recipient_index].request_index.is_none() {
+            self.recipients[recipient_index].silence_start_time = None;
         }
         let input = match event {
             Event::Connected => Some(Input::Connected),
             Event::Closed(error) => Some(Input::Closed(error)),
             Event::Response(kind, result) => (result.map_err(RequestError::Api))
-                .and_then(|response| self.accept_response(position, kind, response, now))
+                .and_then(|response| self.accept_response(recipient_index, kind, response, now))
                 .unwrap_or_else(|error| {
                     if kind == RequestKind::Vote {
-                        self.record_answer(position, error.clone().into(), now);
+                        self.record_answer(recipient_index, error.clone().into(), now);
                     }
                     Some(Input::Error(kind, error))
                 }),
         };
         let context = self.build_context(now);
-        input.map(|input| self.recipients[position].handle_input(input, &context));
-        self.record_closure(position, now);
+        input.map(|input| self.recipients[recipient_index].handle_input(input, &context));
+        self.record_closure(recipient_index, now);
         self.select_witnesses();
         for signer in self.votes.false_signers.drain(..).chain(self.acks.false_signers.drain(..)) {
             let recipient = self.recipients.iter_mut().find(|r| r.index == signer);
@@ -58,7 +58,7 @@ impl SubmissionMachine {
     /// Returns what a valid `response` means for the exchange with its validator.
     fn accept_response(
         &mut self,
-        position: usize,
+        recipient_index: usize,
         kind: RequestKind,
         response: DirectResponse,
         now: Duration,
@@ -70,20 +70,20 @@ impl SubmissionMachine {
                 Vote,
                 DirectResponse::Progress(Progress::UnverifiedVote { configuration_hash, vote }),
             ) => {
-                self.accept_vote(position, configuration_hash, true, vote.signature, now)?;
+                self.accept_vote(recipient_index, configuration_hash, true, vote.signature, now)?;
                 return Ok(None);
             }
             (Vote, DirectResponse::Progress(Progress::Vote { configuration_hash, vote })) => {
-                self.accept_vote(position, configuration_hash, false, vote.signature, now)?;
+                self.accept_vote(recipient_index, configuration_hash, false, vote.signature, now)?;
                 None
             }
             (Vote, DirectResponse::Progress(Progress::Admitted(certificate))) => {
                 self.accept_certificate(certificate, now)?;
-                self.record_answer(position, Answer::Accepted, now);
+                self.record_answer(recipient_index, Answer::Accepted, now);
                 None
             }
             (Admission, DirectResponse::Progress(Progress::Ack { configuration_hash, ack })) => {
-                self.accept_ack(position, configuration_hash, ack.signature, now)?
+                self.accept_ack(recipient_index, configuration_hash, ack.signature, now)?
             }
             (_, DirectResponse::Progress(_)) => {
                 return Err(RequestError::from_invalid("the answer to another kind of request"));
@@ -96,12 +96,12 @@ impl SubmissionMachine {
                 )?;
                 let certificate = self.committee.verify_certificate(certificate);
                 let certificate = certificate.map_err(RequestError::from_invalid)?.into_inner();
-                self.record_answer(position, Answer::Saved, now);
+                self.record_answer(recipient_index, Answer::Saved, now);
                 Some(self.build_receipt(certificate))
             }
             (_, Included(proof)) => {
                 let proof = self.verify_inclusion(*proof)?;
-                self.record_answer(position, Answer::Saved, now);
+                self.record_answer(recipient_index, Answer::Saved, now);
                 Some(proof)
             }
         };
@@ -113,19 +113,19 @@ impl SubmissionMachine {
 
     fn accept_vote(
         &mut self,
-        position: usize,
+        recipient_index: usize,
         configuration_hash: ConfigurationHash,
         is_unverified: bool,
         signature: Signature,
         now: Duration,
     ) -> Result<(), RequestError> {
         self.check_configuration(configuration_hash)?;
-        self.record_answer(position, Answer::Accepted, now);
-        if let Some(request) = self.find_request(position) {
+        self.record_answer(recipient_index, Answer::Accepted, now);
+        if let Some(request) = self.find_request(recipient_index) {
             request.vote_time.get_or_insert(now);
             request.verified_vote_time = (!is_unverified).then_some(now);
         }
-        let recipient = &mut self.recipients[position];
+        let recipient = &mut self.recipients[recipient_index];
         recipient.may_have_arrival = true;
         // The connection names the signer, so a validator cannot occupy another's index.
         let (signer, committee) = (recipient.index, &self.committee);
@@ -172,19 +172,19 @@ impl SubmissionMachine {
     /// Returns the receipt, if this is its last ack.
     fn accept_ack(
         &mut self,
-        position: usize,
+        recipient_index: usize,
         configuration_hash: ConfigurationHash,
         signature: Signature,
         now: Duration,
     ) -> Result<Option<AdmissionProof>, RequestError> {
         self.check_configuration(configuration_hash)?;
-        if let Some(request) = self.find_request(position) {
+        if let Some(request) = self.find_request(recipient_index) {
             request.ack_time = Some(now);
         }
         if self.delivery_end_time.is_some() {
             return Ok(None);
         }
-        let (signer, committee) = (self.recipients[position].index, &self.committee);
+        let (signer, committee) = (self.recipients[recipient_index].index, &self.committee);
         let (round, claim) = (committee.get_round(), self.get_ack());
         let signed = committee.extract_signature(&Signed { round, claim, signer, signature });
         let ack = ValidatorSignature { signer, signature };
@@ -239,23 +239,25 @@ impl SubmissionMachine {
     }
 
     /// Ends the record of a pending vote request, if its connection has failed.
-    pub(super) fn record_closure(&mut self, position: usize, now: Duration) {
-        if let Some(error) = self.recipients[position].connection_error.clone()
-            && self.find_request(position).is_some_and(|request| request.answer == Answer::Pending)
+    pub(super) fn record_closure(&mut self, recipient_index: usize, now: Duration) {
+        if let Some(error) = self.recipients[recipient_index].connection_error.clone()
+            && self
+                .find_request(recipient_index)
+                .is_some_and(|request| request.answer == Answer::Pending)
         {
-            self.record_answer(position, Answer::Unknown(error), now);
+            self.record_answer(recipient_index, Answer::Unknown(error), now);
         }
     }
 
-    fn record_answer(&mut self, position: usize, answer: Answer, now: Duration) {
-        if let Some(request) = self.find_request(position) {
+    fn record_answer(&mut self, recipient_index: usize, answer: Answer, now: Duration) {
+        if let Some(request) = self.find_request(recipient_index) {
             (request.answer, request.end_time) = (answer, Some(now));
         }
     }
 
     /// Returns the record of the latest vote request to a recipient.
-    fn find_request(&mut self, position: usize) -> Option<&mut RequestRecord> {
-        self.requests.get_mut(self.recipients[position].request_index?)
+    fn find_request(&mut self, recipient_index: usize) -> Option<&mut RequestRecord> {
+        self.requests.get_mut(self.recipients[recipient_index].request_index?)
     }
 }
 

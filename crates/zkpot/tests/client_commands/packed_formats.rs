@@ -71,7 +71,7 @@ fn check_packing(
     });
     let ResumedLedger { workspace, runtime, genesis, endpoints, configs, .. } = &ledger;
     let run_audit = |name| {
-        let path = ledger.create_reader(name, auditor_key_path);
+        let path = ledger.write_client_config(name, auditor_key_path);
         let command = format!("audit --config {path} --last-round {}", RESUMED_ROUND - 1);
         let report = workspace.run_command(command).unwrap();
         let fields = ["result", "record_hash", "proof_count", "transaction_count", "total_rewards"];
@@ -86,7 +86,7 @@ fn check_packing(
     let (benchmark_count, is_freed) = inspect_directory(&configs[0].data_directory);
     assert!(!is_freed);
 
-    let path = ledger.create_reader("upgrader", operator_key_paths[0]);
+    let path = ledger.write_client_config("upgrader", operator_key_paths[0]);
     let read_key = |path: &&str| SecretKey::read_file(&workspace.get_path(path)).unwrap();
     let operator_keys = Vec::from_iter(operator_key_paths.iter().map(read_key));
     let session = Session::open(&workspace.get_path(&path)).unwrap();
@@ -191,7 +191,7 @@ fn check_packed_directories(fixture: &Fixture) {
         assert!(index > 0 || !is_zero("reconstructions"), "validator 0 has only its shards");
     }
 
-    let auditor = format!("--config {}", ledger.create_reader("auditor", "auditor.key"));
+    let auditor = format!("--config {}", ledger.write_client_config("auditor", "auditor.key"));
     let command = format!("ledger export {auditor} --last-round 7 --output interrupted-export");
     workspace.run_command(command).unwrap();
     let expected = &read_reports(workspace)[&format!("audit {auditor} --export export")];

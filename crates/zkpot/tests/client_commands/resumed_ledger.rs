@@ -118,7 +118,7 @@ impl ResumedLedger {
     }
 
     /// Writes the configuration of a client with the state directory `name`, and returns its path.
-    pub fn create_reader(&self, name: &str, key_path: &str) -> String {
+    pub fn write_client_config(&self, name: &str, key_path: &str) -> String {
         let (path, address) = (format!("{name}.toml"), self.proxy_address);
         let settings =
             format!("key = '{key_path}'\nstate_directory = '{name}'\nproxy = 'http://{address}'");
