@@ -53,6 +53,8 @@ pub const CHANGES: &str = "/v1/changes";
 pub const BENCHMARK: &str = "/v1/benchmarks/{digest}";
 /// `GET` returns the [`Manifest`](crate::Manifest) of the benchmark file.
 pub const BENCHMARK_MANIFEST: &str = "/v1/benchmarks/{digest}/manifest";
+/// `GET` returns the benchmark's table of `kind`, which the client must check against the rows.
+pub const BENCHMARK_TABLE: &str = "/v1/benchmarks/{digest}/tables/{kind}";
 /// `GET` returns the [`BenchmarkDigest`](zkpot_ledger::BenchmarkDigest) of a public benchmark that
 /// has the feature schema `digest`.
 pub const SCHEMA_BENCHMARK: &str = "/v1/schemas/{digest}/benchmark";

@@ -1,19 +1,20 @@
 //! The checks of one round. Only [`replay_round`] needs the previous round, so the signatures and
 //! proofs of several rounds are verified at once.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{Arc, Mutex};
 
 use rayon::prelude::*;
-use zkpot_client::SubmissionError;
+use zkpot_client::tasks::spawn_blocking_task;
+use zkpot_client::{SubmissionError, obtain_table};
 use zkpot_ledger::{
     Body, ChainError, Ed25519, HeaderError, LedgerState, Outcome, Record, RoundContext,
     Transaction, TransactionId, Verified,
 };
 use zkpot_model::Benchmark;
-use zkpot_proof::{PREFERRED_BATCH_SIZE, ProofVersion, Statement, TableKind, Verifier};
+use zkpot_proof::{PREFERRED_BATCH_SIZE, Statement, TableKind, Verifier};
 
-use crate::source::{RoundData, needs_transaction};
+use crate::source::{RoundData, Source, needs_transaction};
 use crate::{AuditErrorKind, UnverifiedRegistration};
 
 /// A round whose record is confirmed, and whose transactions are not yet.
@@ -81,30 +82,56 @@ struct ProofJob {
 /// The verifier of one benchmark, for all the rounds that use it.
 pub(crate) struct SharedVerifier {
     verifier: Verifier,
-    /// The longest proofs for which the tables are built, on dalek and on the fast backend.
-    prepared_lengths: Mutex<[usize; 2]>,
+    /// The longest proofs for which the keys are built, by table kind, on dalek and on the fast backend.
+    prepared_lengths: Mutex<[BTreeMap<TableKind, usize>; 2]>,
+    /// Keeps concurrent rounds from obtaining one table several times.
+    table_lock: tokio::sync::Mutex<()>,
 }
 
 impl SharedVerifier {
     pub fn new(benchmark: Benchmark) -> Self {
-        Self { verifier: Verifier::new(Arc::new(benchmark)), prepared_lengths: Mutex::default() }
+        Self {
+            verifier: Verifier::new(Arc::new(benchmark)),
+            prepared_lengths: Mutex::default(),
+            table_lock: Default::default(),
+        }
     }
 
-    /// Builds the tables on all cores. Otherwise one thread builds them while the others wait.
-    fn build_tables(&self, rewarded: &[ProofJob], others: &[ProofJob]) {
-        let mut lengths = self.prepared_lengths.lock().expect("building a table does not panic");
-        let statements = rewarded.iter().chain(others).map(|job| &job.statement);
-        let kinds = statements
-            .filter(|statement| statement.context.proof_version >= ProofVersion::V3)
-            .map(|statement| TableKind::from_shape(&statement.shape));
-        self.verifier.compute_missing_tables(&Vec::from_iter(kinds));
+    /// Obtains the tables that the proofs of `round` open. Each is checked against the rows.
+    pub async fn load_tables(&self, source: &Source, round: &ReplayedRound) {
+        let submissions = round.transactions.iter().filter_map(|t| t.get_header().get_submission());
+        let kinds: BTreeSet<_> = submissions
+            .filter(|submission| submission.proof_version.has_tables())
+            .map(|submission| TableKind::from_shape(&submission.shape))
+            .collect();
+        let _guard = self.table_lock.lock().await;
+        let mut missing_kinds = self.verifier.list_missing_tables();
+        missing_kinds.retain(|kind| kinds.contains(kind));
+        let Source::Network(reader) = source else {
+            let verifier = self.verifier.clone();
+            return spawn_blocking_task(move || verifier.compute_missing_tables(&missing_kinds))
+                .await;
+        };
+        for kind in missing_kinds {
+            let table = obtain_table(reader, self.verifier.get_benchmark(), kind).await;
+            (table.and_then(|table| self.verifier.insert_table(table.into())))
+                .expect("the verifier lists only the tables of its benchmark");
+        }
+    }
+
+    /// Builds the keys on all cores. Otherwise one thread builds them while the others wait.
+    fn build_keys(&self, rewarded: &[ProofJob], others: &[ProofJob]) {
+        let mut lengths = self.prepared_lengths.lock().expect("building a key does not panic");
         let warm_ups = [Verifier::warm_up_dalek_for, Verifier::warm_up_for];
-        for ((jobs, warm_up), length) in [rewarded, others].iter().zip(warm_ups).zip(&mut *lengths)
+        for ((jobs, warm_up), lengths) in [rewarded, others].iter().zip(warm_ups).zip(&mut *lengths)
         {
-            let longest = jobs.iter().max_by_key(|job| job.transaction.proof.len());
-            if let Some(job) = longest.filter(|job| job.transaction.proof.len() > *length) {
-                warm_up(&self.verifier, &job.statement);
-                *length = job.transaction.proof.len();
+            for job in *jobs {
+                let length =
+                    lengths.entry(TableKind::from_shape(&job.statement.shape)).or_default();
+                if job.transaction.proof.len() > *length {
+                    warm_up(&self.verifier, &job.statement);
+                    *length = job.transaction.proof.len();
+                }
             }
         }
     }
@@ -112,7 +139,7 @@ impl SharedVerifier {
 
 impl ReplayedRound {
     /// Checks each transaction's signature, admission rules and proof, on the global rayon pool.
-    /// It blocks, and must not run on that pool, which builds the verifier's tables.
+    /// It blocks, and must not run on that pool, which builds the verifier's keys.
     pub fn check_transactions(
         &mut self,
         verifier: Option<&SharedVerifier>,
@@ -151,7 +178,7 @@ fn verify_proofs(
     rewarded: &[ProofJob],
     others: &[ProofJob],
 ) -> Result<(), AuditErrorKind> {
-    shared.build_tables(rewarded, others);
+    shared.build_keys(rewarded, others);
     let verifier = &shared.verifier;
     let batches = (rewarded.par_chunks(PREFERRED_BATCH_SIZE).map(|jobs| (jobs, true)))
         .chain(others.par_chunks(PREFERRED_BATCH_SIZE).map(|jobs| (jobs, false)));

@@ -277,7 +277,8 @@ async fn check_transactions(
     verifier: Option<(BenchmarkDigest, Arc<OnceCell<SharedVerifier>>)>,
 ) -> Result<ReplayedRound, AuditErrorKind> {
     if let Some((digest, cell)) = &verifier {
-        cell.get_or_try_init(|| source.load_benchmark(*digest).map_ok(SharedVerifier::new)).await?;
+        let create_verifier = || source.load_benchmark(*digest).map_ok(SharedVerifier::new);
+        cell.get_or_try_init(create_verifier).await?.load_tables(&source, &round).await;
     }
     let check = spawn_blocking_task(move || {
         round.check_transactions(verifier.as_ref().and_then(|(_, cell)| cell.get()))?;

@@ -15,8 +15,8 @@ use zkpot_ledger::{
     BenchmarkDigest, Commitment, Header, PublicKey, RecordHash, Round, RoundBenchmark, Signer,
     Submission, Transaction,
 };
-use zkpot_model::{Benchmark, PrivateModel, ProofVersion};
-use zkpot_proof::{CancellationGuard, Prover};
+use zkpot_model::{Benchmark, ModelShape, PrivateModel, ProofVersion};
+use zkpot_proof::{CancellationGuard, Prover, TableKind};
 
 use crate::memory::check_prover_memory;
 use crate::round_choice::prove_before_deadline;
@@ -198,14 +198,15 @@ impl Bank {
             SessionError::Read(error) => self.explain_read_error(error, round),
             error => error.into(),
         })?;
-        let (guard, timer) =
-            self.prover_lock.start_proof(model.model.get_shape(), benchmark.get_row_count()).await;
+        let (shape, row_count) = (model.model.get_shape(), benchmark.get_row_count());
+        let prover = self.create_prover(round, benchmark, &shape).await;
+        let (guard, timer) = self.prover_lock.start_proof(shape, row_count).await;
         let (bank, model) = (self.clone(), model.clone());
         let cancellation = CancellationGuard::default();
         let token = cancellation.create_token();
         let proof = spawn_blocking(move || {
             let _guard = guard;
-            token.run_cancellable(|| bank.run_prover(round, benchmark, &model))
+            token.run_cancellable(|| bank.run_prover(round, &prover, &model))
         });
         let result = proof.await.unwrap_or_else(|error| resume_unwind(error.into_panic()))?;
         let transaction = result.expect("only dropping this future cancels the proof")?;
@@ -215,18 +216,37 @@ impl Bank {
         Ok((transaction, timer.compute_release_time()))
     }
 
-    fn run_prover(
+    /// Returns a prover with the table that a proof about `shape` opens in `round`.
+    async fn create_prover(
         &self,
         round: Round,
         benchmark: Benchmark,
+        shape: &ModelShape,
+    ) -> Prover {
+        let benchmark = Arc::new(benchmark);
+        let prover = Prover::new(Arc::clone(&benchmark));
+        // If the schema has no table for `shape`, the prover names what the model and it differ in.
+        if self.get_reader().get_configuration(round).get_proof_version().has_tables()
+            && let Ok(table) =
+                self.session.load_table(&benchmark, TableKind::from_shape(shape)).await
+        {
+            prover.insert_table(table.into()).expect("the digests are equal");
+        }
+        prover
+    }
+
+    fn run_prover(
+        &self,
+        round: Round,
+        prover: &Prover,
         model: &PrivateModel,
     ) -> Result<Transaction, BankError> {
-        let (key, row_count) = (self.session.get_key()?, benchmark.get_row_count());
+        let (key, row_count) = (self.session.get_key()?, prover.get_benchmark().get_row_count());
         check_prover_memory(&model.model.get_shape(), row_count)?;
         (self.report_progress)(ProgressEvent::Proving { round, row_count });
-        let (prover, start_time) = (Prover::new(Arc::new(benchmark)), Instant::now());
+        let start_time = Instant::now();
         let configuration = self.get_reader().get_configuration(round);
-        let transaction = prove_submission(&prover, key, &configuration, round, model)?;
+        let transaction = prove_submission(prover, key, &configuration, round, model)?;
         (self.report_progress)(ProgressEvent::Proved { duration: start_time.elapsed() });
         Ok(transaction)
     }

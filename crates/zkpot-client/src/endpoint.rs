@@ -26,6 +26,7 @@ use zkpot_ledger::{
     TransactionId, Validator,
 };
 use zkpot_model::Benchmark;
+use zkpot_proof::{BenchmarkTable, TableKind};
 use zkpot_submission::sanitize_text;
 use zkpot_tls::Identity;
 
@@ -342,6 +343,17 @@ impl Endpoint {
         let file =
             self.fetch_bytes(request, Limits { header_timeout: None, ..LARGE_RESPONSE }).await?;
         Benchmark::decode_file(&file).map_err(RequestError::from_invalid)
+    }
+
+    /// Returns the encoding of a benchmark's table, which must be checked against the rows.
+    pub async fn fetch_table(
+        &self,
+        digest: BenchmarkDigest,
+        kind: TableKind,
+    ) -> Result<Vec<u8>, RequestError> {
+        let request = self.build_get(paths::BENCHMARK_TABLE, &[&digest, &kind]);
+        let limits = Limits { max_length: BenchmarkTable::MAX_ENCODED_LENGTH, ..LARGE_RESPONSE };
+        self.fetch_bytes(request, limits).await
     }
 
     /// Returns the digest of a public benchmark that has the feature schema `schema_digest`.

@@ -12,6 +12,7 @@
 //! | [`Submitter`] | sends a transaction of any sender to all validators, and collects its receipt |
 //! | [`Session`] | one participant's key and durable state; the only one that writes files |
 
+mod benchmark_table;
 mod clock;
 mod config;
 mod configurations;
@@ -35,6 +36,7 @@ mod submit;
 pub mod tasks;
 mod transaction_pages;
 
+pub use benchmark_table::{download_table, obtain_table};
 pub use clock::{format_time, get_time_ms};
 pub use config::ClientConfig;
 pub use configurations::{can_retired_keys_sign, follow_change};

@@ -4,8 +4,9 @@
 //! configurations.zkt       the verified configuration changes since the trusted configuration
 //! records.zkh              hashes of verified records, which all later reads must agree with
 //! benchmarks/DIGEST.zkb    the most recently downloaded benchmarks
+//! tables/DIGEST.KIND       the most recently obtained tables of benchmarks
 //! submissions/ROUND/       see `SendLog`; likewise registrations/ and changes/
-//! chain-ID/                the same for a restored chain, except the benchmarks
+//! chain-ID/                the same for a restored chain, except the benchmarks and tables
 //! ```
 
 mod history_files;
@@ -14,19 +15,26 @@ use std::fs;
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, Mutex, MutexGuard};
 
-use zkpot_files::{Access, FileError, FileFormat, IfExists, select_owned_path};
+use zkpot_files::{
+    Access, FileError, FileFormat, IfExists, read_bounded, select_owned_path, write_atomically,
+};
 use zkpot_ledger::{
     BankId, BenchmarkDigest, ChainError, Configuration, ConfigurationChain, ConfigurationHistory,
     Ed25519, PublicKey, Round, Signer,
 };
 use zkpot_model::Benchmark;
+use zkpot_proof::{BenchmarkTable, TableError, TableKind};
 use zkpot_secrets::{KeyError, KeyLocation, Keyring, MemberKey, TokenError};
 
 use self::history_files::{load_history, store_history};
 use crate::connection::ProxyConnector;
 use crate::files::create_directory;
 use crate::records::RecordHashes;
-use crate::{ClientConfig, ConnectionSet, LedgerReader, QuorumRead, ReadError, SendLog, Submitter};
+use crate::tasks::spawn_blocking_task;
+use crate::{
+    ClientConfig, ConnectionSet, LedgerReader, QuorumRead, ReadError, SendLog, Submitter,
+    obtain_table,
+};
 
 /// Rolling holdouts bring a benchmark in every round. Validators keep them all.
 const CACHED_BENCHMARK_COUNT: usize = 8;
@@ -303,22 +311,35 @@ impl Session {
         Ok(benchmark)
     }
 
-    /// A failure is ignored, because the next download tries again.
-    fn remove_old_benchmarks(&self) {
-        let entries =
-            fs::read_dir(self.get_state_path("benchmarks")).into_iter().flatten().flatten();
-        let mut files: Vec<_> = entries
-            .filter_map(|entry| Some((entry.metadata().ok()?.modified().ok()?, entry.path())))
-            .filter(|(_, path)| {
-                let digest = path.file_stem().and_then(|stem| stem.to_str()?.parse().ok());
-                digest.is_some_and(|digest| self.get_benchmark_path(digest) == *path)
-                    && !self.config.benchmarks.contains(path)
-            })
-            .collect();
-        files.sort_unstable();
-        for (_, path) in files.into_iter().rev().skip(CACHED_BENCHMARK_COUNT) {
-            let _ = fs::remove_file(path);
+    /// Returns the table of `kind`, which is obtained and stored unless a correct one is local.
+    pub async fn load_table(
+        &self,
+        benchmark: &Arc<Benchmark>,
+        kind: TableKind,
+    ) -> Result<BenchmarkTable, TableError> {
+        let directory = self.get_state_path("tables");
+        let path = directory.join(format!("{}.{kind}", BenchmarkDigest(benchmark.get_digest())));
+        let (stored_path, rows) = (path.clone(), Arc::clone(benchmark));
+        let read_table = move || {
+            let max_length = BenchmarkTable::MAX_ENCODED_LENGTH as u64;
+            BenchmarkTable::decode(&rows, kind, &read_bounded(&stored_path, max_length).ok()?).ok()
+        };
+        if let Some(table) = spawn_blocking_task(read_table).await {
+            return Ok(table);
         }
+        let table = obtain_table(self.get_reader(), benchmark, kind).await?;
+        // The file only saves time, so a failed write must not cost a round.
+        let _ = create_directory(&directory, Access::OwnerOnly).and_then(|()| {
+            write_atomically(&path, &table.encode(), Access::OwnerOnly, IfExists::Replace)
+        });
+        remove_old_files(&directory, |_, extension| extension.parse::<TableKind>().is_ok());
+        Ok(table)
+    }
+
+    fn remove_old_benchmarks(&self) {
+        remove_old_files(&self.get_state_path("benchmarks"), |path, extension| {
+            extension == "zkb" && !self.config.benchmarks.iter().any(|own| own == path)
+        });
     }
 
     fn get_transitions_path(&self) -> PathBuf {
@@ -327,5 +348,23 @@ impl Session {
 
     fn get_benchmark_path(&self, digest: BenchmarkDigest) -> PathBuf {
         self.get_state_path(format!("benchmarks/{digest}.zkb"))
+    }
+}
+
+/// Keeps the newest [`CACHED_BENCHMARK_COUNT`] of the files in `directory` that are named by a digest,
+/// and whose path and extension `is_cached` accepts. After a failure, the next download tries again.
+fn remove_old_files(directory: &Path, is_cached: impl Fn(&Path, &str) -> bool) {
+    let is_selected = |path: &Path| {
+        let (stem, extension) = path.file_name()?.to_str()?.split_once('.')?;
+        let digest: BenchmarkDigest = stem.parse().ok()?;
+        Some(digest.to_string() == stem && is_cached(path, extension))
+    };
+    let mut files: Vec<_> = (fs::read_dir(directory).into_iter().flatten().flatten())
+        .filter_map(|entry| Some((entry.metadata().ok()?.modified().ok()?, entry.path())))
+        .filter(|(_, path)| is_selected(path) == Some(true))
+        .collect();
+    files.sort_unstable();
+    for (_, path) in files.into_iter().rev().skip(CACHED_BENCHMARK_COUNT) {
+        let _ = fs::remove_file(path);
     }
 }

@@ -210,13 +210,11 @@ impl Driver {
                 self.run_for_peer(peer, |replica| replica.handle_event(arrival_time, event));
             }
             Input::Event(event) => {
-                let Services { benchmarks, tables, workers, .. } = &self.services;
+                let Services { tables, workers, .. } = &self.services;
                 match event {
                     Event::BenchmarkAvailable(digest) => {
                         workers.retry_confirmations();
-                        if benchmarks.list_open().contains(&digest) {
-                            tables.prepare_benchmark(digest);
-                        }
+                        tables.prepare_benchmark(digest);
                     }
                     Event::WriteCompleted => {
                         workers.add_candidates(mem::take(&mut self.candidates))

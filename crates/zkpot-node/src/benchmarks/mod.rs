@@ -10,9 +10,10 @@ mod reading;
 mod repair;
 mod schedule;
 mod schemas;
+mod tables;
 mod verifiers;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64};
@@ -24,7 +25,7 @@ use zkpot_consensus::Event;
 use zkpot_files::{Access, create_directory};
 use zkpot_ledger::{BenchmarkDigest, Round};
 use zkpot_model::Benchmark;
-use zkpot_proof::Verifier;
+use zkpot_proof::{ProofVersion, Verifier};
 use zkpot_storage::is_transient;
 
 use self::cache::VerifierCache;
@@ -48,6 +49,10 @@ pub(crate) struct BenchmarkStore {
     summaries: Mutex<BTreeMap<BenchmarkDigest, FileSummary>>,
     /// Keeps concurrent jobs from loading one file several times.
     load_lock: Mutex<()>,
+    /// The same for each benchmark's tables, which take too long for one shared lock.
+    table_locks: Mutex<BTreeMap<BenchmarkDigest, Arc<Mutex<()>>>>,
+    /// Those that the two open rounds admit.
+    open_proof_versions: Mutex<BTreeSet<ProofVersion>>,
     /// Keeps an upload and a download from both storing one benchmark.
     import_lock: Mutex<()>,
     /// Held while an upload or a download is in memory.
@@ -71,6 +76,8 @@ impl BenchmarkStore {
             cache: Mutex::new(VerifierCache::new()),
             summaries: Mutex::default(),
             load_lock: Mutex::default(),
+            table_locks: Mutex::default(),
+            open_proof_versions: Mutex::default(),
             import_lock: Mutex::default(),
             upload_lock: Arc::default(),
             damage_count: 0.into(),
@@ -141,6 +148,7 @@ impl BenchmarkStore {
             inventory.unavailable.remove(&digest);
             inventory.required.remove(&digest) | inventory.optional.remove(&digest)
         });
+        self.remove_tables(digest)?;
         let length = fs::metadata(&path).map_or(0, |metadata| metadata.len());
         match fs::remove_file(path) {
             Err(error) if error.kind() != io::ErrorKind::NotFound => Err(error),

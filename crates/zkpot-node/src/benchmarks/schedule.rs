@@ -1,10 +1,10 @@
 //! Which benchmarks the ledger's rounds need, and the schema that each must have.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use zkpot_consensus::{Event, Verdict};
 use zkpot_ledger::{ACTIVATION_DELAY, BenchmarkDigest, Digest, LedgerState, Round, TransactionId};
-use zkpot_model::Benchmark;
+use zkpot_model::{Benchmark, ProofVersion};
 
 use super::BenchmarkStore;
 use super::error::ImportError;
@@ -44,7 +44,14 @@ impl BenchmarkStore {
             (inventory.schemas, inventory.validator_keys) = (schemas, validator_keys);
             is_modified
         });
+        *self.open_proof_versions.lock() =
+            [ledger.get_configuration().get_proof_version(), newest.get_proof_version()].into();
         self.cache.lock().open_digests = open.map(|entry| entry.digest).collect();
+    }
+
+    /// Returns the proof versions that the two open rounds admit.
+    pub fn list_open_proof_versions(&self) -> BTreeSet<ProofVersion> {
+        self.open_proof_versions.lock().clone()
     }
 
     /// Returns the benchmarks of the two open rounds, the earlier round's first.

@@ -31,12 +31,12 @@ impl BenchmarkStore {
             fs::metadata(self.find_path(digest)?).map_or(0, |metadata| metadata.len());
         let evicted = self.cache.lock().evict_entries(file_length, 1);
         drop(evicted);
-        let verifier = Verifier::with_all_tables(Arc::new(self.read_or_fetch(digest)?));
+        let verifier = Verifier::new(Arc::new(self.read_or_fetch(digest)?));
         self.cache.lock().insert_entry(digest, file_length, verifier.clone());
         Some(verifier)
     }
 
-    fn read_or_fetch(&self, digest: BenchmarkDigest) -> Option<Benchmark> {
+    pub(super) fn read_or_fetch(&self, digest: BenchmarkDigest) -> Option<Benchmark> {
         match Benchmark::read_file(&self.get_path(digest)).map_err(StorageError::File) {
             Ok(benchmark) if benchmark.get_digest() == digest.0 => return Some(benchmark),
             Ok(_) => tracing::error!(%digest, "a stored benchmark has another digest"),

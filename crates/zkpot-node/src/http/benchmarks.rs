@@ -21,6 +21,7 @@ use zkpot_ledger::{
     SignatureScheme,
 };
 use zkpot_model::Benchmark;
+use zkpot_proof::TableKind;
 use zkpot_storage::is_transient;
 use zkpot_transport::budget::Reservation;
 
@@ -124,8 +125,58 @@ pub(super) async fn get_benchmark(
     PathParameters(digest): PathParameters<BenchmarkDigest>,
     headers: HeaderMap,
 ) -> ApiResult<Response> {
-    let (mut file, file_length, file_reservation) = api.open_benchmark(&client, digest).await?;
-    let part = match Part::from_headers(&headers, file_length) {
+    let file = api.open_benchmark(&client, digest).await?;
+    send_file(api, &client, &headers, file, Some(digest)).await
+}
+
+/// Returns the commitments to a benchmark that proofs of version 3 open. The client must check them
+/// against the rows.
+#[utoipa::path(
+    get,
+    path = paths::BENCHMARK_TABLE,
+    params(
+        ("digest" = BenchmarkDigest, Path),
+        ("kind" = String, Path, description = "`codes`, or one of `inputs-0` to `inputs-7`")
+    ),
+    responses(
+        (status = 200, content_type = "application/octet-stream"),
+        (status = 206, content_type = "application/octet-stream"),
+        (status = "default", body = ApiError)
+    )
+)]
+pub(super) async fn get_benchmark_table(
+    State(api): ApiState,
+    client: Client,
+    PathParameters((digest, kind)): PathParameters<(BenchmarkDigest, String)>,
+    headers: HeaderMap,
+) -> ApiResult<Response> {
+    let kind: TableKind = kind.parse().map_err(refuse_malformed)?;
+    api.get_reported_round()?;
+    let reservation = api.open_files.acquire_reservation(&client.holder, 1);
+    let open = async {
+        let file = File::open(api.benchmarks.get_table_path(digest, kind)).await?;
+        io::Result::Ok((file.metadata().await?.len(), file))
+    };
+    let (length, file) = match open.await {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => {
+            let message = format!("this validator holds no table {kind} of benchmark {digest}");
+            return Err(Failure::new(ErrorCode::BenchmarkUnavailable, message));
+        }
+        result => api.check_read(result.map_err(StorageError::Io))?,
+    };
+    send_file(api, &client, &headers, (file, length, reservation), None).await
+}
+
+/// Returns the part of a file that `headers` select. If it is the whole file of `benchmark`, its
+/// checksum is verified.
+async fn send_file(
+    api: Arc<Api>,
+    client: &Client,
+    headers: &HeaderMap,
+    (mut file, file_length, file_reservation): (File, u64, Reservation),
+    benchmark: Option<BenchmarkDigest>,
+) -> ApiResult<Response> {
+    let part = match Part::from_headers(headers, file_length) {
         Ok(part) => part,
         Err(error) => return Ok(error.into_response()),
     };
@@ -134,7 +185,8 @@ pub(super) async fn get_benchmark(
     client.quota.charge_read(Duration::from_nanos(length * DOWNLOAD_NANOSECONDS_PER_BYTE));
     // The file and the stream each buffer one frame.
     let reservation = api.response_bytes.acquire_reservation(&client.holder, 2 * FRAME_LENGTH);
-    let mut checksum = (length == file_length).then(|| ChecksumStream::new(length));
+    let mut checksum =
+        benchmark.filter(|_| length == file_length).map(|_| ChecksumStream::new(length));
     let pacer = api.download_pacer.clone();
     // The error replaces the last frame, so no client receives a whole damaged file.
     let frames = ReaderStream::with_capacity(file.take(length), FRAME_LENGTH).map(move |frame| {
@@ -142,7 +194,10 @@ pub(super) async fn get_benchmark(
         let result = frame.and_then(|frame| {
             checksum.as_mut().map_or(Ok(()), |checksum| checksum.add_bytes(&frame)).map(|()| frame)
         });
-        result.inspect_err(|error| report_damage(&api, digest, error))
+        if let (Err(error), Some(digest)) = (&result, benchmark) {
+            report_damage(&api, digest, error);
+        }
+        result
     });
     let response = ([(header::CONTENT_TYPE, BORSH_MEDIA_TYPE)], Body::from_stream(frames));
     Ok(pacer.pace_response(&client.quota, &part, response.into_response()))

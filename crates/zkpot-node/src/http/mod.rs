@@ -167,6 +167,7 @@ fn build_router(api: &Arc<Api>) -> Router {
         .routes(routes!(ledger::get_adjacent_entries))
         .routes(routes!(ledger::get_record_manifest))
         .routes(routes!(benchmarks::get_benchmark_manifest))
+        .routes(routes!(benchmarks::get_benchmark_table))
         .routes(routes!(benchmarks::get_schema_benchmark))
         .routes(routes!(transactions::get_transaction))
         .routes(routes!(transactions::list_transactions))

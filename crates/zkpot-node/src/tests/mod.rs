@@ -23,6 +23,7 @@ mod restore;
 mod saturation;
 mod state_sync;
 mod streams;
+mod tables;
 mod time_to_vote;
 mod uploads;
 

@@ -1,10 +1,13 @@
 //! Turns a batch of proofs into verdicts.
 
+use std::cell::Cell;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::time::Instant;
 
 use zkpot_consensus::{Event, Verdict};
-use zkpot_proof::{Statement, VerifyError};
+use zkpot_ledger::BenchmarkDigest;
+use zkpot_proof::TableError::RowMismatch;
+use zkpot_proof::{Statement, Verifier, VerifyError};
 
 use super::WorkerContext;
 use super::confirmations::ConfirmationJob;
@@ -18,14 +21,14 @@ impl WorkerContext {
     /// Sends the verdict of each of `proofs`, which is not empty and has one benchmark.
     pub(super) fn verify_proofs(&self, proofs: &[QueuedProof]) {
         let (digest, start_time) = (proofs[0].job.benchmark_digest, Instant::now());
-        let Some(verifier) = self.benchmarks.load_verifier(digest) else {
+        let claims: Vec<_> = proofs.iter().map(|p| (&p.job.statement, &p.job.proof[..])).collect();
+        let Some(verifier) = self.load_verifier(digest, &claims) else {
             self.send_verdicts(proofs, std::iter::repeat(Verdict::BenchmarkUnavailable));
             // A job may outlast its round, and so the benchmark's entry in the schedule.
             let rounds = proofs.iter().map(|proof| proof.job.statement.context.round);
             self.benchmarks.require_benchmark(digest, rounds.min().unwrap_or_default());
             return;
         };
-        let claims: Vec<_> = proofs.iter().map(|p| (&p.job.statement, &p.job.proof[..])).collect();
         let mut verdicts = compute_verdicts(&claims, &|claims| verifier.verify_batch(claims));
         let schema_digest = verifier.get_benchmark().get_schema().get_digest().into();
         for (claim, verdict) in claims.chunks(1).zip(&mut verdicts) {
@@ -49,7 +52,8 @@ impl WorkerContext {
     }
 
     /// Verifies the stored proofs of `jobs`, which have one round, on dalek, and returns the jobs
-    /// whose proof is valid. An invalid one is a dispute if it is rewarded.
+    /// whose proof is valid. An invalid one is a dispute if it is rewarded, and so is one whose table
+    /// dalek rejects.
     pub(super) fn confirm_proofs(&self, jobs: &[ConfirmationJob]) -> Vec<ConfirmationJob> {
         let read_submission = |job: &ConfirmationJob| {
             let stored = self.store.read_transaction(job.round, job.id);
@@ -59,24 +63,36 @@ impl WorkerContext {
         };
         let submissions: Vec<_> = jobs.iter().filter_map(read_submission).collect();
         let first = submissions.first().and_then(|(.., first)| first.get_header().get_submission());
-        let verifier =
-            first.and_then(|first| self.benchmarks.load_verifier(first.benchmark_digest));
+        let claims: Vec<_> = submissions
+            .iter()
+            .map(|(_, statement, stored)| (statement, &stored.proof[..]))
+            .collect();
+        let verifier = first.and_then(|first| self.load_verifier(first.benchmark_digest, &claims));
         let Some(verifier) = verifier else { return Vec::new() };
-        let claims =
-            submissions.iter().map(|(_, statement, stored)| (statement, &stored.proof[..]));
-        let verify = |claims: &[Claim]| verifier.verify_batch_with_dalek(claims);
-        let verdicts = compute_verdicts(&claims.collect::<Vec<_>>(), &verify);
+        let has_false_table = Cell::new(false);
+        let verify = |claims: &[Claim]| {
+            let results = verifier.verify_batch_with_dalek(claims);
+            let is_false = |result| matches!(result, &Err(VerifyError::Table(RowMismatch(_))));
+            has_false_table.set(has_false_table.get() || results.iter().any(is_false));
+            results
+        };
+        let verdicts = compute_verdicts(&claims, &verify);
         let mut confirmed_jobs = Vec::new();
-        for ((job, ..), verdict) in submissions.into_iter().zip(verdicts) {
+        for (&(job, ..), verdict) in submissions.iter().zip(verdicts) {
             if verdict == Verdict::Valid {
                 self.metrics.confirmed_proofs.inc();
                 confirmed_jobs.push(job);
-            } else if verdict == Verdict::Invalid && job.is_rewarded {
+            } else if (verdict == Verdict::Invalid || has_false_table.get()) && job.is_rewarded {
                 tracing::error!(job.round, %job.id, "the two verifiers disagree on a proof");
                 self.inbox.send_event(Event::ProofDisputed(job.round, job.id));
             }
         }
         confirmed_jobs
+    }
+
+    fn load_verifier(&self, digest: BenchmarkDigest, claims: &[Claim]) -> Option<Verifier> {
+        let versions = claims.iter().map(|(statement, _)| statement.context.proof_version);
+        self.benchmarks.load_verifier_for(digest, versions.max()?)
     }
 
     fn send_verdicts(&self, proofs: &[QueuedProof], verdicts: impl Iterator<Item = Verdict>) {
@@ -101,6 +117,10 @@ pub(super) fn compute_verdicts(
     let get_verdict =
         |((Statement { context, .. }, _), result): (&Claim, Result<_, VerifyError>)| {
             let Err(error) = result else { return Verdict::Valid };
+            if !error.is_verdict() {
+                tracing::error!(context.round, context.bank_id, %error, "the verifier failed");
+                return Verdict::Failed;
+            }
             tracing::info!(context.round, context.bank_id, %error, "invalid proof");
             Verdict::Invalid
         };
@@ -109,19 +129,23 @@ pub(super) fn compute_verdicts(
 
 #[cfg(test)]
 mod tests {
+    use zkpot_proof::{TableError, TableKind};
+
     use super::*;
     use crate::verification::testing::build_job;
 
     #[test]
-    fn a_panic_is_no_verdict_and_leaves_those_of_the_other_proofs_unchanged() {
+    fn a_panic_or_a_missing_table_is_no_verdict_and_leaves_those_of_the_other_proofs_unchanged() {
         let statement = build_job(1).statement;
-        let claims = ["valid", "panic", "invalid"].map(|proof| (&statement, proof.as_bytes()));
+        let claims =
+            ["valid", "panic", "invalid", "no table"].map(|proof| (&statement, proof.as_bytes()));
         let verify = |(_, proof): &Claim| match *proof {
             b"valid" => Ok(()),
             b"invalid" => Err(VerifyError::ProofLength { expected: 5, actual: 7 }),
+            b"no table" => Err(VerifyError::Table(TableError::Missing(TableKind::Codes))),
             _ => panic!("the verifier has a defect"),
         };
         let verdicts = compute_verdicts(&claims, &|claims| claims.iter().map(verify).collect());
-        assert_eq!(verdicts, [Verdict::Valid, Verdict::Failed, Verdict::Invalid]);
+        assert_eq!(verdicts, [Verdict::Valid, Verdict::Failed, Verdict::Invalid, Verdict::Failed]);
     }
 }

@@ -2,7 +2,7 @@
 //! secrets in those tables.
 
 use std::sync::Arc;
-use std::sync::mpsc::{self, Receiver, RecvTimeoutError, Sender};
+use std::sync::mpsc::{self, Receiver, RecvTimeoutError, Sender, SyncSender};
 use std::time::{Duration, Instant};
 
 use prometheus_client::metrics::counter::Counter;
@@ -32,6 +32,8 @@ struct TableBuilder {
     pool: ThreadPool,
     /// Runs the jobs that take seconds. Neither readiness nor a shutdown waits for them.
     background_pool: ThreadPool,
+    /// Wakes the thread that computes the tables of benchmarks whose rounds are not open yet.
+    upcoming_requests: SyncSender<()>,
     renewal_counter: Counter,
 }
 
@@ -52,10 +54,18 @@ impl TableService {
             niceness: BACKGROUND_NICENESS,
             ..settings
         })?;
+        let ((upcoming_requests, requests), store) =
+            (mpsc::sync_channel(1), Arc::clone(&benchmarks));
+        supervisor.spawn_thread(THREAD_NAME, move || {
+            lower_thread_priority(BACKGROUND_NICENESS);
+            requests.iter().for_each(|()| store.store_upcoming_tables());
+            Ok(())
+        })?;
         let builder = TableBuilder {
             benchmarks,
             pool: create_pool(settings)?,
             background_pool,
+            upcoming_requests,
             renewal_counter,
         };
         let (sender, digests) = mpsc::channel();
@@ -66,13 +76,14 @@ impl TableService {
                 BurstAllocator::prefault_heap(length.min(MAX_PREFAULT_LENGTH));
             }
             view.finish_warm_up();
+            lower_thread_priority(settings.niceness);
             builder.run(&digests, renewal_interval);
             Ok(())
         })?;
         Ok(Self(sender))
     }
 
-    /// Prepares the verification of proofs on a benchmark, if it is stored.
+    /// Prepares the verification of proofs on a benchmark, if it is stored and scheduled.
     pub fn prepare_benchmark(&self, digest: BenchmarkDigest) {
         // The thread ends early only after it has reported its failure to the supervisor.
         let _ = self.0.send(digest);
@@ -97,17 +108,24 @@ impl TableBuilder {
     }
 
     fn build_tables(&self, digest: BenchmarkDigest) {
-        if let Some(verifier) = self.benchmarks.load_verifier(digest) {
-            for version in [ProofVersion::V3, ProofVersion::V2] {
-                self.pool.install(|| verifier.warm_up(version));
-                let warm_up_dalek = verifier.create_dalek_warm_up(version);
-                self.background_pool.spawn(move || {
-                    if let Err(error) = warm_up_dalek() {
-                        tracing::error!(%digest, %error, "the second backend rejects a table");
-                    }
-                });
+        if self.benchmarks.list_open().contains(&digest) {
+            for version in self.benchmarks.list_open_proof_versions() {
+                self.warm_up_verifier(digest, version);
             }
         }
+        // A full channel already holds a request. The thread ends early only after it has panicked.
+        let _ = self.upcoming_requests.try_send(());
+    }
+
+    fn warm_up_verifier(&self, digest: BenchmarkDigest, version: ProofVersion) {
+        let Some(verifier) = self.benchmarks.load_verifier_for(digest, version) else { return };
+        self.pool.install(|| verifier.warm_up(version));
+        let warm_up_dalek = verifier.create_dalek_warm_up(version);
+        self.background_pool.spawn(move || {
+            if let Err(error) = warm_up_dalek() {
+                tracing::error!(%digest, %error, "the second backend rejects a table");
+            }
+        });
     }
 
     fn renew_secrets(&self) {

@@ -14,7 +14,7 @@ use zkpot_files::FileFormat;
 use zkpot_ledger::{BenchmarkDigest, HeaderError, Transaction};
 use zkpot_model::Benchmark;
 use zkpot_output::Output;
-use zkpot_proof::{ProofVersion, TableKind, Verifier};
+use zkpot_proof::{TableKind, Verifier};
 
 use crate::arguments::ConfigArgument;
 use crate::runtime::block_on;
@@ -76,7 +76,7 @@ impl Arguments {
         if let Some(statement) =
             committee.get_configuration().build_statement(transaction.get_header())
         {
-            if statement.context.proof_version >= ProofVersion::V3 {
+            if statement.context.proof_version.has_tables() {
                 verifier.compute_missing_tables(&[TableKind::from_shape(&statement.shape)]);
             }
             verifier.warm_up_for(&statement);
