@@ -11,7 +11,7 @@ use zkpot_ledger::{
 use crate::id_set::IdSet;
 
 /// The version of the encoding of [`Message`] that every peer must support.
-pub const WIRE_VERSION: u32 = 3;
+pub const WIRE_VERSION: u32 = 5;
 /// The highest version that the hosts of a link may negotiate.
 pub const NEWEST_WIRE_VERSION: u32 = 5;
 
@@ -51,8 +51,7 @@ impl TrafficClass {
 
 /// A message between two validators.
 ///
-/// The missing discriminants, here and in [`RoundMessage`], are reserved: a peer of wire version 3 may
-/// still send such messages, which the host drops because they do not decode.
+/// The missing discriminants, here and in [`RoundMessage`], are those of removed messages.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 #[borsh(use_discriminant = true)]
 #[repr(u8)]
@@ -77,13 +76,10 @@ pub enum Message {
     /// How many milliseconds the sender's writes take. It follows each heartbeat while that is
     /// noticeable, and once more when it no longer is.
     WriteLatency(u32) = 9,
-    /// Release 0.3 sends it instead of an answer while it is restored. It is ignored, and never sent,
-    /// because that release then accepts f answers instead of f + 1 (rule R8).
-    Restored(BootId),
     /// It precedes the sender's own answer to the recipient, on the same connection.
-    AnswerContext(AnswerContext),
+    AnswerContext(AnswerContext) = 11,
     /// The direct answer of a sender that is provisional or knows that its clock is early. It is safe
-    /// only with its [`AnswerContext`], so a link that drops the context drops this answer too.
+    /// only with its [`AnswerContext`].
     EarlyRecoveryAnswer(Box<RecoveryAnswer>, Signature),
     /// Asks which states the recipient can confirm.
     StateQuery(StateQuery) = 20,
@@ -102,29 +98,7 @@ pub enum Message {
 impl Message {
     /// Returns the first wire version that has this message. The host drops it on an older link.
     pub fn get_wire_version(&self) -> u32 {
-        match self {
-            Self::Round(_, RoundMessage::Announcement(_))
-            | Self::WriteLatency(_)
-            | Self::Restored(_)
-            | Self::StateQuery(_)
-            | Self::StateSummary(..)
-            | Self::SnapshotRequest(_)
-            | Self::Snapshot(_)
-            | Self::HistoryRequest(..)
-            | Self::History(_) => 4,
-            Self::AnswerContext(_) | Self::EarlyRecoveryAnswer(..) => 5,
-            _ => WIRE_VERSION,
-        }
-    }
-
-    /// Returns the message that the host must deliver before this one, because a link of
-    /// `wire_version` has dropped it. A peer of such a version is never provisional, and its clock is
-    /// taken to agree with the host's, `wall_ms`.
-    pub fn derive_preceding_message(&self, wire_version: u32, wall_ms: u64) -> Option<Self> {
-        let message =
-            Self::AnswerContext(AnswerContext { wall_ms, is_provisional: false, is_legacy: false });
-        (matches!(self, Self::RecoveryAnswer(..)) && wire_version < message.get_wire_version())
-            .then_some(message)
+        WIRE_VERSION
     }
 
     /// Returns the connection that the message travels on.
@@ -133,7 +107,6 @@ impl Message {
             Self::Round(_, message) => message.get_class(),
             Self::Heartbeat(_)
             | Self::WriteLatency(_)
-            | Self::Restored(_)
             | Self::RecordRequest(_)
             | Self::StateQuery(_)
             | Self::StateSummary(..)

@@ -394,7 +394,6 @@ impl Replica {
             Message::RecoveryRequest(request) => {
                 recovery::serve_request(peer, request, &self.rollback_guard, &self.rounds, context);
             }
-            Message::Restored(_) => {}
             Message::AnswerContext(answer_context) => {
                 self.recovery
                     .iter_mut()

@@ -42,8 +42,6 @@ pub(crate) struct RollbackGuard {
     directory_age: Duration,
     /// Whether a round has become final after its deadline by the own clock, outside a recovery.
     is_clock_confirmed: bool,
-    /// From this time on, a peer of wire version 4 has adopted a jump that it had with this validator.
-    peers_settled_at: Duration,
     /// The earliest wall time of an answer that counts for rule R9.
     min_answer_ms: u64,
     /// A final round and its validators.
@@ -71,7 +69,6 @@ impl RollbackGuard {
             started_at: now.monotonic,
             directory_age,
             is_clock_confirmed: false,
-            peers_settled_at: now.monotonic,
             min_answer_ms: 0,
             last_validators: None,
             suspicion: None,
@@ -139,7 +136,6 @@ impl RollbackGuard {
         if is_resumed {
             self.directory_age += now - self.started_at;
             self.started_at = now;
-            self.peers_settled_at = now + context.parameters.clock_jump_delay;
             self.is_confirmed &= context.is_recovering;
         }
         if self.is_provisional {
@@ -178,9 +174,8 @@ impl RollbackGuard {
         context: &mut Context,
     ) {
         let lag = self.compute_lag(scope, context.clock.get_timestamp());
-        context.clock.set_timer(Timer::Recovery, self.peers_settled_at);
         context.clock.set_timer(Timer::Recovery, self.started_at + lag);
-        let Context { own_key, clock, peers, .. } = &*context;
+        let Context { own_key, peers, .. } = &*context;
         let fault_limit = scope.get_committee().get_fault_limit();
         let has_answered = |key: &PublicKey| answers.contains_key(key);
         let is_counted = |key: &PublicKey| key == own_key || has_answered(key);
@@ -210,7 +205,6 @@ impl RollbackGuard {
         let is_outage_accepted = self.is_confirmed
             || have_all_answered
             || scope.count_validators(has_recovered) > fault_limit
-                && clock.is_past(self.peers_settled_at)
             || !self.is_legacy && self.has_waited(lag, context);
 
         self.suspicion = if self.is_restored && !self.is_provisional {

@@ -17,7 +17,6 @@ pub enum Counter {
     MessageDelayed,
     MessageReordered,
     MessageDuplicated,
-    MessageDroppedOnOldLink,
     BankConnectionReset,
     BankCrash,
     Crash,

@@ -55,8 +55,7 @@ impl MessageKind {
             Message::RecoveryRequest(_)
             | Message::RecoveryAnswer(..)
             | Message::EarlyRecoveryAnswer(..)
-            | Message::AnswerContext(_)
-            | Message::Restored(_) => Self::Recovery,
+            | Message::AnswerContext(_) => Self::Recovery,
         }
     }
 

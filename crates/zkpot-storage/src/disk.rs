@@ -10,7 +10,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::RwLock;
-use rustix::fs::{FallocateFlags, SeekFrom, fallocate, seek};
+use rustix::fs::{FallocateFlags, fallocate};
 use rustix::io::Errno;
 
 const DESCRIPTOR_RETRY_INTERVAL: Duration = Duration::from_millis(20);
@@ -29,11 +29,6 @@ pub trait DiskFile: Debug + Send + Sync {
     fn sync(&self) -> io::Result<()>;
     /// Durably frees the space of the first `length` bytes, which are never read again.
     fn discard_prefix(&self, length: u64) -> io::Result<()>;
-    /// Returns the end of the hole that [`Self::discard_prefix`] has left, if the file system reports
-    /// one. That is the discarded length, rounded down to a block.
-    fn find_prefix_hole_end(&self) -> io::Result<Option<u64>> {
-        Ok(None)
-    }
 }
 
 impl DiskFile for File {
@@ -227,15 +222,6 @@ impl DiskFile for SegmentedFile {
             Ok(file) if offset > 0 => file.discard_prefix(offset),
             Err(error) if error.kind() != io::ErrorKind::NotFound => Err(error),
             _ => Ok(()),
-        }
-    }
-
-    /// A missing segment is no such hole, because it may have been lost.
-    fn find_prefix_hole_end(&self) -> io::Result<Option<u64>> {
-        let index = list_segments(&self.directory)?.into_iter().min().unwrap_or(0);
-        match seek(File::open(get_segment_path(&self.directory, index))?, SeekFrom::Data(0)) {
-            Ok(0) | Err(Errno::NXIO | Errno::INVAL | Errno::OPNOTSUPP) => Ok(None),
-            result => Ok(Some(index * self.segment_length + result?)),
         }
     }
 }

@@ -13,8 +13,8 @@ use zkpot_ledger::{Round, TransactionId};
 use super::StorageError;
 use super::disk::DiskFile;
 use super::frame_tag::{FrameKey, TAG_LENGTH, TAG_PREFIX};
+use super::items::is_decodable;
 use super::log::{FRAME_HEADER_LENGTH, Frame, Key, compute_checksum, ignore_damage};
-use super::replay::is_decodable;
 
 const MAX_ITEM_HEADER_LENGTH: usize = 1 + size_of::<(Round, TransactionId)>() + size_of::<u32>();
 const TAGGED_HEADER_LENGTH: usize = FRAME_HEADER_LENGTH + TAG_LENGTH;
@@ -26,8 +26,6 @@ pub(super) struct FrameReader<'a> {
     key: &'a FrameKey,
     /// Gets the length of each read after damage, and returns `false` to interrupt.
     pause_after: Box<dyn FnMut(u64) -> bool + 'a>,
-    /// Whether pruning may have left a hole whose end no file records any more.
-    may_be_pruned: bool,
 }
 
 impl<'a> FrameReader<'a> {
@@ -36,11 +34,7 @@ impl<'a> FrameReader<'a> {
         key: &'a FrameKey,
         pause_after: impl FnMut(u64) -> bool + 'a,
     ) -> Self {
-        Self { file, key, pause_after: Box::new(pause_after), may_be_pruned: false }
-    }
-
-    pub fn with_pruned_prefix(self, may_be_pruned: bool) -> Self {
-        Self { may_be_pruned, ..self }
+        Self { file, key, pause_after: Box::new(pause_after) }
     }
 
     /// Passes each valid frame in `range` to `visit_frame` with its offset. Returns whether the
@@ -83,39 +77,13 @@ impl<'a> FrameReader<'a> {
             }
             next_offset = self.skip_untagged_frame(offset..end, is_committed)?;
         }
-        // A hole can end within a proof. Once a log has tags, the index's copy locates the other frames.
-        match self.find_frame(start + 1..end)? {
-            None if self.may_be_pruned => self.read_frame_after_pruned_prefix(start..end),
-            first => Ok(first),
-        }
+        self.find_frame(start + 1..end)
     }
 
     fn read_frame(&self, Range { start, end }: Range<u64>) -> io::Result<Option<Frame>> {
         let frame = ignore_damage(Frame::read(self.file, self.key, start, end))?;
         // A bank can make the checksum match after damage to the lengths that it has predicted.
         Ok(frame.filter(|frame| frame.has_tag() || has_valid_items(frame)))
-    }
-
-    /// Returns the first frame that pruning has kept, if `start` is in the hole before it. Zeros
-    /// without a hole are damage, which can end within a value.
-    fn read_frame_after_pruned_prefix(
-        &mut self,
-        Range { start, end }: Range<u64>,
-    ) -> io::Result<Option<(u64, Frame)>> {
-        let hole_end = ignore_damage(self.file.find_prefix_hole_end())?;
-        let Some(hole_end) = hole_end.filter(|offset| (start + 1..end).contains(offset)) else {
-            return Ok(None);
-        };
-        let chunk = self.read_prefix(hole_end..end, SEARCH_CHUNK_LENGTH)?.unwrap_or_default();
-        let Some(index) = chunk.iter().position(|byte| *byte != 0) else { return Ok(None) };
-        // A length is below 2^32, so at most three zeros precede its first other byte.
-        let last_offset = hole_end + index as u64;
-        for offset in last_offset.saturating_sub(3).max(start)..=last_offset {
-            if let Some(frame) = self.read_frame(offset..end)? {
-                return Ok(Some((offset, frame)));
-            }
-        }
-        Ok(None)
     }
 
     /// Returns whether `range` begins with a frame that has no tag, or with damage.

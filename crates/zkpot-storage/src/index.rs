@@ -28,6 +28,7 @@ use zkpot_ledger::{LedgerState, Round, TransactionId};
 
 use super::StorageError;
 use super::disk::DiskFile;
+use super::items::decode_coverage;
 use super::log::{Location, compute_checksum, encode_value, is_missing_data};
 use super::panic_guard::GuardedThread;
 use super::pruning::PruningState;
@@ -99,13 +100,6 @@ pub(super) struct Snapshot {
     pub activation_rounds: Vec<Round>,
     #[borsh(deserialize_with = "decode_coverage")]
     pub coverage: HistoryCoverage,
-}
-
-/// Decodes the last field of a value. The storage formats 1 and 2 end before it.
-pub(super) fn decode_coverage(reader: &mut impl io::Read) -> io::Result<HistoryCoverage> {
-    let mut bytes = Vec::new();
-    reader.read_to_end(&mut bytes)?;
-    if bytes.is_empty() { Ok(HistoryCoverage::default()) } else { borsh::from_slice(&bytes) }
 }
 
 pub(super) struct Index {

@@ -12,6 +12,7 @@ mod frame_tag;
 mod gap_tracker;
 mod index;
 mod index_copy;
+mod items;
 mod log;
 mod missing_values;
 mod origin;

@@ -226,13 +226,11 @@ pub(super) struct LogWriter {
 impl LogWriter {
     /// Passes each valid frame from `start_offset` on to `replay_frame` with its offset, once it is
     /// durable, and discards an interrupted write. Also returns whether no damage was skipped.
-    /// `may_be_pruned` is false if no hole in the log can be from pruning.
     pub fn recover(
         file: Arc<dyn DiskFile>,
         key: &FrameKey,
         watermark_file: Arc<dyn DiskFile>,
         start_offset: u64,
-        may_be_pruned: bool,
         mut replay_frame: impl FnMut(u64, &Frame) -> Result<(), StorageError>,
     ) -> Result<(Self, bool), StorageError> {
         let length = read_watermark(&*watermark_file)?.max(start_offset);
@@ -241,7 +239,7 @@ impl LogWriter {
         if file_length < length {
             writer.restore_length()?;
         }
-        let mut reader = FrameReader::new(&*file, key, |_| true).with_pruned_prefix(may_be_pruned);
+        let mut reader = FrameReader::new(&*file, key, |_| true);
         let mut is_intact = reader.read_frames(start_offset..length, &mut replay_frame)?;
         while let Some((offset, frame)) = reader.read_next_frame(writer.length..file_length)? {
             // A frame is written only once all earlier ones are durable, whatever the watermark is.

@@ -8,17 +8,14 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::sync::Arc;
 
-use borsh::{BorshDeserialize, BorshSerialize};
-use zkpot_consensus::{HistoryCoverage, JournalEntry, ReportingState};
-use zkpot_ledger::{
-    ACTIVATION_DELAY, Configuration, ConfigurationTransition, FinalHeader, FinalRecord,
-    LedgerState, Record, Round, Transaction,
-};
+use zkpot_consensus::{HistoryCoverage, ReportingState};
+use zkpot_ledger::{ACTIVATION_DELAY, Configuration, FinalRecord, LedgerState, Record, Round};
 
 use super::disk::DiskFile;
 use super::frame_tag::FrameKey;
-use super::index::{Index, IndexChanges, Kind, Snapshot, decode_coverage};
+use super::index::{Index, IndexChanges, Kind, Snapshot};
 use super::index_copy::restore_index_copy;
+use super::items::ReplayCheckpoint;
 use super::log::{Frame, Item, Key};
 use super::packs::Packs;
 use super::pruning::PruningState;
@@ -30,16 +27,6 @@ const MAX_UNINDEXED_LENGTH: u64 = 256 << 20;
 /// A record, with the state after it.
 pub(super) type RecordResult = (Arc<FinalRecord>, LedgerState);
 
-/// What a replay otherwise derives from all earlier records.
-#[derive(BorshSerialize, BorshDeserialize)]
-pub(super) struct ReplayCheckpoint {
-    ledger: LedgerState,
-    reporting_state: ReportingState,
-    activation_rounds: Vec<Round>,
-    #[borsh(deserialize_with = "decode_coverage")]
-    coverage: HistoryCoverage,
-}
-
 /// An intact log needs no ledger state, because the records determine it.
 pub(super) fn replay_record(
     ledger: &LedgerState,
@@ -50,26 +37,6 @@ pub(super) fn replay_record(
     let state =
         state.map_err(|error| StorageError::describe_damage(item.location.offset, error))?;
     Ok((Arc::new(record), state))
-}
-
-/// Returns whether the value of `item` is exactly one of the type that its key implies. A transaction
-/// must have the proof that its header names, so it does not end within that proof.
-pub(super) fn is_decodable(item: &Item) -> bool {
-    fn decodes_as<T: BorshDeserialize>(item: &Item) -> bool {
-        borsh::from_slice::<T>(item.value).is_ok()
-    }
-    match item.key {
-        Key::Journal(_) => decodes_as::<JournalEntry>(item),
-        Key::ReportingState => decodes_as::<ReportingState>(item),
-        Key::Transaction(..) => borsh::from_slice::<Transaction>(item.value)
-            .is_ok_and(|transaction| transaction.get_header().matches_proof(&transaction.proof)),
-        Key::Record(_) => decodes_as::<FinalRecord>(item),
-        Key::Header(_) => decodes_as::<FinalHeader>(item),
-        Key::Transition(_) => decodes_as::<ConfigurationTransition>(item),
-        Key::ReplayCheckpoint => decodes_as::<ReplayCheckpoint>(item),
-        Key::AdoptedState => decodes_as::<LedgerState>(item),
-        Key::SkippedRound => decodes_as::<Round>(item),
-    }
 }
 
 impl Store {

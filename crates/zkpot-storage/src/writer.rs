@@ -71,7 +71,6 @@ impl StoreWriter {
             &files.frame_key,
             watermark,
             indexed_length,
-            !store.packs.list_files()?.is_empty(),
             |offset, frame| {
                 gap_tracker.observe_frame(offset, frame)?;
                 store.replay_frame(offset, frame)

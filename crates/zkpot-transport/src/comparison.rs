@@ -156,7 +156,7 @@ pub(crate) async fn repeat_former_comparisons(context: Arc<Context>) {
             }
             let search = async {
                 let connector = create_anonymous_connector(key, ALPN_PROTOCOL);
-                let connection = connect_tls(&context, key, &address, &connector, None).await?;
+                let connection = connect_tls(&context, key, &address, &connector).await?;
                 // A former member is shown no header of a later round.
                 search_for_fork(&context, connection, detector, last_round).await
             };

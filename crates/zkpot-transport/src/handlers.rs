@@ -16,7 +16,7 @@ pub struct ConsensusDelivery {
     /// When the last byte of its frame was read.
     pub arrival_time: Timestamp,
     /// Its share of the connection's receive window, which is held until the message is handled.
-    pub permit: Option<OwnedSemaphorePermit>,
+    pub permit: OwnedSemaphorePermit,
 }
 
 /// Consumes what arrives on the links. Its methods run on the network threads, and must not block.

@@ -13,16 +13,16 @@ use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio_rustls::LazyConfigAcceptor;
 use tokio_rustls::server::{StartHandshake, TlsStream};
 use tokio_util::sync::CancellationToken;
-use zkpot_consensus::{Heartbeat, Message, Parameters, Timestamp, TrafficClass, WIRE_VERSION};
+use zkpot_consensus::{Heartbeat, Message, Parameters, Timestamp, TrafficClass};
 use zkpot_ledger::PublicKey;
 use zkpot_tls::ClientPolicy;
 use zkpot_tls::rustls::ServerConfig;
 
 use super::large_frames::read_bytes;
 use super::wire::{
-    ConnectionError, DIALER_ALPN_PREFIX, HANDSHAKE_TIMEOUT, Hello, MAGIC, Preamble,
-    check_frame_length, configure_inbound_socket, list_alpn_protocols, parse_wire_version,
-    read_value, run_with_timeout, write_value,
+    ConnectionError, DIALER_ALPN_PREFIX, HANDSHAKE_TIMEOUT, Hello, check_frame_length,
+    configure_inbound_socket, list_alpn_protocols, parse_wire_version, read_value,
+    run_with_timeout, write_value,
 };
 use super::{Context, Peer, comparison, introduction};
 use crate::ByteStream;
@@ -108,16 +108,12 @@ async fn accept_handshake(
     context: &Context,
     tls_config: Arc<ServerConfig>,
     holder: &Holder,
-    mut stream: TcpStream,
+    stream: TcpStream,
 ) -> Result<Option<(Arc<Peer>, Hello, Connection)>, ConnectionError> {
     configure_inbound_socket(&stream)?;
-    let preamble_key = match peek_byte(&stream).await? {
-        b'P' | b'\r' => return Err(ConnectionError::UnexpectedProxyHeader),
-        byte if byte == MAGIC[0] => {
-            Some(read_value::<Preamble>(&mut stream, Preamble::LENGTH).await?.check_protocol()?)
-        }
-        _ => None,
-    };
+    if matches!(peek_byte(&stream).await?, b'P' | b'\r') {
+        return Err(ConnectionError::UnexpectedProxyHeader);
+    }
     let StartHandshake { accepted, io, .. } =
         LazyConfigAcceptor::new(Default::default(), stream).await?;
     let is_offered = |protocol: &[u8]| {
@@ -139,8 +135,7 @@ async fn accept_handshake(
         let handshake = StartHandshake::from_parts(accepted, io);
         return context.comparisons.accept_comparison(context, handshake).await.map(|()| None);
     }
-    let key = preamble_key
-        .or_else(|| zkpot_tls::parse_alpn_value(&accepted.client_hello(), DIALER_ALPN_PREFIX))
+    let key = zkpot_tls::parse_alpn_value(&accepted.client_hello(), DIALER_ALPN_PREFIX)
         .ok_or(ConnectionError::WrongProtocol)?;
     let peer = context.find_peer(&key).ok_or(ConnectionError::UnknownPeer(key))?;
     let handshake = StartHandshake::from_parts(accepted, context.decorate_stream(key, io));
@@ -253,13 +248,9 @@ async fn read_frames(
     class: TrafficClass,
     connection: Connection,
 ) -> Result<Infallible, ConnectionError> {
-    let wire_version = parse_wire_version(connection.get_ref().1.alpn_protocol())?;
     let frames = stream::try_unfold(connection, |mut connection| async move {
-        loop {
-            if let Some(frame) = read_frame(context, peer, class, &mut connection).await? {
-                return Ok::<_, ConnectionError>(Some((frame, connection)));
-            }
-        }
+        let frame = read_frame(context, peer, class, &mut connection).await?;
+        Ok::<_, ConnectionError>(Some((frame, connection)))
     });
     let mut batches = frames.try_ready_chunks(RECEIVE_WINDOW / MIN_MESSAGE_COST).boxed();
     let mut heartbeats = HeartbeatFilter::default();
@@ -278,21 +269,12 @@ async fn read_frames(
                     continue;
                 }
             };
-            if let Some(preceding) =
-                message.derive_preceding_message(wire_version, arrival_time.wall_ms)
-            {
-                deliveries.push(ConsensusDelivery {
-                    message: preceding,
-                    arrival_time,
-                    permit: None,
-                });
-            }
             let now = arrival_time.monotonic;
             // A deferred message keeps its permit, which must not be the whole window.
             is_urgent |= !heartbeats.check_repetition(&message, now, &context.parameters)
                 || permit.num_permits() == RECEIVE_WINDOW;
             batch_length += length;
-            deliveries.push(ConsensusDelivery { message, arrival_time, permit: Some(permit) });
+            deliveries.push(ConsensusDelivery { message, arrival_time, permit });
         }
         let (context, peer) = (Arc::clone(context), Arc::clone(peer));
         let deliver = move || {
@@ -310,14 +292,12 @@ async fn read_frames(
     Err(ConnectionError::Closed)
 }
 
-/// Returns `None` for a frame that cannot be decoded on a link of the oldest wire version, which has
-/// messages that this release no longer handles.
 async fn read_frame(
     context: &Context,
     peer: &Peer,
     class: TrafficClass,
     connection: &mut Connection,
-) -> Result<Option<Received>, ConnectionError> {
+) -> Result<Received, ConnectionError> {
     let length = connection.read_u32_le().await? as usize;
     check_frame_length(length, class)?;
     let is_over_share = peer.cpu_share.is_exceeded(context.get_monotonic_time());
@@ -336,18 +316,11 @@ async fn read_frame(
     drop(reception);
     let arrival_time = (context.get_timestamp)();
     context.metrics.received_bytes.inc_by((size_of::<u32>() + length) as u64);
-    let message: PeerMessage = match run_sized_job(length, move || borsh::from_slice(&frame))
-        .await?
-    {
-        Err(_) if parse_wire_version(connection.get_ref().1.alpn_protocol())? == WIRE_VERSION => {
-            return Ok(None);
-        }
-        result => result?,
-    };
+    let message: PeerMessage = run_sized_job(length, move || borsh::from_slice(&frame)).await??;
     if message.get_class() != class {
         return Err(ConnectionError::WrongProtocol);
     }
-    Ok(Some(Received { message, length, arrival_time, permit }))
+    Ok(Received { message, length, arrival_time, permit })
 }
 
 /// Runs `job`, which processes `length` bytes, on another thread if it could delay a vote.

@@ -54,7 +54,7 @@ pub use self::messages::{ArchiveMessage, ArchiveRequest, BenchmarkMessage, PeerM
 pub use self::proxy_protocol::{TrustedProxies, read_proxy_header};
 use self::queue::SendQueue;
 pub use self::stream::{ByteStream, StreamDecorator};
-use self::wire::{ARCHIVE_WIRE_VERSION, ConnectionError};
+use self::wire::ConnectionError;
 
 /// Anyone can cause a refused connection, so at most one is logged in this time.
 const REFUSAL_LOG_INTERVAL: Duration = Duration::from_secs(10);
@@ -287,7 +287,7 @@ impl Transport {
     pub fn list_connected_peers(&self) -> Vec<PublicKey> {
         let is_open = |peer: &Peer| {
             peer.get_roles().has_archive_access()
-                && peer.queues[TrafficClass::CatchUp as usize].is_open(ARCHIVE_WIRE_VERSION)
+                && peer.queues[TrafficClass::CatchUp as usize].is_open()
         };
         self.context.peers.read().values().filter(|p| is_open(p)).map(|p| p.public_key).collect()
     }

@@ -1,7 +1,7 @@
 //! The link to one peer: a connection per traffic class, which open and close together.
 
 use std::convert::Infallible;
-use std::io::ErrorKind::{ConnectionReset, UnexpectedEof};
+use std::io::ErrorKind::UnexpectedEof;
 use std::io::IoSlice;
 use std::net::SocketAddr;
 use std::sync::Arc;
@@ -19,7 +19,7 @@ use zkpot_ledger::{BootId, PublicKey};
 
 use super::queue::SendQueue;
 use super::wire::{
-    ConnectionError, HANDSHAKE_TIMEOUT, Hello, Preamble, WRITE_TIMEOUT, list_dialer_protocols,
+    ConnectionError, HANDSHAKE_TIMEOUT, Hello, WRITE_TIMEOUT, list_dialer_protocols,
     parse_wire_version, read_value, run_with_timeout, set_user_timeout, write_value,
 };
 use super::{Context, Peer};
@@ -82,7 +82,7 @@ async fn open_link<'a>(
     } else {
         let mut attempts = Vec::new();
         for address in addresses {
-            let connection = open_connection(context, peer, address, connector);
+            let connection = connect_tls(context, peer.public_key, address, connector);
             attempts
                 .push(Box::pin(async move { connection.await.map(|each| (address, Some(each))) }));
         }
@@ -95,30 +95,12 @@ async fn open_link<'a>(
         connections.push(async move {
             let connection = match opened {
                 Some(connection) => connection,
-                None => open_connection(context, peer, address, connector).await?,
+                None => connect_tls(context, peer.public_key, address, connector).await?,
             };
             send_hello(context, connection, class).await
         });
     }
     Ok((address, try_join_all(connections).await?))
-}
-
-async fn open_connection(
-    context: &Context,
-    peer: &Peer,
-    address: &str,
-    connector: &TlsConnector,
-) -> Result<Connection, ConnectionError> {
-    match connect_tls(context, peer.public_key, address, connector, None).await {
-        // Release 0.2 closes a connection that lacks the preamble.
-        Err(ConnectionError::Io(error))
-            if matches!(error.kind(), ConnectionReset | UnexpectedEof) =>
-        {
-            let preamble = Preamble::new(context.public_key);
-            connect_tls(context, peer.public_key, address, connector, Some(preamble)).await
-        }
-        result => result,
-    }
 }
 
 /// Returns the connection and the peer's boot id.
@@ -137,22 +119,18 @@ async fn send_hello(
     .await
 }
 
-/// Without a `preamble` the connection begins with the ClientHello, so a load balancer can route it.
+/// The connection begins with the ClientHello, so a load balancer can route it.
 pub(crate) async fn connect_tls(
     context: &Context,
     peer_key: PublicKey,
     address: &str,
     connector: &TlsConnector,
-    preamble: Option<Preamble>,
 ) -> Result<Connection, ConnectionError> {
     let (host, _) = address.rsplit_once(':').unwrap_or_default();
     let complete_handshake = |stream: TcpStream| async move {
         set_user_timeout(&stream, WRITE_TIMEOUT)?;
-        let mut stream = context.decorate_stream(peer_key, stream);
+        let stream = context.decorate_stream(peer_key, stream);
         run_with_timeout("handshake", HANDSHAKE_TIMEOUT, async {
-            if let Some(preamble) = preamble {
-                write_value(&mut stream, preamble).await?;
-            }
             Ok(connector.connect(zkpot_tls::derive_server_name(host), stream).await?)
         })
         .await
@@ -295,7 +273,7 @@ pub(crate) async fn connect_anonymously(
     let addresses = peer.addresses.borrow().clone();
     let mut attempts = Vec::new();
     for address in &addresses {
-        attempts.push(Box::pin(connect_tls(context, peer.public_key, address, connector, None)));
+        attempts.push(Box::pin(connect_tls(context, peer.public_key, address, connector)));
     }
     Ok(select_ok(attempts).await?.0)
 }

@@ -74,9 +74,8 @@ impl SendQueue {
         state.byte_count < self.capacity / 2 && std::mem::take(&mut state.has_overflowed)
     }
 
-    /// Returns whether the queue is open, for at least `min_wire_version`.
-    pub fn is_open(&self, min_wire_version: u32) -> bool {
-        self.state.lock().wire_version >= Some(min_wire_version)
+    pub fn is_open(&self) -> bool {
+        self.state.lock().wire_version.is_some()
     }
 
     pub fn get_byte_count(&self) -> usize {

@@ -10,17 +10,15 @@ use futures::{StreamExt, stream};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::runtime::Runtime;
 use tokio::sync::OwnedSemaphorePermit;
+use tokio_rustls::TlsConnector;
 use tokio_rustls::client::TlsStream;
-use tokio_rustls::{TlsAcceptor, TlsConnector};
 use tokio_util::io::{ReaderStream, StreamReader};
-use zkpot_consensus::{Event, Message, RoundMessage};
+use zkpot_consensus::{Event, Message};
 use zkpot_devnet::PortLease;
 use zkpot_devnet::testing::wait_for_value;
 use zkpot_ledger::testing::TestConsortium;
 
-use super::wire::{
-    Hello, KEEPALIVE_TIMEOUT, Preamble, list_dialer_protocols, read_value, write_value,
-};
+use super::wire::{Hello, KEEPALIVE_TIMEOUT, list_dialer_protocols, read_value, write_value};
 use super::*;
 use crate::listener::bind_listener;
 
@@ -62,7 +60,9 @@ impl MessageHandler for RecordingHandler {
         _: &dyn Fn(Duration),
     ) {
         for ConsensusDelivery { message, permit, .. } in deliveries {
-            let _ = self.0.send(Envelope { event: Event::Message(peer, message), permit });
+            let _ = self
+                .0
+                .send(Envelope { event: Event::Message(peer, message), permit: Some(permit) });
         }
     }
 
@@ -336,65 +336,6 @@ fn rejects_a_peer_of_another_chain() {
 }
 
 #[test]
-fn rejects_another_protocol_version() {
-    let mut bytes = borsh::to_vec(&Preamble::new(get_key(1))).unwrap();
-    assert_eq!(bytes.len(), Preamble::LENGTH);
-    bytes[8] += 1;
-    let result = borsh::from_slice::<Preamble>(&bytes).unwrap().check_protocol();
-    assert!(matches!(result, Err(ConnectionError::WrongVersion { .. })));
-}
-
-/// Returns a message of wire version 4, and then one of version 3 in the same traffic class.
-fn build_messages_of_both_versions() -> [Message; 2] {
-    let announcement =
-        zkpot_consensus::Announcement { content_hash: [0; 32].into(), is_exhaustive: true };
-    [Message::Round(1, RoundMessage::Announcement(announcement)), Message::RecordRequest(5)]
-}
-
-#[test]
-fn negotiates_the_newest_wire_version() {
-    let network = TestNetwork::new();
-    let (sender, receiver) = network.start_pair();
-    let messages = build_messages_of_both_versions();
-    messages.iter().for_each(|message| sender.send_to(&[1], message));
-    assert_eq!([(); 2].map(|()| receiver.receive_message().1), messages);
-}
-
-/// The listener is that of release 0.2.
-#[test]
-fn skips_newer_messages_on_a_link_of_the_oldest_wire_version() {
-    let network = TestNetwork::new();
-    let sender = network.start_peer(0, &[1]);
-    let mut connections = sender.runtime.block_on(async {
-        let listener = bind_listener(network.get_address(1)).unwrap();
-        let policy = zkpot_tls::ClientPolicy::Optional;
-        let mut config = zkpot_tls::create_server_config(&create_identity(1), policy);
-        config.alpn_protocols = vec![b"zkpot/3".to_vec()];
-        let (acceptor, mut connections) = (TlsAcceptor::from(Arc::new(config)), BTreeMap::new());
-        while connections.len() < TrafficClass::ALL.len() {
-            let (mut stream, _) = listener.accept().await.unwrap();
-            let preamble: [u8; 48] = read_value(&mut stream, 48).await.unwrap();
-            if preamble[..16] != *b"ZKPOTP2P\x01\0\0\0\x02\0\0\0" {
-                continue;
-            }
-            let mut connection = acceptor.accept(stream).await.unwrap();
-            let hello: Hello = read_value(&mut connection, 49).await.unwrap();
-            write_value(&mut connection, BootId([0; 16])).await.unwrap();
-            connections.insert(hello.class, connection);
-        }
-        connections
-    });
-    sender.wait_for_connection(1);
-    let messages = build_messages_of_both_versions();
-    messages.iter().for_each(|message| sender.send_to(&[1], message));
-    let expected = PeerMessage::Consensus(messages[1].clone()).encode_frame().unwrap();
-    let mut actual = vec![0; expected.len()];
-    let connection = connections.get_mut(&TrafficClass::Control).unwrap();
-    sender.runtime.block_on(connection.read_exact(&mut actual)).unwrap();
-    assert_eq!(actual, expected);
-}
-
-#[test]
 fn sends_nothing_to_a_listener_with_another_key() {
     let network = TestNetwork::new();
     let (sender, impostor) = (network.start_peer(0, &[]), network.start_peer(2, &[0]));
@@ -416,26 +357,26 @@ fn closes_a_connection_that_sends_an_undecodable_frame() {
 }
 
 #[test]
-fn refuses_wire_version_2_and_skips_the_obsolete_messages_of_version_3() {
+fn accepts_only_the_supported_wire_versions() {
     let network = TestNetwork::new();
     let listener = network.start_peer(0, &[1]);
-    let dial = |protocols| {
-        listener.runtime.block_on(async {
-            let mut stream = TcpStream::connect(network.get_address(0)).await?;
-            write_value(&mut stream, Preamble::new(get_key(1))).await?;
+    for (protocol, expected) in [("zkpot/4", false), ("zkpot/5", true), ("zkpot/99", false)] {
+        let protocols = vec![protocol.into(), format!("zkpot-peer/{}", get_key(1)).into()];
+        let result = listener.runtime.block_on(async {
+            let stream = TcpStream::connect(network.get_address(0)).await?;
             complete_handshake(stream, 1, CONTROL_HELLO, protocols).await
-        })
-    };
-    assert!(dial(Vec::new()).is_err());
-    let (mut connection, message) =
-        (dial(vec![b"zkpot/3".to_vec()]).unwrap(), Message::RecordRequest(5));
-    let frames = [
-        &[2, 0, 0, 0, 0, 0xff][..],
-        &PeerMessage::Consensus(message.clone()).encode_frame().unwrap(),
-    ]
-    .concat();
-    listener.runtime.block_on(connection.write_all(&frames)).unwrap();
-    assert_eq!(listener.receive_message().1, message);
+        });
+        assert_eq!(result.is_ok(), expected, "{protocol}");
+    }
+}
+
+#[test]
+fn a_queue_skips_the_frames_of_a_later_wire_version_than_its_link_has() {
+    let queue = SendQueue::new(TrafficClass::Control);
+    queue.reset(Some(5));
+    assert!(queue.push_frame(&Bytes::from_static(b"later"), 6));
+    assert!(queue.push_frame(&Bytes::from_static(b"current"), 5));
+    assert_eq!(futures::executor::block_on(queue.take_batch()), [&b"current"[..]]);
 }
 
 #[test]

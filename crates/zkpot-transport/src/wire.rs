@@ -22,11 +22,6 @@ use crate::messages::PeerMessage;
 
 /// Precedes the dialer's hexadecimal key in an ALPN entry.
 pub(crate) const DIALER_ALPN_PREFIX: &str = "zkpot-peer/";
-pub(crate) const MAGIC: [u8; 8] = *b"ZKPOTP2P";
-/// The version in the preamble. It stays constant, because every release refuses any other.
-const VERSION: (u32, u32) = (1, 2);
-/// The first wire version that has [`PeerMessage::Archive`].
-pub(crate) const ARCHIVE_WIRE_VERSION: u32 = 4;
 
 /// The limit on everything from the TCP connection to the first frame.
 pub(crate) const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
@@ -53,10 +48,10 @@ pub(crate) enum ConnectionError {
     WrongProtocol,
     #[error("a PROXY header is invalid, or its sender is not in trusted_proxies")]
     UnexpectedProxyHeader,
-    #[error("the peer has protocol version {actual:?}, expected {VERSION:?}")]
-    WrongVersion { actual: (u32, u32) },
-    #[error("the peer negotiates no wire version, so it runs release 0.1 and must be upgraded")]
-    ObsoleteWireVersion,
+    #[error(
+        "the peer offers no wire version from {WIRE_VERSION} to {NEWEST_WIRE_VERSION}; upgrade it"
+    )]
+    UnsupportedWireVersion,
     #[error("the peer has genesis {actual}, expected {expected}")]
     WrongGenesis { expected: ConfigurationHash, actual: ConfigurationHash },
     #[error("key {0} is not a peer's")]
@@ -75,33 +70,6 @@ pub(crate) enum ConnectionError {
     Restarted,
     #[error("the peer has not answered TCP keepalives for {KEEPALIVE_TIMEOUT:?}")]
     Unreachable,
-}
-
-/// Names the dialer's key in plaintext before TLS. Release 0.2 sends and requires it.
-#[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
-pub(crate) struct Preamble {
-    magic: [u8; 8],
-    version: (u32, u32),
-    public_key: PublicKey,
-}
-
-impl Preamble {
-    pub const LENGTH: usize = 48;
-
-    pub fn new(public_key: PublicKey) -> Self {
-        Self { magic: MAGIC, version: VERSION, public_key }
-    }
-
-    /// Returns the key that the dialer claims to hold.
-    pub fn check_protocol(self) -> Result<PublicKey, ConnectionError> {
-        match self {
-            Self { magic: MAGIC, version: VERSION, public_key } => Ok(public_key),
-            Self { magic: MAGIC, version, .. } => {
-                Err(ConnectionError::WrongVersion { actual: version })
-            }
-            Self { .. } => Err(ConnectionError::WrongProtocol),
-        }
-    }
 }
 
 #[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
@@ -126,8 +94,7 @@ impl PeerMessage {
     pub(crate) fn get_wire_version(&self) -> u32 {
         match self {
             Self::Consensus(message) => message.get_wire_version(),
-            Self::Benchmark(_) => WIRE_VERSION,
-            Self::Archive(_) => ARCHIVE_WIRE_VERSION,
+            Self::Benchmark(_) | Self::Archive(_) => WIRE_VERSION,
         }
     }
 
@@ -156,7 +123,7 @@ pub(crate) fn parse_wire_version(alpn_protocol: Option<&[u8]>) -> Result<u32, Co
     let is_negotiated = |version: &u32| alpn_protocol == Some(&encode_alpn_protocol(*version));
     (WIRE_VERSION..=NEWEST_WIRE_VERSION)
         .find(is_negotiated)
-        .ok_or(ConnectionError::ObsoleteWireVersion)
+        .ok_or(ConnectionError::UnsupportedWireVersion)
 }
 
 fn encode_alpn_protocol(wire_version: u32) -> Vec<u8> {

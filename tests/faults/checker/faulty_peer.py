@@ -138,7 +138,7 @@ async def serve_port(port):
             client = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
             client.check_hostname, client.verify_mode = False, ssl.CERT_NONE
             client.load_cert_chain(routes["faulty"][key]["pem"])
-            client.set_alpn_protocols(["zkpot/5", "zkpot/4", f"zkpot-peer/{key}"])
+            client.set_alpn_protocols(["zkpot/5", f"zkpot-peer/{key}"])
             writer.transport.pause_reading()
             upstream_reader, upstream = await asyncio.open_connection("127.0.0.1", port, ssl=client)
             server.set_alpn_protocols([upstream.get_extra_info("ssl_object").selected_alpn_protocol()])

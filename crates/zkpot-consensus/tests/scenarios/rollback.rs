@@ -4,7 +4,7 @@ use std::ops::Range;
 use std::time::Duration;
 
 use zkpot_consensus::DataOrigin::{self, Confirmed, Original, Restored};
-use zkpot_consensus::{DurableState, History, MemoryStorage, Message, RollbackSuspicion};
+use zkpot_consensus::{DurableState, History, MemoryStorage, RollbackSuspicion};
 use zkpot_ledger::testing::TestConsortium;
 use zkpot_ledger::{Edit, Round};
 
@@ -323,26 +323,6 @@ fn an_early_clock_does_not_lower_the_answer_count_after_a_long_outage() {
         }
         correct_clocks(&mut cluster, 0..4);
         assert_blocked(&mut cluster, 0..3, seconds(60), RollbackSuspicion::Restored);
-    }
-}
-
-/// Release 0.3 gets no `AnswerContext`, so it would count these answers.
-#[test]
-fn an_answer_by_an_unset_clock_needs_wire_version_5() {
-    let empty_cluster = start_before_first_round();
-    for (mut cluster, origin) in
-        [(empty_cluster, Restored), (roll_back_disks(5, LONG_OUTAGE), Original)]
-    {
-        cluster.drop_messages(|_, _, message| {
-            assert!(!matches!(message, Message::RecoveryAnswer(..)), "release 0.3 decodes it");
-            message.get_wire_version() > 4
-        });
-        (0..7).for_each(|index| cluster.stop(index));
-        start_with_unset_clocks(&mut cluster, 0..7, origin);
-        cluster.run_for(seconds(5));
-        assert!(cluster.get_status(0).is_recovering);
-        cluster.drop_messages(|_, _, _| false);
-        cluster.run_until(seconds(30), |cluster| !cluster.get_status(0).is_recovering);
     }
 }
 

@@ -24,9 +24,10 @@ use zkpot_transport::budget::{Holder, Owner, Reservation};
 use zkpot_transport::read_proxy_header;
 
 use super::Api;
+use super::client::Client;
 use super::handshake_queue::{HandshakeQueue, Placement, Priority};
 use super::request::STEP_TIMEOUT;
-use super::server::{ApiListener, BUFFER_LENGTH, Client, serve_connection};
+use super::server::{ApiListener, BUFFER_LENGTH, serve_connection};
 use crate::intake::arrival::{ClientSocket, ClientStream, SocketTable, accept_until_stopped};
 use crate::intake::quota::Quota;
 use crate::{ApiAccess, ByteStream, ClientProtocol};

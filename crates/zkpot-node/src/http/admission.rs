@@ -11,9 +11,9 @@ use zkpot_consensus::{Event, Response, StreamId};
 use zkpot_ledger::{DirectRequest, DirectResponse, Progress, Round, TransactionId};
 use zkpot_transport::budget::{EvictingBudget, Reservation};
 
+use super::client::Client;
 use super::request::{STEP_TIMEOUT, decode_bytes, read_body};
 use super::response::{ApiResult, Responder};
-use super::server::Client;
 use super::{Api, ApiState, MEMORY_BUDGET};
 use crate::intake::requests::{ClientRequest, RequestLabel, ResponseSender};
 

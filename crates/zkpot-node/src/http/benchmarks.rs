@@ -25,10 +25,10 @@ use zkpot_proof::TableKind;
 use zkpot_storage::is_transient;
 use zkpot_transport::budget::Reservation;
 
+use super::client::Client;
 use super::downloads::{FRAME_LENGTH, Part};
 use super::request::{PathParameters, QueryParameters, refuse_malformed};
 use super::response::{ApiResult, Failure, Responder};
-use super::server::Client;
 use super::upload::{receive_upload, refuse_write, reserve_file};
 use super::{Api, ApiState, check_recovered};
 use crate::StorageError;

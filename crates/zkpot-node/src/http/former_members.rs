@@ -10,8 +10,8 @@ use parking_lot::Mutex;
 use zkpot_api::{ErrorCode, FormerMember, FormerMembers};
 use zkpot_ledger::{FinalHeader, PublicKey, Round, Settings};
 
+use super::client::Client;
 use super::response::{ApiResult, Failure};
-use super::server::Client;
 use super::{Api, ApiState};
 
 /// The former members as of an activation round. It is filled by the first request that needs it.

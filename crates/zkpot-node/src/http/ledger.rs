@@ -20,11 +20,11 @@ use zkpot_ledger::{
     Settings, TransactionId,
 };
 
+use super::client::Client;
 use super::downloads::Part;
 use super::former_members::check_round_access;
 use super::request::{PathParameters, QueryParameters, refuse_malformed};
 use super::response::{ApiResult, Encoding, Failure, Responder};
-use super::server::Client;
 use super::{Api, ApiState, check_recovered};
 
 /// The newest record that was read. Every bank asks for it at the same moment.

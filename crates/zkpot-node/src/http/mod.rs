@@ -3,6 +3,7 @@
 mod acceptor;
 mod admission;
 mod benchmarks;
+mod client;
 mod downloads;
 mod former_members;
 mod handshake_queue;
@@ -42,12 +43,12 @@ use zkpot_transport::Transport;
 use zkpot_transport::budget::EvictingBudget;
 
 use self::benchmarks::ManifestCache;
+use self::client::Client;
 use self::downloads::DownloadPacer;
 use self::former_members::{FormerMemberCache, require_present_or_former_member};
 use self::ledger::RecordCache;
 use self::response::{ApiResult, Failure};
 pub(crate) use self::server::ApiListener;
-use self::server::Client;
 use self::upload::UploadBudgets;
 use crate::benchmarks::BenchmarkStore;
 use crate::intake::inbox::Inbox;

@@ -11,8 +11,8 @@ use serde::de::DeserializeOwned;
 use zkpot_api::{ApiError, ErrorCode};
 use zkpot_transport::budget::{EvictingBudget, Reservation};
 
+use super::client::Client;
 use super::response::{ApiResult, Failure};
-use super::server::Client;
 
 /// The limit on each step of an exchange: a TLS handshake, a short body, a pause within a long one,
 /// the wait for a final round's report, and the close.

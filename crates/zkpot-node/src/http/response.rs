@@ -15,8 +15,8 @@ use zkpot_api::{ApiError, BORSH_MEDIA_TYPE, ErrorCode};
 use zkpot_transport::budget::{EvictingBudget, Holder, Reservation};
 
 use super::Api;
+use super::client::Client;
 use super::request::get_body_timeout;
-use super::server::Client;
 
 /// A shorter response is covered by the limit on connections.
 const MIN_GUARDED_LENGTH: usize = 8 << 10;

@@ -7,7 +7,6 @@ use std::sync::Arc;
 use axum::Router;
 use futures::{FutureExt, TryFutureExt};
 use http_body_util::BodyExt;
-use hyper::Method;
 use hyper::server::conn::http1;
 use hyper::service::{Service, service_fn};
 use hyper_util::rt::{TokioIo, TokioTimer};
@@ -15,52 +14,23 @@ use hyper_util::service::TowerToHyperService;
 use parking_lot::Mutex;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::time::timeout;
-use zkpot_api::{CONFIGURATION_HEADER, NOTICE_HEADER};
-use zkpot_ledger::PublicKey;
-use zkpot_transport::budget::{Holder, Reservation};
+use zkpot_api::CONFIGURATION_HEADER;
+use zkpot_transport::budget::Reservation;
 use zkpot_transport::listener::bind_listener;
 
+use super::client::Client;
 use super::parse_failure::{ParseFailureFilter, ResponseTracker};
 use super::request::STEP_TIMEOUT;
 use super::short_reads::ShortReads;
 use super::stream::serve_frames;
 use super::{Api, MEMORY_BUDGET};
-use crate::intake::arrival::{ClientSocket, SocketTable};
+use crate::intake::arrival::SocketTable;
 use crate::intake::inbox::Clock;
-use crate::intake::quota::{IDLE_TIMEOUT, Quota};
+use crate::intake::quota::IDLE_TIMEOUT;
 use crate::{ByteStream, ClientProtocol};
 
 /// The limit on a request's header, and on what a connection buffers in each direction.
 pub(super) const BUFFER_LENGTH: usize = 16 << 10;
-
-/// The other end of a connection.
-#[derive(Clone)]
-pub(super) struct Client {
-    /// The key that it proved to hold in the TLS handshake.
-    pub public_key: Option<PublicKey>,
-    pub holder: Holder,
-    pub quota: Arc<Quota>,
-    pub socket: Arc<ClientSocket>,
-}
-
-impl Client {
-    /// Counts a request or a frame, and moves the connection to the background if that exceeds the quota.
-    pub fn charge_request(&self, api: &Api) {
-        if !self.quota.charge_request() {
-            api.metrics.requests_past_quota.inc();
-            self.socket.moved_to_background.cancel();
-        }
-    }
-
-    /// Notes the notice in the header of `request`. Only a `POST` can use an earlier notice.
-    fn record_notice<B>(&self, request: &hyper::Request<B>) {
-        if !(request.method() == Method::POST && self.socket.has_notice()) {
-            let notice = request.headers().get(NOTICE_HEADER);
-            let notice = notice.and_then(|value| value.to_str().ok()?.parse().ok());
-            self.socket.set_notice(notice);
-        }
-    }
-}
 
 /// A non-blocking listener, with the pipe whose closing stops its threads.
 pub(crate) struct ApiListener {

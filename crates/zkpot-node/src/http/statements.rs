@@ -6,11 +6,11 @@ use zkpot_api::{ApiError, FormerMember, PageQuery, paths};
 use zkpot_ledger::{BankId, BankResult};
 
 use super::ApiState;
+use super::client::Client;
 use super::former_members::check_round_access;
 use super::ledger::refuse_round;
 use super::request::{PathParameters, QueryParameters};
 use super::response::{ApiResult, Responder};
-use super::server::Client;
 
 /// A page ends once the records that it has read have this many entries, or about 64 MB.
 const MAX_ENTRY_COUNT: usize = 1 << 18;

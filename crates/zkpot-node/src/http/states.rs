@@ -7,9 +7,9 @@ use axum::response::Response;
 use zkpot_api::{ApiError, ErrorCode, WaitQuery, paths};
 use zkpot_ledger::{Digest, Round};
 
+use super::client::Client;
 use super::ledger::{ReportedRound, RoundPath};
 use super::response::{ApiResult, Encoding, Failure, Responder};
-use super::server::Client;
 use super::{Api, ApiState};
 use crate::maintenance::states::StateFile;
 

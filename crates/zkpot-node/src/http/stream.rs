@@ -17,8 +17,8 @@ use zkpot_transport::budget::Reservation;
 
 use super::Api;
 use super::admission::{DirectResult, ReceivedRequest};
+use super::client::Client;
 use super::request::{decode_bytes, get_body_timeout, refuse_length};
-use super::server::Client;
 use crate::ByteStream;
 use crate::intake::quota::IDLE_TIMEOUT;
 use crate::intake::requests::{RequestLabel, ResponseSender};

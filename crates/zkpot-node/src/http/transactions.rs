@@ -7,10 +7,10 @@ use axum::response::Response;
 use zkpot_api::{ApiError, ErrorCode, TRANSACTION_PAGE_LENGTH, TransactionQuery, WaitQuery, paths};
 use zkpot_ledger::{Round, Transaction, TransactionId};
 
+use super::client::Client;
 use super::ledger::{ReportedRound, RoundPath, TransactionPath, refuse_round};
 use super::request::{PathParameters, QueryParameters};
 use super::response::{ApiResult, Encoding, Failure, Responder};
-use super::server::Client;
 use super::{Api, ApiState};
 use crate::StorageError;
 use crate::maintenance::archive::RestoredTransactions;

@@ -33,7 +33,7 @@ impl MessageHandler for MessageDispatcher {
         for ConsensusDelivery { message, arrival_time, permit } in deliveries {
             self.mailbox.offer_consensus_message(peer, &message);
             events.push(Event::Message(peer, message));
-            stamps.push((arrival_time, permit));
+            stamps.push((arrival_time, Some(permit)));
         }
         let inputs: Vec<_> = if events.iter().any(Event::has_signatures) {
             let (events, cpu_time) = measure_cpu_time(|| self.checker.check_batch(events));

@@ -3,7 +3,7 @@
 use std::rc::Rc;
 
 use rand::RngExt;
-use zkpot_consensus::{Event, Message, RoundMessage, WIRE_VERSION};
+use zkpot_consensus::{Event, Message, RoundMessage};
 use zkpot_ledger::{PublicKey, Signer};
 
 use super::host::Host;
@@ -205,11 +205,6 @@ impl Cluster {
     }
 
     fn transmit_message(&mut self, sender: HostIndex, recipient: HostIndex, message: Rc<Message>) {
-        let old_wire_hosts = self.setup.old_wire_hosts;
-        let is_old_link = old_wire_hosts.contains(sender) || old_wire_hosts.contains(recipient);
-        if message.get_wire_version() > WIRE_VERSION && is_old_link {
-            return self.monitor.coverage.increment(Counter::MessageDroppedOnOldLink);
-        }
         let (kind, class) = (MessageKind::from_message(&message), message.get_class());
         let delivery = self.network.plan_delivery(
             Transmission { sender, recipient, kind, class },
@@ -221,16 +216,6 @@ impl Cluster {
             self.schedule_input(delay_ms, recipient, Input::Message(sender, Rc::clone(&message)));
         }
         if let Some(delay_ms) = delivery.arrival {
-            let wall_ms = self.hosts[recipient].read_wall_clock(self.get_time_ms() + delay_ms);
-            if is_old_link
-                && let Some(preceding) = message.derive_preceding_message(WIRE_VERSION, wall_ms)
-            {
-                self.schedule_input(
-                    delay_ms,
-                    recipient,
-                    Input::Message(sender, Rc::new(preceding)),
-                );
-            }
             self.schedule_input(delay_ms, recipient, Input::Message(sender, message));
         }
         if let Some(delay_ms) = delivery.reconnect

@@ -74,8 +74,6 @@ pub struct Setup {
     pub latency_ms: RangeInclusive<u64>,
     /// The one-way delay between a bank and a validator.
     pub bank_latency_ms: RangeInclusive<u64>,
-    /// The hosts whose links carry only the messages of the oldest wire version.
-    pub old_wire_hosts: HostSet,
     /// The longest time that a client's request waits in front of the replica.
     pub max_request_delay_ms: u64,
     /// The longest write or read of a healthy disk.
@@ -105,7 +103,6 @@ impl Setup {
             holdout_round: None,
             latency_ms: 1..=10,
             bank_latency_ms: 1..=10,
-            old_wire_hosts: HostSet::EMPTY,
             max_request_delay_ms: 0,
             max_disk_delay_ms: 5,
             max_verification_delay_ms: 50,

@@ -66,10 +66,9 @@ impl Cluster {
     }
 
     /// Returns whether `hosts` are a quorum in which those that have closed wait for the others'
-    /// admissions. A link of the old wire version carries no announcement (rule S2).
+    /// admissions (rule S2).
     pub(super) fn can_use_witnesses(&self, round: Round, hosts: HostSet) -> bool {
         self.monitor.get_round(round).is_some_and(|log| log.is_quorum(hosts))
-            && (hosts & self.setup.old_wire_hosts).is_empty()
     }
 
     /// Returns the hosts whose vote for `id` keeps `round` open for `duration_ms` more.

@@ -99,8 +99,6 @@ fn draw_setup(validator_count: usize, random: &mut Random) -> Setup {
     setup.genesis_rules_version = draw_one(random, &[1, 2, 2, 3, 3, 3, 3, 3, 3, 3]);
     if setup.genesis_rules_version == NEWEST_RULES_VERSION {
         setup.settlement_interval_seconds = draw_one(random, &[None, None, None, Some(1), Some(3)]);
-    } else if random.random() {
-        setup.old_wire_hosts = setup.list_validators().draw_subset(random);
     }
     setup
 }

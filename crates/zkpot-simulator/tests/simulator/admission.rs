@@ -285,8 +285,8 @@ fn submissions_that_lack_one_vote_do_not_hold_back_another_banks() -> TestResult
 }
 
 #[test]
-fn every_transport_works_under_rules_2_over_links_of_the_old_wire_version() -> TestResult {
-    let setup = Setup { genesis_rules_version: 2, old_wire_hosts: HostSet::ALL, ..Setup::new(7) };
+fn every_transport_works_under_rules_2() -> TestResult {
+    let setup = Setup { genesis_rules_version: 2, ..Setup::new(7) };
     let mut cluster = start_healthy_cluster(setup)?;
     cluster.run_until(ROUND_MS - 400)?;
     for (bank, transport) in TRANSPORTS.into_iter().enumerate() {

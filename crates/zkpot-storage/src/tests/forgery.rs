@@ -151,41 +151,19 @@ fn keeps_the_untagged_frames_after_a_damaged_length() {
     }
 }
 
-/// Returns the offsets of the frames that a replay finds in `log` after `edit_file`.
-fn list_frame_offsets(log: &[u8], edit_file: impl FnOnce(&SegmentedFile)) -> Vec<usize> {
+/// Returns the offsets of the frames that a replay finds in `log`.
+fn list_frame_offsets(log: &[u8]) -> Vec<usize> {
     let directory = tempfile::tempdir().unwrap();
     let file = SegmentedFile::open(directory.path().to_owned(), SEGMENT_LENGTH as u64).unwrap();
     file.write_at(0, log).unwrap();
-    edit_file(&file);
     let (key, mut offsets) = (FrameKey::new(&SecretKey::from_seed([1; 32])), Vec::new());
-    let mut reader = FrameReader::new(&file, &key, |_| true).with_pruned_prefix(true);
+    let mut reader = FrameReader::new(&file, &key, |_| true);
     let result = reader.read_frames(0..log.len() as u64, |offset, _| {
         offsets.push(offset as usize);
         Ok(())
     });
     assert!(!result.unwrap());
     offsets
-}
-
-#[test]
-fn finds_untagged_frames_after_a_pruned_prefix_but_not_after_a_lost_one() {
-    // The first byte of the first frame's length is zero.
-    let payload = encode_value(&(Key::SkippedRound, vec![1_u8; 8])).repeat(256);
-    let build_log = |offset: usize| {
-        let mut log = vec![PROOF_BYTE; offset];
-        (0..2).for_each(|_| log.extend(encode_frame(log.len(), &payload)));
-        log
-    };
-    for offset in [70_001, 128 << 10, SEGMENT_LENGTH + 70_001] {
-        let log = build_log(offset);
-        let actual = list_frame_offsets(&log, |file| file.discard_prefix(offset as u64).unwrap());
-        assert_eq!(actual, [offset, offset + HEADER_LENGTH + payload.len()]);
-        assert!(
-            list_frame_offsets(&log, |file| file.write_at(0, &vec![0; offset]).unwrap()).is_empty()
-        );
-    }
-    let delete_segment = |file: &SegmentedFile| file.discard_prefix(SEGMENT_LENGTH as u64).unwrap();
-    assert!(list_frame_offsets(&build_log(SEGMENT_LENGTH), delete_segment).is_empty());
 }
 
 #[test]
@@ -198,7 +176,7 @@ fn ignores_a_checksum_match_if_the_length_may_be_intact() {
             (0..frame_count).flat_map(|index| encode_frame(index * frame_length, &payload)),
         );
         log[..8].copy_from_slice(&encode_value(&((payload.len() + frame_length) as u64)));
-        assert!(!list_frame_offsets(&log, |_| {}).contains(&frame_length));
+        assert!(!list_frame_offsets(&log).contains(&frame_length));
     }
 }
 
@@ -464,7 +442,7 @@ fn replays_no_frame_from_a_proof_whose_bank_has_predicted_several_damaged_length
         let mut log = shorten_lengths(damage_mask);
         let checksum = compute_checksum(&(start as u64), prefix);
         log[start + 8..][..4].copy_from_slice(&checksum.to_le_bytes());
-        let offsets = list_frame_offsets(&log, |_| {});
+        let offsets = list_frame_offsets(&log);
         assert!(!offsets.contains(&forged_offset), "masks {damage_mask} and {predicted_mask}");
     }
 }
@@ -490,17 +468,10 @@ fn replays_frame_after_hole(has_tags: bool, has_pack: bool) -> bool {
 }
 
 #[test]
-fn replays_no_frame_from_a_proof_after_a_hole_in_a_log_with_tags_or_without_packs() {
-    for (has_tags, has_pack) in [(true, true), (true, false), (false, false)] {
+fn replays_no_frame_from_a_proof_after_a_hole() {
+    for (has_tags, has_pack) in [(true, true), (true, false), (false, true), (false, false)] {
         assert!(!replays_frame_after_hole(has_tags, has_pack), "{has_tags} and {has_pack}");
     }
-}
-
-/// A known issue: these bytes may be all that is left of a log that release 0.3 has pruned.
-#[test]
-#[should_panic(expected = "the proof passes for a frame")]
-fn replays_no_frame_from_a_proof_after_a_hole_in_a_packed_log_without_any_tag() {
-    assert!(!replays_frame_after_hole(false, true), "the proof passes for a frame");
 }
 
 #[test]

@@ -21,7 +21,7 @@ fn a_connection_begins_with_a_client_hello_that_names_the_host_and_the_protocol(
         let handshake = LazyConfigAcceptor::new(Default::default(), stream).await.unwrap();
         let client_hello = handshake.client_hello();
         assert_eq!(client_hello.server_name(), Some("localhost"));
-        assert!(client_hello.alpn().unwrap().any(|protocol| protocol == b"zkpot/4"));
+        assert!(client_hello.alpn().unwrap().any(|protocol| protocol == b"zkpot/5"));
     });
 }
 
@@ -37,10 +37,8 @@ fn accepts_a_proxy_header_only_from_a_trusted_address() {
         let protocols = list_dialer_protocols(get_key(1));
         complete_handshake(stream, 1, CONTROL_HELLO, protocols).await.is_ok()
     };
-    let preamble = borsh::to_vec(&Preamble::new(get_key(1))).unwrap();
     listener.runtime.block_on(async {
         assert!(is_accepted(PROXY_ADDRESS, PROXY_HEADER).await);
-        assert!(is_accepted(PROXY_ADDRESS, &[PROXY_HEADER, &preamble].concat()).await);
         assert!(is_accepted(PROXY_ADDRESS, &[]).await);
         assert!(!is_accepted(PROXY_ADDRESS, &PROXY_HEADER.repeat(2)).await);
         assert!(!is_accepted("127.0.0.1", PROXY_HEADER).await);
