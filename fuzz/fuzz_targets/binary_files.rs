@@ -7,7 +7,9 @@ use std::collections::BTreeMap;
 use borsh::BorshDeserialize;
 use libfuzzer_sys::fuzz_target;
 use zkpot_api::{AdjacentEntries, BalancesResponse, ClientFrame, ServerFrame, Status};
-use zkpot_archive::{Blob, Census, Code, Manifest, ShardId, ShardIndex, SignedInventory, Stripe};
+use zkpot_archive::{
+    Blob, Code, Manifest, ShardAvailability, ShardId, ShardIndex, SignedInventory, Stripe,
+};
 use zkpot_client::{StoredReceipt, follow_change};
 use zkpot_consensus::HistoryPage;
 use zkpot_files::FileFormat;
@@ -107,17 +109,17 @@ fn check_stripe(bytes: &[u8]) {
 
 fn check_inventories(bytes: &[u8]) {
     let Some(inventories) = decode_canonical::<[SignedInventory; 4]>(bytes) else { return };
-    let mut census =
-        Census::new(GENESIS.clone(), GENESIS.validators[0].public_key, Digest([0; 32]));
+    let mut availability =
+        ShardAvailability::new(GENESIS.clone(), GENESIS.validators[0].public_key, Digest([0; 32]));
     for (validator, inventory) in GENESIS.validators.iter().zip(inventories) {
-        census.add_inventory(validator.public_key, inventory, &AcceptAll);
+        availability.add_inventory(validator.public_key, inventory, &AcceptAll);
     }
-    census.count_pruned_periods(3);
-    census.compute_margin(3);
+    availability.count_pruned_periods(3);
+    availability.compute_margin(3);
     for period in 0..3 {
         let is_restorable =
-            !census.list_encodings(period).is_empty() && census.is_decodable(period);
-        assert!(!census.permits_deletion(period, false) || is_restorable);
+            !availability.list_encodings(period).is_empty() && availability.is_decodable(period);
+        assert!(!availability.permits_deletion(period, false) || is_restorable);
     }
 }
 

@@ -1,6 +1,6 @@
 //! The tests of `zkpot-archive`, in one binary.
 
-mod census;
+mod availability;
 mod coding;
 mod schedules;
 mod support;

@@ -1,12 +1,12 @@
-//! Validators that follow their censuses in random orders, while the committee keeps changing.
+//! Validators that follow their availability queries in random orders, while the committee keeps changing.
 //!
-//! Each learns of a configuration at its own time, and its census may be stale when it acts on it.
+//! Each learns of a configuration at its own time, and its availability query may be stale when it acts on it.
 
 use std::collections::BTreeSet;
 use std::sync::{Arc, LazyLock};
 
 use proptest::prelude::*;
-use zkpot_archive::{Census, ShardId};
+use zkpot_archive::{ShardAvailability, ShardId};
 use zkpot_ledger::{Configuration, PublicKey, Settings, Signer, get_required_spare_count};
 
 use crate::support::{
@@ -36,20 +36,20 @@ struct Validator {
     committee_index: usize,
     is_pruned: bool,
     shards: BTreeSet<ShardId>,
-    census: Option<Census>,
+    availability: Option<ShardAvailability>,
 }
 
 #[derive(Clone, Debug)]
 enum Step {
     LearnNextCommittee,
-    TakeCensus,
-    FollowCensus,
+    QueryAvailability,
+    FollowAvailability,
 }
 
 /// Returns whether some committee's members hold enough of their shards for its margin.
 fn has_margin(validators: &[Validator]) -> bool {
     COMMITTEES.iter().any(|committee| {
-        let code = Census::new(Arc::clone(committee), KEYS[0], NONCE).get_code();
+        let code = ShardAvailability::new(Arc::clone(committee), KEYS[0], NONCE).get_code();
         let holders = KEYS.iter().zip(validators).filter(|(key, validator)| {
             let index = committee.find_validator_index(key);
             index
@@ -64,25 +64,25 @@ fn run_step(validators: &mut [Validator], own: usize, step: &Step) {
         Step::LearnNextCommittee => {
             let index = &mut validators[own].committee_index;
             *index = (*index + 1).min(COMMITTEES.len() - 1);
-            // A validator's inventories name the configuration of its current census.
-            validators[own].census = None;
+            // A validator's inventories name the configuration of its current availability query.
+            validators[own].availability = None;
         }
-        Step::TakeCensus => {
+        Step::QueryAvailability => {
             let committee = Arc::clone(&COMMITTEES[validators[own].committee_index]);
-            let mut census = Census::new(committee, KEYS[own], NONCE);
+            let mut availability = ShardAvailability::new(committee, KEYS[own], NONCE);
             for (key, other) in KEYS.iter().zip(&*validators) {
                 let inventory =
                     build_inventory(&COMMITTEES[other.committee_index], other.shards.clone());
-                add_inventory(&mut census, *key, inventory);
+                add_inventory(&mut availability, *key, inventory);
             }
-            validators[own].census = Some(census);
+            validators[own].availability = Some(availability);
         }
-        Step::FollowCensus => {
+        Step::FollowAvailability => {
             let validator = &mut validators[own];
-            let Some(census) = validator.census.take() else { return };
-            validator.shards.extend(census.list_missing_shards(0, false));
-            validator.is_pruned |= census.permits_deletion(0, false);
-            validator.shards.retain(|id| !census.is_obsolete(*id, false));
+            let Some(availability) = validator.availability.take() else { return };
+            validator.shards.extend(availability.list_missing_shards(0, false));
+            validator.is_pruned |= availability.permits_deletion(0, false);
+            validator.shards.retain(|id| !availability.is_obsolete(*id, false));
         }
     }
 }
@@ -92,13 +92,13 @@ proptest! {
     fn the_margin_holds_from_the_first_deletion_on_and_each_member_ends_with_one_shard(
         steps in prop::collection::vec((0..VALIDATOR_COUNT, prop_oneof![
             1 => Just(Step::LearnNextCommittee),
-            8 => Just(Step::TakeCensus),
-            8 => Just(Step::FollowCensus),
+            8 => Just(Step::QueryAvailability),
+            8 => Just(Step::FollowAvailability),
         ]), 0..1_500),
     ) {
         let mut validators = vec![Validator::default(); VALIDATOR_COUNT];
         let last_steps = std::iter::repeat_n(Step::LearnNextCommittee, COMMITTEES.len())
-            .chain([Step::TakeCensus, Step::FollowCensus].into_iter().cycle().take(4))
+            .chain([Step::QueryAvailability, Step::FollowAvailability].into_iter().cycle().take(4))
             .flat_map(|step| (0..VALIDATOR_COUNT).map(move |own| (own, step.clone())));
         for (own, step) in steps.into_iter().chain(last_steps) {
             run_step(&mut validators, own, &step);

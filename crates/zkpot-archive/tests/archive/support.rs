@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use zkpot_archive::{Census, Code, Inventory, ShardId};
+use zkpot_archive::{Code, Inventory, ShardAvailability, ShardId};
 use zkpot_ledger::testing::{TestConsortium, derive_key, describe_validator};
 use zkpot_ledger::{
     Configuration, Digest, PublicKey, SecretKey, Signature, SignatureScheme, Signer,
@@ -58,20 +58,24 @@ pub fn build_inventory(
     Inventory::new(configuration.get_hash(), 0, shards.into_iter().map(|id| (id, MANIFEST_HASH)))
 }
 
-pub fn add_inventory(census: &mut Census, key: PublicKey, inventory: Inventory) {
-    assert!(census.add_inventory(key, inventory.sign(&CheapSigner(key), NONCE), &CheapScheme));
+pub fn add_inventory(availability: &mut ShardAvailability, key: PublicKey, inventory: Inventory) {
+    assert!(availability.add_inventory(
+        key,
+        inventory.sign(&CheapSigner(key), NONCE),
+        &CheapScheme
+    ));
 }
 
-/// Returns the census of validator `own`, which has got `inventories` from the validators.
-pub fn take_census(
+/// Returns the availability query of validator `own`, which has got `inventories` from the validators.
+pub fn query_availability(
     configuration: &Arc<Configuration>,
     own: usize,
     inventories: impl IntoIterator<Item = (usize, Inventory)>,
-) -> Census {
+) -> ShardAvailability {
     let get_key = |validator| derive_validator_key(validator).get_public_key();
-    let mut census = Census::new(Arc::clone(configuration), get_key(own), NONCE);
+    let mut availability = ShardAvailability::new(Arc::clone(configuration), get_key(own), NONCE);
     for (validator, inventory) in inventories {
-        add_inventory(&mut census, get_key(validator), inventory);
+        add_inventory(&mut availability, get_key(validator), inventory);
     }
-    census
+    availability
 }

@@ -14,7 +14,7 @@ use zkpot_transport::{ArchiveMessage, ArchiveRequest};
 
 use crate::fair_queue::FairQueue;
 
-/// The requests that one thread answers. No census waits behind the data of other requests.
+/// The requests that one thread answers. No availability query waits behind the data of other requests.
 #[derive(Clone, Copy)]
 pub(super) enum Lane {
     Inventories,

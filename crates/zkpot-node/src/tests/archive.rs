@@ -1,7 +1,7 @@
 //! Old proofs and holdouts as shards: pruning, reads, repair and changes of the committee.
 
+mod availability;
 mod benchmarks;
-mod census;
 mod damage;
 mod forks;
 mod liars;

@@ -1,4 +1,4 @@
-//! The background job: take a census, delete what it permits, and write what it finds missing.
+//! The background job: query the shard availability, delete what it permits, and write what it finds missing.
 
 use std::collections::BTreeSet;
 use std::io;
@@ -7,7 +7,7 @@ use std::sync::atomic::Ordering;
 use std::time::{Duration, Instant};
 
 use zkpot_api::HistoryStatus;
-use zkpot_archive::{Census, ShardId};
+use zkpot_archive::{ShardAvailability, ShardId};
 use zkpot_consensus::Event;
 use zkpot_ledger::{
     BenchmarkDigest, Configuration, MAX_PERIOD_ROUND_COUNT, Period, PublicKey, Round,
@@ -24,11 +24,11 @@ use crate::process::threads::{BACKGROUND_NICENESS, lower_thread_priority};
 use crate::storage_service::{RepairWriter, report_damage};
 use crate::{NodeError, Retention, StorageError, ValidatorConfig};
 
-/// How often the job looks for work. After any progress, censuses start at this interval.
+/// How often the job looks for work. After any progress, availability queries start at this interval.
 pub(super) const POLL_INTERVAL: Duration = Duration::from_millis(250);
-/// The interval of censuses doubles up to this, or to the scrub interval if that is shorter.
-const MAX_CENSUS_INTERVAL: Duration = Duration::from_secs(60);
-/// A pass starts no further period after this time, so that its census stays recent.
+/// The interval of availability queries doubles up to this, or to the scrub interval if that is shorter.
+const MAX_QUERY_INTERVAL: Duration = Duration::from_secs(60);
+/// A pass starts no further period after this time, so that its availability query stays recent.
 const MAX_PASS_DURATION: Duration = Duration::from_secs(10);
 const DISK_BYTES_PER_SECOND: f64 = (32 << 20) as f64;
 
@@ -101,7 +101,7 @@ pub(super) fn start_job(
         damaged_packs: BTreeSet::new(),
         next_period: 0,
         has_resumed_pruning: false,
-        next_scrub_time: Instant::now() + scrub_interval.min(MAX_CENSUS_INTERVAL),
+        next_scrub_time: Instant::now() + scrub_interval.min(MAX_QUERY_INTERVAL),
         unscrubbed_shards: Vec::new(),
         archive,
     };
@@ -135,7 +135,7 @@ impl Job {
             }
             self.damaged_packs.extend(damaged_packs);
             if Instant::now() >= next_pass_time {
-                let max_interval = self.scrub_interval.min(MAX_CENSUS_INTERVAL);
+                let max_interval = self.scrub_interval.min(MAX_QUERY_INTERVAL);
                 interval = match self.run_pass(&progress) {
                     Ok(true) => POLL_INTERVAL / 2,
                     Ok(false) => max_interval.min(2 * interval),
@@ -177,33 +177,39 @@ impl Job {
     fn run_pass(&mut self, progress: &Progress) -> Result<bool, StepError> {
         self.remove_abandoned_files(progress)?;
         *self.configuration_hash.lock() = progress.configuration.get_hash();
-        let census = self.take_census(Arc::clone(&progress.configuration));
-        let pruned_count = self.count_pruned_periods(&census, progress);
+        let availability = self.query_availability(Arc::clone(&progress.configuration));
+        let pruned_count = self.count_pruned_periods(&availability, progress);
         // After the loss of its log, the replica is behind the rounds that the store has pruned.
         if self.get_last_round(pruned_count) > self.view.get_status().backfilled_round {
             self.inbox.send_event(Event::HistoryPruned(self.get_last_round(pruned_count)));
         }
-        self.link_retired_validators(&census, pruned_count.max(progress.expired_count));
+        self.link_retired_validators(&availability, pruned_count.max(progress.expired_count));
         let packs = self.list_intact_packs()?;
-        self.publish_status(&census, progress, pruned_count, &packs);
-        if census.find_own_index().is_none() {
+        self.publish_status(&availability, progress, pruned_count, &packs);
+        if availability.find_own_index().is_none() {
             return Ok(false);
         }
-        let has_removed = self.remove_obsolete_shards(&census)?;
-        let has_pruned = self.prune_expired_periods(&census, progress, &packs)?;
-        Ok(self.write_missing_files(&census, progress, pruned_count, &packs)?
+        let has_removed = self.remove_obsolete_shards(&availability)?;
+        let has_pruned = self.prune_expired_periods(&availability, progress, &packs)?;
+        Ok(self.write_missing_files(&availability, progress, pruned_count, &packs)?
             || has_removed
             || has_pruned)
     }
 
     /// Rule H8. The members of a former committee speak only for the periods that ended within it.
-    fn count_pruned_periods(&mut self, census: &Census, progress: &Progress) -> u64 {
+    fn count_pruned_periods(
+        &mut self,
+        availability: &ShardAvailability,
+        progress: &Progress,
+    ) -> u64 {
         let (periods, store) = (self.periods, &self.archive.settings.store);
         let committees = self.validator_history.list_former_committees(store).iter();
         let former_counts = committees.map(|(last_round, keys)| {
-            census.count_formerly_pruned_periods(keys).min(periods.count_complete(*last_round))
+            availability
+                .count_formerly_pruned_periods(keys)
+                .min(periods.count_complete(*last_round))
         });
-        let count = census.count_pruned_periods(progress.expired_count);
+        let count = availability.count_pruned_periods(progress.expired_count);
         former_counts.fold(count, u64::max).min(progress.complete_count)
     }
 
@@ -226,11 +232,11 @@ impl Job {
 
     /// Keeps links to the retired validators that may hold shards of one of the first
     /// `period_count` periods, until the members have secured it.
-    fn link_retired_validators(&mut self, census: &Census, period_count: u64) {
-        let unsecured_period = (0..period_count).find(|period| !census.is_secured(*period));
+    fn link_retired_validators(&mut self, availability: &ShardAvailability, period_count: u64) {
+        let unsecured_period = (0..period_count).find(|period| !availability.is_secured(*period));
         let retired = unsecured_period.map_or_else(Vec::new, |period| {
             let (round, store) = (self.get_last_round(period + 1), &self.archive.settings.store);
-            self.validator_history.list_retired(store, census.get_configuration(), round)
+            self.validator_history.list_retired(store, availability.get_configuration(), round)
         });
         self.transport.set_retired_peers(&retired);
     }
@@ -246,16 +252,16 @@ impl Job {
 
     fn publish_status(
         &self,
-        census: &Census,
+        availability: &ShardAvailability,
         progress: &Progress,
         pruned_count: u64,
         packs: &BTreeSet<Period>,
     ) {
         let is_incomplete = |period: &Period| {
             !packs.contains(period)
-                || !census.list_missing_shards(*period, self.keeps_everything).is_empty()
+                || !availability.list_missing_shards(*period, self.keeps_everything).is_empty()
         };
-        let margin = census.compute_margin(pruned_count);
+        let margin = availability.compute_margin(pruned_count);
         let status = HistoryStatus {
             pruned_round: self.store.get_pruned_round(),
             incomplete_period_count: (0..progress.complete_count).filter(is_incomplete).count()
@@ -276,13 +282,13 @@ impl Job {
         *self.status.lock() = Some((status, Arc::clone(&progress.configuration)));
     }
 
-    fn remove_obsolete_shards(&self, census: &Census) -> Result<bool, StepError> {
+    fn remove_obsolete_shards(&self, availability: &ShardAvailability) -> Result<bool, StepError> {
         let mut shards = self.shards.list_all()?;
-        shards.retain(|id| census.is_obsolete(*id, self.keeps_everything));
+        shards.retain(|id| availability.is_obsolete(*id, self.keeps_everything));
         let (start_time, mut has_removed) = (Instant::now(), false);
         for ids in Vec::from_iter(shards).chunk_by(|left, right| left.period == right.period) {
             if start_time.elapsed() < MAX_PASS_DURATION
-                && self.confirm_deletion(census, ids[0].period)
+                && self.confirm_deletion(availability, ids[0].period)
             {
                 ids.iter().try_for_each(|id| self.shards.remove_file(*id))?;
                 has_removed = true;
@@ -293,7 +299,7 @@ impl Job {
 
     fn prune_expired_periods(
         &mut self,
-        census: &Census,
+        availability: &ShardAvailability,
         progress: &Progress,
         packs: &BTreeSet<Period>,
     ) -> Result<bool, StepError> {
@@ -301,7 +307,7 @@ impl Job {
         let is_prunable = |period: &Period| {
             packs.contains(period)
                 && start_time.elapsed() < MAX_PASS_DURATION
-                && self.confirm_pruning(census, *period)
+                && self.confirm_pruning(availability, *period)
         };
         let max_added_count = self.periods.count_complete(MAX_PERIOD_ROUND_COUNT.into());
         let candidates = old_count..progress.expired_count.min(progress.backfilled_count);
@@ -324,7 +330,7 @@ impl Job {
 
     fn write_missing_files(
         &mut self,
-        census: &Census,
+        availability: &ShardAvailability,
         progress: &Progress,
         pruned_count: u64,
         packs: &BTreeSet<Period>,
@@ -332,7 +338,7 @@ impl Job {
         let (start_time, mut has_written) = (Instant::now(), false);
         let first_period = self.next_period.min(progress.backfilled_count);
         for period in (first_period..progress.backfilled_count).chain(0..first_period) {
-            let shards = self.list_shards_to_write(census, period, pruned_count);
+            let shards = self.list_shards_to_write(availability, period, pruned_count);
             if packs.contains(&period) && shards.is_empty() {
                 continue;
             }
@@ -373,16 +379,19 @@ impl Job {
     /// skipped and cannot decode, while this validator has it whole.
     fn list_shards_to_write(
         &self,
-        census: &Census,
+        availability: &ShardAvailability,
         period: Period,
         pruned_count: u64,
     ) -> Vec<ShardId> {
-        let assigned = census.list_missing_shards(period, self.keeps_everything);
+        let assigned = availability.list_missing_shards(period, self.keeps_everything);
         let round = *self.periods.get_rounds(period).start();
         let is_whole = self.store.is_backfilled(round) && !self.store.is_packed(round);
-        if assigned.is_empty() && period < pruned_count && is_whole && !census.is_decodable(period)
+        if assigned.is_empty()
+            && period < pruned_count
+            && is_whole
+            && !availability.is_decodable(period)
         {
-            return census.list_missing_shards(period, true);
+            return availability.list_missing_shards(period, true);
         }
         assigned
     }

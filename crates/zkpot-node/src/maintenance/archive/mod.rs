@@ -61,7 +61,7 @@ struct Archive {
     settings: ArchiveSettings,
     periods: Periods,
     shards: ShardFiles,
-    /// The configuration of the job's current census, which the own inventories name. The job
+    /// The configuration of the job's current availability query, which the own inventories name. The job
     /// deletes nothing under an earlier one.
     configuration_hash: Mutex<ConfigurationHash>,
     response_times: ResponseTimes,
@@ -70,7 +70,7 @@ struct Archive {
     /// Held while a reader has a holdout in memory, which can take over a gigabyte.
     holdout_lock: Mutex<()>,
     is_scrub_requested: AtomicBool,
-    /// The result of the last census, and its configuration.
+    /// The result of the last availability query, and its configuration.
     status: Mutex<Option<(HistoryStatus, Arc<Configuration>)>>,
 }
 

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 
 use bytes::Bytes;
 use parking_lot::Mutex;
-use zkpot_archive::{Blob, BlobId, Census, list_blobs};
+use zkpot_archive::{Blob, BlobId, ShardAvailability, list_blobs};
 use zkpot_ledger::{Period, Round};
 use zkpot_transport::ArchiveRequest;
 
@@ -22,23 +22,27 @@ pub(super) struct ReadbackState {
 }
 
 impl Job {
-    /// Returns whether `census` permits deletions in `period`, the own assigned shards are intact,
+    /// Returns whether `availability` permits deletions in `period`, the own assigned shards are intact,
     /// and each stripe has intact pieces on as many members as secure a period.
-    pub(super) fn confirm_deletion(&self, census: &Census, period: Period) -> bool {
-        census.permits_deletion(period, self.keeps_everything)
-            && self.verify_assigned_shards(census, period).is_some()
+    pub(super) fn confirm_deletion(
+        &self,
+        availability: &ShardAvailability,
+        period: Period,
+    ) -> bool {
+        availability.permits_deletion(period, self.keeps_everything)
+            && self.verify_assigned_shards(availability, period).is_some()
     }
 
     /// Like [`Self::confirm_deletion`], but it reads no shard if pruning deletes no proof or holdout,
     /// as after a backfill that has skipped `period`. Such a period need not be secured either, because
     /// a lost one never is, and would block the pruning of all later ones.
-    pub(super) fn confirm_pruning(&self, census: &Census, period: Period) -> bool {
-        let is_permitted = census.permits_deletion(period, self.keeps_everything);
+    pub(super) fn confirm_pruning(&self, availability: &ShardAvailability, period: Period) -> bool {
+        let is_permitted = availability.permits_deletion(period, self.keeps_everything);
         let mut rounds = self.periods.get_rounds(period);
         let is_skipped = *rounds.end() <= self.store.get_skipped_round();
         (is_permitted || is_skipped)
             && (!rounds.any(|round| self.may_hold_blobs(round))
-                || is_permitted && self.verify_assigned_shards(census, period).is_some())
+                || is_permitted && self.verify_assigned_shards(availability, period).is_some())
     }
 
     fn may_hold_blobs(&self, round: Round) -> bool {
@@ -54,17 +58,21 @@ impl Job {
         list_blobs(&stored.record).iter().any(may_hold_blob)
     }
 
-    fn verify_assigned_shards(&self, census: &Census, period: Period) -> Option<()> {
+    fn verify_assigned_shards(
+        &self,
+        availability: &ShardAvailability,
+        period: Period,
+    ) -> Option<()> {
         let mut manifest = None;
         for id in self.shards.list_all().ok()? {
-            if id.period == period && !census.is_obsolete(id, self.keeps_everything) {
+            if id.period == period && !availability.is_obsolete(id, self.keeps_everything) {
                 manifest =
                     Some(self.shards.verify_shard(id, |length| self.pace_work(length).ok())?);
             }
         }
         let (manifest, own_key) = (manifest?, self.signer.get_public_key());
         let manifest_hash = manifest.compute_hash();
-        let holders: Vec<_> = (census.iterate_assigned_holders(period))
+        let holders: Vec<_> = (availability.iterate_assigned_holders(period))
             .filter(|(key, _, hash)| *key != own_key && *hash == manifest_hash)
             .collect();
         let ReadbackState { response_times, failed_indexes } = &self.readback_state;
@@ -72,7 +80,7 @@ impl Job {
         let iterate_stripes = || manifest.iterate_stripes().enumerate();
         let stripes =
             iterate_stripes().skip(first_index).chain(iterate_stripes().take(first_index));
-        let peer_count = census.get_required_holder_count() - 1;
+        let peer_count = availability.get_required_holder_count() - 1;
         for (stripe_index, (stripe, offset, length)) in stripes {
             self.pace_work(0).ok()?;
             let requests = (holders.iter())

@@ -9,7 +9,7 @@ use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use parking_lot::Mutex;
-use zkpot_archive::{Blob, Census, Encoding, Manifest, ShardId, Stripe};
+use zkpot_archive::{Blob, Encoding, Manifest, ShardAvailability, ShardId, Stripe};
 use zkpot_ledger::{Configuration, Digest, Period, PublicKey, RecordHash, Round};
 use zkpot_transport::ArchiveRequest;
 
@@ -24,13 +24,13 @@ const UNCONFIRMED_GRACE_SECONDS: f64 = 5.0;
 const UNCONFIRMED_RATE_SHARE: f64 = 0.25;
 /// How often the decoding of an unconfirmed encoding looks for new holders.
 const HOLDER_CHECK_INTERVAL: Duration = Duration::from_secs(5);
-/// A failed reconstruction takes a new census, unless the last one is this recent.
-const MIN_CENSUS_INTERVAL: Duration = Duration::from_millis(500);
+/// A failed reconstruction queries the availability again, unless the last one is this recent.
+const MIN_QUERY_INTERVAL: Duration = Duration::from_millis(500);
 
 #[derive(Default)]
 pub(super) struct ReconstructionCache {
-    /// The last census, and when it ended.
-    census: Mutex<Option<(Arc<Census>, Instant)>>,
+    /// The last availability query, and when it ended.
+    availability: Mutex<Option<(Arc<ShardAvailability>, Instant)>>,
     manifests: Mutex<VecDeque<(Digest, Arc<Manifest>)>>,
     timeouts: Mutex<BTreeMap<Period, DecodingTimeouts>>,
     /// The configuration of the last round that was fetched.
@@ -49,12 +49,12 @@ struct DecodingTimeouts {
 }
 
 impl ReconstructionCache {
-    /// Returns the count of the timeouts of `period`, after resetting it if `census` has a new holder.
+    /// Returns the count of the timeouts of `period`, after resetting it if `availability` has a new holder.
     /// An allowance that a liar has doubled must not delay the use of that holder.
-    fn update_timeout_count(&self, period: Period, census: &Census) -> i32 {
+    fn update_timeout_count(&self, period: Period, availability: &ShardAvailability) -> i32 {
         let mut timeouts = self.timeouts.lock();
         let Some(DecodingTimeouts { count, holders }) = timeouts.get_mut(&period) else { return 0 };
-        for key in census.list_holders(period) {
+        for key in availability.list_holders(period) {
             if holders.insert(key) {
                 *count = 0;
             }
@@ -62,8 +62,8 @@ impl ReconstructionCache {
         *count
     }
 
-    pub fn set_census(&self, census: Arc<Census>) {
-        *self.census.lock() = Some((census, Instant::now()));
+    pub fn set_availability(&self, availability: Arc<ShardAvailability>) {
+        *self.availability.lock() = Some((availability, Instant::now()));
     }
 }
 
@@ -76,25 +76,33 @@ struct Sources {
 impl Archive {
     /// Returns the authentic bytes of `blob`, which belongs to `period`.
     pub(super) fn reconstruct_blob(&self, period: Period, blob: &Blob) -> Option<Bytes> {
-        let cached = self.cache.census.lock().clone();
-        let bytes = cached.as_ref().and_then(|(census, _)| self.decode_blob(census, period, blob));
+        let cached = self.cache.availability.lock().clone();
+        let bytes = cached
+            .as_ref()
+            .and_then(|(availability, _)| self.decode_blob(availability, period, blob));
         let bytes = bytes.or_else(|| {
             // The validators may have replaced their shards since.
-            let age = cached.map_or(MIN_CENSUS_INTERVAL, |(_, ended_at)| ended_at.elapsed());
-            self.mailbox.sleep_for(MIN_CENSUS_INTERVAL.saturating_sub(age))?;
+            let age = cached.map_or(MIN_QUERY_INTERVAL, |(_, ended_at)| ended_at.elapsed());
+            self.mailbox.sleep_for(MIN_QUERY_INTERVAL.saturating_sub(age))?;
             let ledger = self.view.get_ledger_view().ledger;
-            let census = self.take_census(Arc::clone(ledger.get_newest_configuration()));
-            self.decode_blob(&census, period, blob)
+            let availability =
+                self.query_availability(Arc::clone(ledger.get_newest_configuration()));
+            self.decode_blob(&availability, period, blob)
         });
         bytes.inspect(|_| _ = self.metrics.reconstructions.inc())
     }
 
-    fn decode_blob(&self, census: &Census, period: Period, blob: &Blob) -> Option<Bytes> {
-        let mut timeout_count = self.cache.update_timeout_count(period, census);
+    fn decode_blob(
+        &self,
+        availability: &ShardAvailability,
+        period: Period,
+        blob: &Blob,
+    ) -> Option<Bytes> {
+        let mut timeout_count = self.cache.update_timeout_count(period, availability);
         let (mut has_timed_out, mut check_time) = (false, Instant::now());
-        let bytes = census.list_encodings(period).into_iter().find_map(|encoding| {
+        let bytes = availability.list_encodings(period).into_iter().find_map(|encoding| {
             let start_time = Instant::now();
-            let sources = self.list_sources(census, period, &encoding);
+            let sources = self.list_sources(availability, period, &encoding);
             let manifest = self.load_manifest(period, &encoding, &sources)?;
             let stripes = manifest.iterate_stripes();
             let stripes: Vec<_> = stripes.filter(|s| s.0.get_blob_id() == blob.get_id()).collect();
@@ -106,9 +114,10 @@ impl Archive {
                     && timeout_count > 0
                     && check_time.elapsed() >= HOLDER_CHECK_INTERVAL
                 {
-                    let census = self.take_census(Arc::clone(census.get_configuration()));
+                    let availability =
+                        self.query_availability(Arc::clone(availability.get_configuration()));
                     (timeout_count, check_time) =
-                        (self.cache.update_timeout_count(period, &census), Instant::now());
+                        (self.cache.update_timeout_count(period, &availability), Instant::now());
                 }
                 let allowed_seconds = (UNCONFIRMED_GRACE_SECONDS + bytes.len() as f64 / min_rate)
                     * 2_f64.powi(timeout_count);
@@ -124,18 +133,23 @@ impl Archive {
             let mut timeouts = self.cache.timeouts.lock();
             let DecodingTimeouts { count, holders } = timeouts.entry(period).or_default();
             *count = timeout_count + 1;
-            holders.extend(census.list_holders(period));
+            holders.extend(availability.list_holders(period));
         }
         bytes
     }
 
     /// Adds the members that claim no shard, because one with a damaged piece still has the others.
-    fn list_sources(&self, census: &Census, period: Period, encoding: &Encoding) -> Sources {
+    fn list_sources(
+        &self,
+        availability: &ShardAvailability,
+        period: Period,
+        encoding: &Encoding,
+    ) -> Sources {
         let holders = encoding.holders.iter();
         let mut shards: BTreeSet<_> =
             holders.flat_map(|(key, indexes)| indexes.iter().map(|index| (*key, *index))).collect();
-        if encoding.code == census.get_code() {
-            let members = census.get_configuration().validators.iter();
+        if encoding.code == availability.get_code() {
+            let members = availability.get_configuration().validators.iter();
             shards.extend(members.map(|member| member.public_key).zip(0..));
         }
         let (own, peers): (Vec<_>, _) = (shards.into_iter())

@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use parking_lot::Mutex;
-use zkpot_archive::Census;
+use zkpot_archive::ShardAvailability;
 use zkpot_ledger::{Configuration, Digest, Ed25519, PublicKey};
 use zkpot_transport::{ArchiveMessage, ArchiveRequest, PeerMessage};
 
@@ -87,9 +87,12 @@ impl Drop for OpenRequests<'_> {
 
 impl Archive {
     /// Collects the inventories of this validator and of all connected peers.
-    pub(super) fn take_census(&self, configuration: Arc<Configuration>) -> Arc<Census> {
+    pub(super) fn query_availability(
+        &self,
+        configuration: Arc<Configuration>,
+    ) -> Arc<ShardAvailability> {
         let (own_key, nonce) = (self.signer.get_public_key(), Digest(rand::random()));
-        let mut census = Census::new(configuration, own_key, nonce);
+        let mut availability = ShardAvailability::new(configuration, own_key, nonce);
         let mut open = OpenRequests::new(self);
         for peer in self.transport.list_connected_peers() {
             open.send_request(peer, ArchiveRequest::Inventory(nonce));
@@ -101,15 +104,17 @@ impl Archive {
             let Some(bytes) = value.filter(|bytes| bytes.len() as u64 <= max_length) else {
                 continue;
             };
-            if !borsh::from_slice(&bytes).is_ok_and(|i| census.add_inventory(peer, i, &Ed25519)) {
+            if !borsh::from_slice(&bytes)
+                .is_ok_and(|i| availability.add_inventory(peer, i, &Ed25519))
+            {
                 tracing::warn!(%peer, "a peer has sent an invalid inventory");
                 self.metrics.invalid_history_replies.inc();
             }
         }
-        census.add_inventory(own_key, self.sign_inventory(nonce), &Ed25519);
-        let census = Arc::new(census);
-        self.cache.set_census(Arc::clone(&census));
-        census
+        availability.add_inventory(own_key, self.sign_inventory(nonce), &Ed25519);
+        let availability = Arc::new(availability);
+        self.cache.set_availability(Arc::clone(&availability));
+        availability
     }
 
     /// Returns the values of `count` distinct requests among `candidates`, as far as `decode_reply`

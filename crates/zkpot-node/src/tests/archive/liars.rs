@@ -147,7 +147,7 @@ fn invented_encodings_do_not_hide_the_shards_of_a_validator_that_keeps_everythin
     [1, 2].into_iter().for_each(|index| fixture.restart_as_liar(index, Lie::NoInventory));
     fixture
         .restart_with(LIAR_INDEX, |environment| environment.archive_decorator = Some(liar.clone()));
-    // Each validator has one census open at a time, and only validator 0 is left to ask.
+    // Each validator has one availability query open at a time, and only validator 0 is left to ask.
     [1, 2].into_iter().for_each(|index| fixture.stop_node(index));
     let count = liar.inventory_count.load(Ordering::SeqCst);
     wait_until(|| liar.inventory_count.load(Ordering::SeqCst) >= count + 4);

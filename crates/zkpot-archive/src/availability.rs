@@ -19,7 +19,7 @@ const MAX_UNCONFIRMED_COUNT_PER_HOLDER: usize = 2;
 
 /// Who holds which shards, as one validator has just learned it.
 #[derive(Clone, Debug)]
-pub struct Census {
+pub struct ShardAvailability {
     configuration: Arc<Configuration>,
     own_key: PublicKey,
     nonce: Digest,
@@ -80,8 +80,8 @@ impl Encoding {
     }
 }
 
-impl Census {
-    /// Starts the census of the validator `own_key`, whose newest configuration is `configuration`.
+impl ShardAvailability {
+    /// Starts the availability query of the validator `own_key`, whose newest configuration is `configuration`.
     /// The `nonce` must be random, so that no earlier inventory counts.
     pub fn new(configuration: Arc<Configuration>, own_key: PublicKey, nonce: Digest) -> Self {
         Self { configuration, own_key, nonce, inventories: BTreeMap::new() }

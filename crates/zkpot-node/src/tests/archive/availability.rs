@@ -1,4 +1,4 @@
-//! A change of the peers starts a census before its interval has passed.
+//! A change of the peers starts an availability query before its interval has passed.
 
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -10,14 +10,14 @@ use crate::tests::cluster::TestCluster;
 use crate::tests::wait_until;
 use crate::{ApiAccess, ArchiveDecorator, ArchiveRequest, Environment, Node};
 
-/// The interval doubles, so after this idle time a minute has at most three censuses.
+/// The interval doubles, so after this idle time a minute has at most three availability queries.
 const IDLE_DURATION: Duration = Duration::from_secs(5);
 
 /// The times at which a validator was asked for its inventory.
 #[derive(Default)]
-struct CensusRecorder(Mutex<Vec<Instant>>);
+struct InventoryRecorder(Mutex<Vec<Instant>>);
 
-impl ArchiveDecorator for CensusRecorder {
+impl ArchiveDecorator for InventoryRecorder {
     fn decorate_reply(
         &self,
         request: ArchiveRequest,
@@ -31,10 +31,10 @@ impl ArchiveDecorator for CensusRecorder {
 }
 
 /// Returns a cluster in which validator 0 has written a shard, and validator 1's recorder.
-fn start_recorded_cluster(validator_count: usize) -> (TestCluster, Arc<CensusRecorder>) {
+fn start_recorded_cluster(validator_count: usize) -> (TestCluster, Arc<InventoryRecorder>) {
     let mut cluster = TestCluster::new(validator_count, ApiAccess::Plaintext);
     cluster.consortium.settings.period_round_count = Some(2);
-    let recorder = Arc::new(CensusRecorder::default());
+    let recorder = Arc::new(InventoryRecorder::default());
     let archive_decorator = Some(Arc::clone(&recorder) as _);
     let environment = Environment { archive_decorator, ..cluster.prepare_start() };
     cluster.nodes[1] = Some(Node::start(&cluster.configs[1], environment).unwrap());
@@ -46,7 +46,7 @@ fn start_recorded_cluster(validator_count: usize) -> (TestCluster, Arc<CensusRec
 }
 
 #[test]
-fn a_lost_peer_resets_the_census_interval() {
+fn a_lost_peer_resets_the_query_interval() {
     let (mut cluster, recorder) = start_recorded_cluster(3);
     wait_until(|| recorder.0.lock().last().is_some_and(|time| time.elapsed() > IDLE_DURATION));
     cluster.stop_node(2);
@@ -55,7 +55,7 @@ fn a_lost_peer_resets_the_census_interval() {
 }
 
 #[test]
-fn a_deleted_shard_file_resets_the_census_interval() {
+fn a_deleted_shard_file_resets_the_query_interval() {
     let (cluster, recorder) = start_recorded_cluster(2);
     // Writing a shard again would reset the interval too, so this one belongs to a later period.
     let path = cluster.get_path("data-0/packs/000099.shard-0-of-2");
