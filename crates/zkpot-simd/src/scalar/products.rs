@@ -114,16 +114,24 @@ impl<W: Word> ProductAccumulator<W> {
     /// Returns the sum over all lanes as a polynomial in `t`, the constant first.
     pub fn convert_to_coefficients(mut self) -> Vec<Field> {
         self.reduce_recent_sums();
-        // Horner's rule in `u`.
-        let mut polynomial = Vec::new();
-        for total in &self.totals {
-            polynomial.push(total.convert_elements().sum::<Field>());
-            for degree in (1..polynomial.len()).rev() {
-                polynomial[degree] = polynomial[degree] - polynomial[degree - 1];
-            }
-        }
-        polynomial
+        convert_homogeneous_coefficients(
+            self.totals.iter().map(|total| total.convert_elements().sum()),
+        )
     }
+}
+
+/// Converts a homogeneous polynomial in `u` and `t`, with ascending powers of `t`, by Horner's rule in `u`.
+pub(super) fn convert_homogeneous_coefficients(
+    coefficients: impl IntoIterator<Item = Field>,
+) -> Vec<Field> {
+    let mut polynomial = Vec::new();
+    for coefficient in coefficients {
+        polynomial.push(coefficient);
+        for degree in (1..polynomial.len()).rev() {
+            polynomial[degree] = polynomial[degree] - polynomial[degree - 1];
+        }
+    }
+    polynomial
 }
 
 /// Appends the steps that multiply the factors from input `start`, and returns their product.

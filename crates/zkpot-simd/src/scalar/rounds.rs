@@ -149,7 +149,7 @@ fn sum_range_block<W: Word>(
 }
 
 /// Adds the results of `sum_block` over blocks of `0..chunk_count` that fit a [`ProductSum`].
-fn sum_blocks<const N: usize>(
+pub(super) fn sum_blocks<const N: usize>(
     chunk_count: usize,
     sum_block: impl Fn(Range<usize>) -> [Field; N] + Sync,
 ) -> [Field; N] {

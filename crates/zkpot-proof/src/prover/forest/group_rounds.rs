@@ -11,7 +11,7 @@ use rayon::prelude::*;
 use zkpot_simd::{Backend, FieldVector, MaskedSums, TILE_LENGTH, TileBitmap};
 
 use super::bitmaps::{BitmapList, append_bits};
-use super::rounds::{add_polynomials, run_product_rounds};
+use super::rounds::{add_polynomials, multiply_by_line, run_product_rounds};
 use super::tree::SlottedTree;
 use super::witness::ForestWitness;
 use crate::field::{Field, ONE, ZERO, iter_powers};
@@ -169,9 +169,7 @@ impl GroupSum<'_> {
         } else {
             sum_line_products(&lines, &bitmaps, row_weights, tile_count)
         };
-        let (low, high) = (pair[0].value, pair.get(1).map_or(ZERO, |group| group.value));
-        let shifted = [ZERO].iter().chain(&sums).map(|sum| (high - low) * sum);
-        add_polynomials(shifted.collect(), sums.iter().map(|sum| low * sum).collect())
+        multiply_by_line(&sums, (pair[0].value, pair.get(1).map_or(ZERO, |group| group.value)))
     }
 
     fn list_terms(&self, terms: &BTreeMap<usize, Field>) -> (BitmapList<'_>, Vec<Field>) {

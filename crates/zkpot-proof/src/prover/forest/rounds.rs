@@ -2,25 +2,36 @@
 
 use ark_ff::batch_inversion;
 use rayon::prelude::*;
-use zkpot_simd::{Backend, FieldVector};
+use zkpot_simd::FieldVector;
 
 use crate::field::{Field, ZERO};
 use crate::forest::layout::ForestLayout;
 use crate::prover::channel::Channel;
-use crate::prover::polynomial::build_long_eq_table;
+use crate::prover::polynomial::build_packed_eq_table;
 
 /// A polynomial in several inputs.
 pub(crate) type Summand<'a> = &'a (dyn Fn(&[Field]) -> Field + Sync);
 
 /// Returns `eq(point, i)` for each benchmark row `i`, without weights for the padding.
 pub(super) fn build_row_weights(layout: &ForestLayout, point: &[Field]) -> FieldVector {
-    FieldVector::from_fields(Backend::select(), &build_long_eq_table(point, layout.sample_count))
+    let mut weights = build_packed_eq_table(point, layout.sample_count);
+    weights.truncate(layout.sample_count);
+    weights
 }
 
 pub(super) fn add_polynomials(left: Vec<Field>, right: Vec<Field>) -> Vec<Field> {
     let (mut long, short) = if left.len() < right.len() { (right, left) } else { (left, right) };
     long.iter_mut().zip(short).for_each(|(sum, coefficient)| *sum += coefficient);
     long
+}
+
+/// Returns the product of `polynomial` and the line from `low` at 0 to `high` at 1.
+pub(super) fn multiply_by_line(polynomial: &[Field], (low, high): (Field, Field)) -> Vec<Field> {
+    let shifted = [ZERO].iter().chain(polynomial).map(|coefficient| (high - low) * coefficient);
+    add_polynomials(
+        shifted.collect(),
+        polynomial.iter().map(|coefficient| low * coefficient).collect(),
+    )
 }
 
 /// Runs the sumcheck of `scale` times the product of `tables`, with messages of `degree`. Returns its

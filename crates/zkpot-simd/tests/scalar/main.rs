@@ -1,9 +1,10 @@
 //! Compares every table operation with plain `ark-ff` arithmetic, on each supported backend.
 
+mod codes;
+
 use ark_ff::{AdditiveGroup, BigInt, Field as _, PrimeField};
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
-use zkpot_simd::{Addend, AddendSum, LookupSum, LookupTable};
 use zkpot_simd::{Backend, DigitLookup, Field, FieldVector, MaskedSums, TILE_LENGTH, TileBitmap};
 use zkpot_simd::{accumulate_pattern_weights, combine_integer_rows};
 
@@ -315,54 +316,5 @@ fn histograms_match() {
             FieldVector::from_fields(backend, &values).sum_histograms(&source, 18, 2, 5),
             expected
         );
-    });
-}
-
-#[test]
-fn integers_convert_to_their_field_elements() {
-    let values = [i32::MIN, i32::MIN + 1, -1, 0, 1, 1 << 28, i32::MAX - 1, i32::MAX];
-    for backend in Backend::list_supported() {
-        let vector = FieldVector::from_integers(backend, &values);
-        for (index, value) in values.into_iter().enumerate() {
-            assert_eq!(vector.get_element(index), Field::from(value), "{backend:?}");
-        }
-    }
-}
-
-#[test]
-fn lookups_and_addends_match_field_arithmetic() {
-    const ROW_COUNT: usize = 128;
-    const TABLE_LENGTH: usize = 64;
-    let convert_addends = |backend: Backend, addends: &[Addend]| {
-        let rows: [u16; ROW_COUNT] = std::array::from_fn(|row| row as u16);
-        let (mut sums, block) =
-            ([AddendSum::default(); ROW_COUNT], (addends.first_chunk().unwrap(), &rows));
-        AddendSum::add_to_buckets(backend, &mut sums, &rows, block, |row| row);
-        AddendSum::convert_sums(backend, &sums)
-    };
-    run_on_each_configuration(|backend, sampler| {
-        let (entries, weights) =
-            (sampler.sample_fields(TABLE_LENGTH), sampler.sample_fields(ROW_COUNT));
-        let table = LookupTable::new(&FieldVector::from_fields(backend, &entries), TABLE_LENGTH);
-        let vector = FieldVector::from_fields(backend, &weights);
-        assert_eq!(convert_addends(backend, &vector.convert_to_addends(ROW_COUNT)), weights);
-        for scales in [vec![Field::ONE], sampler.sample_fields(1), sampler.sample_fields(128)] {
-            let sample_column =
-                |_| Vec::from_iter((0..ROW_COUNT).map(|_| sampler.rng.random::<u16>()));
-            let columns = Vec::from_iter(scales.iter().map(sample_column));
-            let lookups = LookupSum::new(&table, &columns, &scales);
-            let mut addends = [Addend::default(); ROW_COUNT];
-            vector.write_addends(&lookups, 0, &mut addends, (0, 1));
-            let (sums, products) =
-                (lookups.evaluate_rows(backend, ROW_COUNT), convert_addends(backend, &addends));
-            for row in 0..ROW_COUNT {
-                let terms = columns.iter().zip(&scales);
-                let expected: Field = terms
-                    .map(|(column, scale)| entries[usize::from(column[row]) % TABLE_LENGTH] * scale)
-                    .sum();
-                assert_eq!(sums.get_element(row), expected, "{backend:?}, row {row}");
-                assert_eq!(products[row], expected * weights[row], "{backend:?}, row {row}");
-            }
-        }
     });
 }
