@@ -24,7 +24,7 @@ run_memcheck() {
 
 run_memcheck 0 verifies_without_a_secret_branch_or_address &
 process_ids=($!)
-for test_name in leaks_the_feature_key leaks_a_vector_projection leaks_a_dalek_projection; do
+for test_name in leaks_the_feature_key leaks_a_{vector,dalek}_{projection,table_key}; do
   run_memcheck $LEAK_STATUS "$test_name" &
   process_ids+=($!)
 done

@@ -7,10 +7,10 @@ use std::sync::{Arc, LazyLock};
 use libfuzzer_sys::fuzz_target;
 use zkpot_model::{ConfusionMatrix, ModelShape};
 use zkpot_proof::testing::{
-    CONTEXT, PROOF_VERSIONS, ValueDistribution, build_context, generate_benchmark, generate_forest,
+    PROOF_VERSIONS, ValueDistribution, build_context, generate_benchmark, generate_forest,
     generate_model,
 };
-use zkpot_proof::{Prover, Statement, Verifier};
+use zkpot_proof::{ProofVersion, Prover, Statement, Verifier};
 
 static FIXTURE: LazyLock<(Verifier, Vec<(Statement, Vec<u8>)>)> = LazyLock::new(|| {
     let benchmark = Arc::new(generate_benchmark(37, 5, ValueDistribution::Uniform, 1));
@@ -21,9 +21,12 @@ static FIXTURE: LazyLock<(Verifier, Vec<(Statement, Vec<u8>)>)> = LazyLock::new(
     });
     let forest_proofs = ["3x5d4m", "20x17d9"].map(|dimensions| {
         let model = generate_forest(benchmark.get_schema(), dimensions.parse().unwrap(), 1);
-        Prover::new(benchmark.clone()).prove(&CONTEXT, &model).unwrap()
+        let prover = Prover::new(benchmark.clone());
+        [ProofVersion::V2, ProofVersion::V3]
+            .map(|version| prover.prove(&build_context(version), &model).unwrap())
     });
-    (Verifier::new(benchmark), [proofs.as_flattened(), &forest_proofs].concat())
+    let proofs = [proofs.as_flattened(), forest_proofs.as_flattened()].concat();
+    (Verifier::with_all_tables(benchmark), proofs)
 });
 
 fuzz_target!(|input: (u8, u16, Option<u16>, &[u8], &[u8])| {
@@ -41,5 +44,6 @@ fuzz_target!(|input: (u8, u16, Option<u16>, &[u8], &[u8])| {
     let result = verifier.verify_with_dalek(&statement, &proof);
     let batch = [(&original.0, &original.1[..]), (&statement, &proof[..])];
     assert_eq!(verifier.verify_batch(&batch), [Ok(()), result.clone()]);
+    assert!(result.as_ref().err().is_none_or(|error| error.is_verdict()));
     assert_eq!(result.is_ok(), (statement, proof) == *original);
 });

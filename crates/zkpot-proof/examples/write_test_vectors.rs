@@ -13,10 +13,10 @@ use zkpot_model::{
     OTHER_CATEGORY_CODE, PrivateModel, Split, SplitTest, Tree, to_code, to_feature,
 };
 use zkpot_proof::testing::{
-    CONTEXT, PROOF_VERSIONS, ValueDistribution, build_context, generate_benchmark,
+    PROOF_VERSIONS, ValueDistribution, build_context, create_verifier, generate_benchmark,
     generate_code_benchmark, generate_forest, generate_model, generate_network, generate_table,
 };
-use zkpot_proof::{ProofVersion, Prover, Statement, Verifier};
+use zkpot_proof::{ProofVersion, Prover, Statement, TableKind};
 
 type Result<T> = std::result::Result<T, Box<dyn Error>>;
 
@@ -35,6 +35,10 @@ const SHAPES: [(&str, usize, usize, &[usize], ValueDistribution); 11] = [
     ("largest-model", 3, 128, &[128, 128, 128], ValueDistribution::Uniform),
 ];
 
+/// In version 3, this shape has one more column bit than in version 2.
+const WIDER_ROWS_SHAPE: (&str, usize, usize, &[usize], ValueDistribution) =
+    ("wider-rows", 8200, 1, &[128, 128, 128], ValueDistribution::Uniform);
+
 /// The valid vector from which the invalid ones are derived.
 const MUTATED_SHAPE: &str = "padding-lanes";
 /// The number of committed rows in that vector.
@@ -50,6 +54,9 @@ const FORESTS: [(&str, usize, usize, &str); 6] = [
     ("more-slots-than-leaves", 40, 3, "2x16d12m"),
     ("most-features", 9, 512, "16x9d5"),
 ];
+
+/// In version 3, each series of this benchmark's table has two rows.
+const FOREST_WITH_TABLE_BLOCKS: (&str, usize, usize, &str) = ("table-blocks", 16_385, 3, "3x5d3");
 
 #[derive(Clone)]
 struct Vector {
@@ -91,12 +98,18 @@ const MUTATIONS: [(&str, Mutation); 17] = [
     ("trailing-byte", |vector| vector.proof.push(0)),
     ("all-zero", |vector| vector.proof.fill(0)),
     ("point-encoding", |vector| vector.proof[32] |= 1),
-    ("scalar-encoding", |vector| get_element_from_end(vector, 1)[31] = 0xff),
-    ("last-scalar", |vector| get_element_from_end(vector, 1)[0] ^= 1),
-    // The first feature sum of version 2, and the first hidden message of version 1.
+    ("scalar-encoding", |vector| get_last_scalar(vector)[31] = 0xff),
+    ("last-scalar", |vector| get_last_scalar(vector)[0] ^= 1),
+    // A network's first hidden message in version 1, first feature sum in version 2, and `xtotal` in 3.
     ("element-after-the-rows", |vector| vector.proof[32 * MUTATED_ROW_COUNT..][..32].fill(0)),
     ("hint", |vector| get_element_from_end(vector, 18).fill(0)),
 ];
+
+/// The hint of version 3 follows `f2`.
+fn get_last_scalar(vector: &mut Vector) -> &mut [u8] {
+    let is_hint_last = vector.statement.context.proof_version == ProofVersion::V3;
+    get_element_from_end(vector, if is_hint_last { 65 } else { 1 })
+}
 
 fn get_element_from_end(vector: &mut Vector, position: usize) -> &mut [u8] {
     let start = vector.proof.len() - 32 * position;
@@ -106,14 +119,16 @@ fn get_element_from_end(vector: &mut Vector, position: usize) -> &mut [u8] {
 fn main() -> Result<()> {
     let output_directory = std::env::args_os().nth(1).map(PathBuf::from);
     let output_directory = output_directory.ok_or("usage: write_test_vectors OUTPUT_DIRECTORY")?;
-    write_forest_vectors(&output_directory.join("forest"))?;
+    write_forest_vectors(&output_directory.join("forest"), ProofVersion::V2)?;
+    write_forest_vectors(&output_directory.join("forest-v3"), ProofVersion::V3)?;
     PROOF_VERSIONS.into_iter().try_for_each(|version| write_vectors(&output_directory, version))?;
-    write_table_vectors(&output_directory.join("v2"))
+    write_option_vectors(&output_directory.join("v2"), ProofVersion::V2)?;
+    write_option_vectors(&output_directory.join("v3"), ProofVersion::V3)
 }
 
 /// Writes a vector for each set of input options on a benchmark of format 2. Its invalid form has
 /// missing flags in place of logarithms, or the reverse.
-fn write_table_vectors(output_directory: &Path) -> Result<()> {
+fn write_option_vectors(output_directory: &Path, version: ProofVersion) -> Result<()> {
     const DIMENSIONS: [(usize, &[usize]); 8] = [
         (50, &[3]),
         (5, &[17, 2]),
@@ -130,7 +145,7 @@ fn write_table_vectors(output_directory: &Path) -> Result<()> {
         let model =
             generate_network(benchmark.get_schema(), hidden_widths, options, distribution, 2);
         let (statement, proof) =
-            Prover::new(benchmark.clone()).prove(&build_context(ProofVersion::V2), &model)?;
+            Prover::new(benchmark.clone()).prove(&build_context(version), &model)?;
         let mut vector = Vector { benchmark, statement, proof };
         write_vector(&output_directory.join(format!("valid/input-options-{bits}")), &vector, true)?;
         let (schema, options) = (vector.benchmark.get_schema(), InputOptions::from_bits(bits ^ 3));
@@ -144,11 +159,13 @@ fn write_table_vectors(output_directory: &Path) -> Result<()> {
     Ok(())
 }
 
-fn write_forest_vectors(output_directory: &Path) -> Result<()> {
-    for (name, row_count, feature_count, dimensions) in FORESTS {
+fn write_forest_vectors(output_directory: &Path, version: ProofVersion) -> Result<()> {
+    let extra_forests = (version == ProofVersion::V3).then_some(FOREST_WITH_TABLE_BLOCKS);
+    for (name, row_count, feature_count, dimensions) in FORESTS.into_iter().chain(extra_forests) {
         let benchmark = Arc::new(generate_code_benchmark(row_count, feature_count, 1));
         let model = generate_forest(benchmark.get_schema(), dimensions.parse()?, 2);
-        let (statement, proof) = Prover::new(benchmark.clone()).prove(&CONTEXT, &model)?;
+        let (statement, proof) =
+            Prover::new(benchmark.clone()).prove(&build_context(version), &model)?;
         let mut vector = Vector { benchmark, statement, proof };
         write_vector(&output_directory.join("valid").join(name), &vector, true)?;
         if name == FORESTS[0].0 {
@@ -157,12 +174,12 @@ fn write_forest_vectors(output_directory: &Path) -> Result<()> {
             write_vector(&output_directory.join("invalid/as-version-1"), &vector, false)?;
         }
     }
-    write_categorical_forest_vectors(output_directory)
+    write_categorical_forest_vectors(output_directory, version)
 }
 
 /// Writes a forest's vector on a table with categorical columns. In its invalid form, the first
 /// missing cell has another code.
-fn write_categorical_forest_vectors(output_directory: &Path) -> Result<()> {
+fn write_categorical_forest_vectors(output_directory: &Path, version: ProofVersion) -> Result<()> {
     let benchmark = Arc::new(generate_table(200, 3, ValueDistribution::Uniform, 1));
     let build_branch = |feature_index, test, is_missing_left, left| {
         let split = Split { feature_index, test, is_missing_left };
@@ -179,7 +196,8 @@ fn write_categorical_forest_vectors(output_directory: &Path) -> Result<()> {
         model: Forest::new(3, vec![tree], 1)?.into(),
         blinding_seed: [5; 32],
     };
-    let (statement, proof) = Prover::new(benchmark.clone()).prove(&CONTEXT, &model)?;
+    let (statement, proof) =
+        Prover::new(benchmark.clone()).prove(&build_context(version), &model)?;
     let mut vector = Vector { benchmark: benchmark.clone(), statement, proof };
     write_vector(&output_directory.join("valid/categorical"), &vector, true)?;
 
@@ -207,13 +225,15 @@ fn write_mutations(output_directory: &Path, original: &Vector) -> Result<()> {
 fn write_vectors(output_directory: &Path, version: ProofVersion) -> Result<()> {
     let (output_directory, context) =
         (output_directory.join(format!("v{version}")), build_context(version));
-    for (name, row_count, feature_count, hidden_widths, distribution) in SHAPES {
+    let shapes =
+        SHAPES.into_iter().chain((version == ProofVersion::V3).then_some(WIDER_ROWS_SHAPE));
+    for (name, row_count, feature_count, hidden_widths, distribution) in shapes {
         let benchmark = Arc::new(generate_benchmark(row_count, feature_count, distribution, 1));
         let model = generate_model(benchmark.get_schema(), hidden_widths, distribution, 2);
         let (statement, proof) = Prover::new(benchmark.clone()).prove(&context, &model)?;
         let vector = Vector { benchmark, statement, proof };
         write_vector(&output_directory.join("valid").join(name), &vector, true)?;
-        // With 64 features, a proof has the same length in both versions.
+        // With 64 features, a proof has the same length in versions 1 and 2.
         for other_version in
             PROOF_VERSIONS.into_iter().filter(|&other| feature_count == 64 && other != version)
         {
@@ -233,11 +253,17 @@ fn write_vectors(output_directory: &Path, version: ProofVersion) -> Result<()> {
 }
 
 fn write_vector(directory: &Path, vector: &Vector, is_valid: bool) -> Result<()> {
-    let verdict = Verifier::new(vector.benchmark.clone()).verify(&vector.statement, &vector.proof);
-    if verdict.is_ok() != is_valid {
+    let verifier = create_verifier(&vector.benchmark, &vector.statement);
+    let verdict = verifier.verify(&vector.statement, &vector.proof);
+    if verdict.is_ok() != is_valid || verdict.as_ref().is_err_and(|error| !error.is_verdict()) {
         return Err(format!("unexpected verdict {verdict:?} for {}", directory.display()).into());
     }
     fs::create_dir_all(directory)?;
+    if is_valid
+        && let Ok(table) = verifier.get_table(TableKind::from_shape(&vector.statement.shape))
+    {
+        fs::write(directory.join("table.bin"), table.encode())?;
+    }
     fs::write(directory.join("benchmark.bin"), vector.benchmark.encode_file())?;
     fs::write(directory.join("statement.json"), serde_json::to_vec_pretty(&vector.statement)?)?;
     Ok(fs::write(directory.join("proof.bin"), &vector.proof)?)

@@ -1,5 +1,7 @@
 //! Seeded benchmarks and models for tests and measurements.
 
+use std::sync::Arc;
+
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
 use zkpot_model::{
@@ -12,19 +14,30 @@ use crate::field::encode_field;
 pub use crate::forest::testing::{
     ForestDimensions, SplitStyle, generate_code_benchmark, generate_forest,
 };
+use crate::format::ProofFormat;
 use crate::layout::Layout;
 use crate::prover::derive_model_blindings;
-use crate::{ProofContext, ProofVersion};
+use crate::{ProofContext, ProofVersion, Statement, TableKind, Verifier};
 
 /// Every version of the proof.
-pub const PROOF_VERSIONS: [ProofVersion; 2] = [ProofVersion::V1, ProofVersion::V2];
+pub const PROOF_VERSIONS: [ProofVersion; 3] =
+    [ProofVersion::V1, ProofVersion::V2, ProofVersion::V3];
 
-/// A context of the newest version.
+/// A context of version 2, whose verifier needs no benchmark table.
 pub const CONTEXT: ProofContext = build_context(ProofVersion::V2);
 
 /// Returns a context with fixed values in its other fields.
 pub const fn build_context(proof_version: ProofVersion) -> ProofContext {
     ProofContext { chain_id: [1; 32], round: 2, bank_id: 3, bank_key: [4; 32], proof_version }
+}
+
+/// Returns a verifier that has the table which a proof of `statement` opens, if it opens one.
+pub fn create_verifier(benchmark: &Arc<Benchmark>, statement: &Statement) -> Verifier {
+    let verifier = Verifier::new(Arc::clone(benchmark));
+    if ProofFormat::new(statement.context.proof_version).has_table {
+        verifier.compute_missing_tables(&[TableKind::from_shape(&statement.shape)]);
+    }
+    verifier
 }
 
 /// How a value is chosen from its range.

@@ -6,14 +6,14 @@ use proptest::prelude::*;
 use proptest::sample::select;
 use zkpot_model::{Benchmark, InputOptions, PrivateModel};
 use zkpot_proof::testing::{
-    PROOF_VERSIONS, ValueDistribution, build_context, generate_benchmark, generate_model,
-    generate_network, generate_table,
+    PROOF_VERSIONS, ValueDistribution, build_context, create_verifier, generate_benchmark,
+    generate_model, generate_network, generate_table,
 };
-use zkpot_proof::{Prover, Verifier, compute_commitment, get_proof_length};
+use zkpot_proof::{Prover, compute_commitment, get_proof_length};
 
 fn assert_proves_reference_score(benchmark: Benchmark, model: &PrivateModel) {
     let benchmark = Arc::new(benchmark);
-    let (prover, verifier) = (Prover::new(benchmark.clone()), Verifier::new(benchmark.clone()));
+    let prover = Prover::new(benchmark.clone());
     let expected_score = model.model.compute_score(&benchmark).unwrap();
     for version in PROOF_VERSIONS {
         let (statement, proof) = prover.prove(&build_context(version), model).unwrap();
@@ -21,6 +21,7 @@ fn assert_proves_reference_score(benchmark: Benchmark, model: &PrivateModel) {
         assert_eq!(statement.commitment, compute_commitment(model, statement.context.bank_id));
         let row_count = benchmark.get_row_count();
         assert_eq!(proof.len(), get_proof_length(&statement.shape, row_count, version));
+        let verifier = create_verifier(&benchmark, &statement);
         assert_eq!(verifier.verify(&statement, &proof), Ok(()));
         assert_eq!(verifier.verify_with_dalek(&statement, &proof), Ok(()));
     }
@@ -76,6 +77,25 @@ fn proves_a_wide_network_at_its_largest_values() {
         let options = InputOptions { is_wide: true, ..InputOptions::default() };
         let model = generate_network(benchmark.get_schema(), &[128, 17], options, distribution, 2);
         assert_proves_reference_score(benchmark, &model);
+    }
+}
+
+#[test]
+fn proves_extreme_cells_with_every_set_of_input_options() {
+    for distribution in
+        [ValueDistribution::Minimum, ValueDistribution::Maximum, ValueDistribution::Zero]
+    {
+        for options in (0..InputOptions::COUNT).map(InputOptions::from_bits) {
+            let benchmark = generate_table(9, 3, distribution, 1);
+            let model = generate_network(
+                benchmark.get_schema(),
+                &[],
+                options,
+                ValueDistribution::Uniform,
+                2,
+            );
+            assert_proves_reference_score(benchmark, &model);
+        }
     }
 }
 

@@ -5,21 +5,24 @@ use std::sync::{Arc, LazyLock};
 use rayon::prelude::*;
 use zkpot_model::{Architecture, Benchmark, ForestShape, ModelShape};
 use zkpot_proof::testing::{
-    CONTEXT, PROOF_VERSIONS, ValueDistribution, build_context, generate_benchmark, generate_forest,
-    generate_model,
+    CONTEXT, PROOF_VERSIONS, ValueDistribution, build_context, create_verifier, generate_benchmark,
+    generate_forest, generate_model,
 };
-use zkpot_proof::{ProveError, Prover, Statement, Verifier, VerifyError};
+use zkpot_proof::{ProofVersion, ProveError, Prover, Statement, Verifier, VerifyError};
 
-/// A network's proof of each version, and a forest's proof.
-static HONEST: LazyLock<[(Verifier, Statement, Vec<u8>); 3]> = LazyLock::new(|| {
+/// A network's proof of each version, and a forest's of versions 2 and 3.
+static HONEST: LazyLock<[(Verifier, Statement, Vec<u8>); 5]> = LazyLock::new(|| {
     let benchmark = Arc::new(generate_benchmark(100, 5, ValueDistribution::Uniform, 1));
     let network = generate_model(benchmark.get_schema(), &[12], ValueDistribution::Uniform, 2);
     let forest = generate_forest(benchmark.get_schema(), "16x9d5".parse().unwrap(), 2);
-    let [first, second] = PROOF_VERSIONS.map(build_context);
-    [(first, &network), (second, &network), (CONTEXT, &forest)].map(|(context, model)| {
-        let (statement, proof) = Prover::new(benchmark.clone()).prove(&context, model).unwrap();
-        (Verifier::new(benchmark.clone()), statement, proof)
-    })
+    let [v1, v2, v3] = PROOF_VERSIONS;
+    [(v1, &network), (v2, &network), (v3, &network), (v2, &forest), (v3, &forest)].map(
+        |(version, model)| {
+            let context = build_context(version);
+            let (statement, proof) = Prover::new(benchmark.clone()).prove(&context, model).unwrap();
+            (create_verifier(&benchmark, &statement), statement, proof)
+        },
+    )
 });
 
 /// Asserts that all proofs give the same result.
@@ -28,12 +31,15 @@ fn verify_changed(change: impl Fn(&mut Statement, &mut Vec<u8>)) -> Result<(), V
         change(&mut statement, &mut proof);
         verifier.verify(&statement, &proof)
     });
-    assert_eq!(others, [first.clone(), first.clone()]);
+    assert_eq!(others.to_vec(), vec![first.clone(); others.len()]);
     first
 }
 
-fn get_last_scalar(proof: &mut [u8]) -> &mut [u8; 32] {
-    proof.last_chunk_mut().unwrap()
+/// Returns `Nonce`, `f1` and `f2`, which the hint follows in version 3.
+fn get_schnorr_proof<'a>(statement: &Statement, proof: &'a mut [u8]) -> &'a mut [[u8; 32]; 3] {
+    let hint_length = if statement.context.proof_version == ProofVersion::V3 { 64 } else { 0 };
+    let elements = proof.as_chunks_mut().0;
+    elements.split_at_mut(elements.len() - hint_length).0.last_chunk_mut().unwrap()
 }
 
 #[test]
@@ -54,7 +60,7 @@ fn rejects_other_bank_commitment_or_architecture() {
     let expected = Err(VerifyError::CommitmentMismatch);
     assert_eq!(verify_changed(|statement, _| statement.context.bank_id += 1), expected);
     assert_eq!(verify_changed(|statement, _| statement.commitment[0] ^= 1), expected);
-    for (verifier, mut statement, proof) in HONEST[..2].iter().cloned() {
+    for (verifier, mut statement, proof) in HONEST[..3].iter().cloned() {
         statement.shape = Architecture::new(5, &[13]).unwrap().into();
         assert_eq!(verifier.verify(&statement, &proof), expected);
     }
@@ -71,7 +77,7 @@ fn rejects_other_salt_feature_or_labels() {
     for (salt, features, labels) in cases {
         let changed =
             Benchmark::new(benchmark.get_schema().clone(), salt, features, labels).unwrap();
-        let verifier = Verifier::new(Arc::new(changed));
+        let verifier = Verifier::with_all_tables(Arc::new(changed));
         for (_, statement, proof) in &*HONEST {
             assert_eq!(verifier.verify(statement, proof), Err(VerifyError::EquationFailed));
         }
@@ -123,15 +129,16 @@ fn rejects_wrong_length() {
 
 #[test]
 fn changed_last_scalar_fails_only_the_equation() {
-    let result = verify_changed(|_, proof| get_last_scalar(proof)[0] ^= 1);
+    let result = verify_changed(|statement, proof| get_schnorr_proof(statement, proof)[2][0] ^= 1);
     assert_eq!(result, Err(VerifyError::EquationFailed));
 }
 
 #[test]
 fn rejects_invalid_encodings() {
-    let result = verify_changed(|_, proof| get_last_scalar(proof)[31] = 0xff);
+    let result =
+        verify_changed(|statement, proof| get_schnorr_proof(statement, proof)[2][31] = 0xff);
     assert_eq!(result, Err(VerifyError::InvalidScalar));
-    let result = verify_changed(|_, proof| proof.last_chunk_mut::<96>().unwrap()[0] |= 1);
+    let result = verify_changed(|statement, proof| get_schnorr_proof(statement, proof)[0][0] |= 1);
     assert_eq!(result, Err(VerifyError::InvalidPoint));
 }
 
@@ -156,7 +163,7 @@ fn rejects_each_element_set_to_zero() {
 
 #[test]
 fn rejects_a_flipped_bit_in_each_byte_of_a_forest_proof() {
-    let (verifier, statement, proof) = &HONEST[2];
+    let (verifier, statement, proof) = &HONEST[4];
     let flip_bit = |index: usize| {
         let mut proof = proof.clone();
         proof[index] ^= 1 << (index / 32 % 8);

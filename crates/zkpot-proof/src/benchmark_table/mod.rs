@@ -1,4 +1,4 @@
-//! The commitments to a benchmark that proofs of version 3 open. Section 12 of the specification.
+//! The commitments to a benchmark that proofs of version 3 open. Section 5.1 of the specification.
 //!
 //! A table is a list of series, each of which has one integer for each benchmark row. Benchmark row
 //! `i` of series `s` is in column `i >> block_bits` of table row `(s << block_bits) + i % 2^block_bits`.

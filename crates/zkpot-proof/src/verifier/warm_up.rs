@@ -54,8 +54,8 @@ impl Verifier {
         let projected_benchmark = Arc::downgrade(&self.projected_benchmark);
         let tables: Vec<_> = self.tables.list_tables().iter().map(Arc::downgrade).collect();
         move || {
-            DalekBackend::get_hint_key().load().build_segments(column_bits);
             if !ProofFormat::new(version).has_table {
+                build_keys::<DalekBackend>(&[], column_bits);
                 if let Some(projected_benchmark) = projected_benchmark.upgrade() {
                     projected_benchmark.load().build_projections();
                 }

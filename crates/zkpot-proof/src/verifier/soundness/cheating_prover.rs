@@ -1,7 +1,8 @@
 //! The prover's steps, one at a time, on a table that need not satisfy the constraints.
 
-use rand::SeedableRng;
-use rand::rngs::StdRng;
+use std::ops::Range;
+
+use zkpot_model::Benchmark;
 
 use super::CONTEXT;
 use super::forgery::Forgery;
@@ -14,17 +15,56 @@ use crate::prover::channel::{Channel, ProofWriter};
 use crate::prover::draw_constraints;
 use crate::prover::field_table::FieldTable;
 use crate::prover::lane_rounds::{BoundLanes, run_lane_rounds};
-use crate::prover::opening::{InnerProduct, derive_claim, merge_openings, prove_inner_product};
+use crate::prover::opening::{InnerProduct, derive_claim, merge_openings, prove_opening};
 use crate::prover::plane_rounds::run_plane_rounds;
 use crate::prover::sample_rounds::{BoundSamples, run_sample_rounds};
 use crate::prover::table::DigitTable;
 use crate::statement::{Instance, Statement, hash_model_rows};
-use crate::verifier::soundness::support::{compute_residual, verify_on_both_backends};
+use crate::verifier::soundness::support::{
+    compute_residual, create_writer, predict_combiners, verify_on_both_backends,
+};
 use crate::verifier::sumcheck::OpeningClaim;
 
 pub(super) const FORMAT: ProofFormat = ProofFormat::new(CONTEXT.proof_version);
 pub(super) const HINT_LENGTH: usize = FORMAT.get_hint_length();
 pub(super) const REJECTED: Result<(), VerifyError> = Err(VerifyError::EquationFailed);
+
+/// Where the elements that are no points lie in a proof.
+pub(super) struct ScalarIndexes {
+    /// The feature sums, or `xtotal`.
+    pub sums: Range<usize>,
+    pub masked_factors: Range<usize>,
+    /// `xterms` and `ysum`.
+    pub stated_values: Range<usize>,
+    /// `f1` and `f2`.
+    pub responses: Range<usize>,
+}
+
+impl ScalarIndexes {
+    pub fn new(layout: &Layout) -> Self {
+        let (mut end, stated_count) = (0, usize::from(FORMAT.has_table));
+        let mut take_after = |gap: usize, length: usize| {
+            end += gap + length;
+            end - length..end
+        };
+        let gate_count: usize = layout.layers[1..].iter().map(|l| l.get_input_group_count()).sum();
+        let late_hint_length = stated_count * HINT_LENGTH;
+        Self {
+            sums: take_after(layout.count_rows(), layout.count_feature_sums(FORMAT) + stated_count),
+            masked_factors: take_after(layout.get_variable_count() + 3, 3 * gate_count + 1),
+            stated_values: take_after(0, 2 * stated_count),
+            responses: take_after(
+                FORMAT.count_opening_elements(layout.column_bits) - 2 - late_hint_length,
+                2,
+            ),
+        }
+    }
+
+    pub fn contains_index(&self, index: usize) -> bool {
+        let ranges = [&self.sums, &self.masked_factors, &self.stated_values, &self.responses];
+        ranges.iter().any(|range| range.contains(&index))
+    }
+}
 
 /// A channel that may also change the prover's state between the phases of the sumcheck.
 pub(super) trait Strategy: Channel {
@@ -46,6 +86,8 @@ pub(super) struct CheatingProver<'a> {
 pub(super) struct Opening {
     pub claim: OpeningClaim,
     lambda: Field,
+    /// Only in version 3.
+    kappa: Field,
 }
 
 impl Opening {
@@ -53,6 +95,16 @@ impl Opening {
     /// others are zero.
     pub fn weigh_expression(&self, number: usize, value: Field) -> Field {
         iter_powers(self.lambda).nth(number).unwrap() * value
+    }
+
+    /// Returns the residual of a proof whose `xtotal`, `xterms` and `ysum` exceed the true values by
+    /// `errors`, and whose recorded expressions are zero.
+    pub fn weigh_stated_errors(&self, errors: &[Field; 3]) -> Field {
+        -iter_powers(self.kappa)
+            .skip(1)
+            .zip(errors)
+            .map(|(power, error)| power * error)
+            .sum::<Field>()
     }
 }
 
@@ -92,7 +144,7 @@ impl<'a> CheatingProver<'a> {
             Statement { context: CONTEXT, shape: architecture.into(), commitment, score: *score };
         edit_statement(&mut statement);
         let instance = Instance { benchmark, statement: &statement, layout };
-        let mut writer = ProofWriter::new(&instance, StdRng::seed_from_u64(1));
+        let mut writer = create_writer(&instance, 1);
         writer.send_points(&rows);
         let constraints = draw_constraints(&instance, &mut writer);
         (Self { forgery, statement, constraints, row_blindings }, writer)
@@ -105,21 +157,32 @@ impl<'a> CheatingProver<'a> {
 
     /// Sends all messages from the first round to the masked factors.
     pub fn run_sumcheck(&self, table: &FieldTable, strategy: &mut impl Strategy) {
+        self.run_sumcheck_on(&self.forgery.benchmark, table, strategy);
+    }
+
+    /// Likewise with the labels of `benchmark`.
+    pub fn run_sumcheck_on(
+        &self,
+        benchmark: &Benchmark,
+        table: &FieldTable,
+        strategy: &mut impl Strategy,
+    ) {
+        let instance = Instance { benchmark, ..self.get_instance() };
         // The honest steps skip padding rows, which they know to be zero.
         let layout = &self.forgery.layout;
         let padded_layout = Layout { sample_count: layout.sample_count + 1, ..layout.clone() };
-        let padded = Instance { layout: &padded_layout, ..self.get_instance() };
+        let padded = Instance { layout: &padded_layout, ..instance };
         let mut lanes = run_lane_rounds(&padded, &self.constraints, table, strategy);
         strategy.edit_lanes(&mut lanes);
         let mut samples = run_sample_rounds(&padded, &self.constraints, lanes, strategy);
         strategy.edit_samples(&mut samples);
-        run_plane_rounds(&self.get_instance(), &self.constraints, samples, strategy);
+        run_plane_rounds(&instance, &self.constraints, samples, strategy);
     }
 
     /// Draws `lambda` and `rho`.
     pub fn derive_opening(&self, writer: &mut ProofWriter) -> Opening {
-        let lambda = writer.transcript.clone().draw_challenge();
-        Opening { claim: derive_claim(&self.get_instance(), writer), lambda }
+        let [lambda, kappa] = predict_combiners(writer);
+        Opening { claim: derive_claim(&self.get_instance(), writer), lambda, kappa }
     }
 
     /// Runs the honest sumcheck on the committed table.
@@ -136,10 +199,10 @@ impl<'a> CheatingProver<'a> {
         table: &FieldTable,
         writer: &ProofWriter,
     ) -> Field {
-        compute_residual(&self.forgery.layout, claim, table, writer)
+        compute_residual(&self.get_instance(), claim, table, writer)
     }
 
-    /// Sends `T1` and `T2`.
+    /// Sends `T1` and `T2` of version 1 or 2.
     pub fn merge_openings(&self, opening: &Opening, channel: &mut dyn Channel) -> InnerProduct {
         let weights = &opening.claim.row_weights;
         let row = self.forgery.table.combine_rows(&self.forgery.layout, weights);
@@ -153,8 +216,19 @@ impl<'a> CheatingProver<'a> {
         opening: &Opening,
         channel: &mut dyn Channel,
     ) -> Result<(), VerifyError> {
-        prove_inner_product(self.merge_openings(opening, channel), FORMAT, channel);
+        self.send_opening(opening, &self.forgery.benchmark, channel);
         self.verify_proof(&channel.get_writer().bytes)
+    }
+
+    /// Sends the rest of the proof. In version 3, `v1` and `v2` are those of `benchmark`.
+    pub fn send_opening(
+        &self,
+        opening: &Opening,
+        benchmark: &Benchmark,
+        channel: &mut dyn Channel,
+    ) {
+        let instance = Instance { benchmark, ..self.get_instance() };
+        prove_opening(&instance, &opening.claim, &self.forgery.table, &self.row_blindings, channel);
     }
 
     /// Asserts that both backends return the same result.

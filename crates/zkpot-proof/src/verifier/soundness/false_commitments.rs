@@ -7,12 +7,15 @@ use curve25519_dalek::ristretto::CompressedRistretto;
 use zkpot_model::{Benchmark, FeatureSchema};
 
 use super::CONTEXT;
-use super::cheating_prover::{CheatingProver, FORMAT, REJECTED};
+use super::cheating_prover::{CheatingProver, FORMAT, REJECTED, ScalarIndexes};
 use super::forgery::{Forgery, LINEAR, ONE_LAYER, THREE_LAYERS};
 use crate::field::{Field, ONE};
+use crate::format::ProofFormat;
 use crate::layout::{ELEMENT_LENGTH, Layout};
 use crate::statement::{Statement, encode_value};
-use crate::testing::{PROOF_VERSIONS, ValueDistribution, build_context, generate_benchmark};
+use crate::testing::{
+    PROOF_VERSIONS, ValueDistribution, build_context, create_verifier, generate_benchmark,
+};
 use crate::{Prover, Verifier, VerifyError, compute_commitment};
 
 /// Asserts that a proof is valid with its own commitment, and invalid after `edit_statement`.
@@ -78,22 +81,21 @@ fn one_commitment_serves_every_column_count() {
         let benchmark = Arc::new(benchmark);
         let (statement, proof) = Prover::new(benchmark.clone()).prove(&CONTEXT, &model).unwrap();
         assert_eq!(statement.commitment, compute_commitment(&model, CONTEXT.bank_id));
-        assert_eq!(Verifier::new(benchmark).verify(&statement, &proof), Ok(()));
+        assert_eq!(create_verifier(&benchmark, &statement).verify(&statement, &proof), Ok(()));
     }
 }
 
-/// With 64 features, the proofs of both versions have the same length.
+/// With 64 features, the proofs of versions 1 and 2 have the same length.
 #[test]
 fn versions_share_the_commitment_but_no_proof() {
     let Forgery { benchmark, model, .. } = Forgery::generate((9, 64, &[3]));
-    let (prover, verifier) = (Prover::new(benchmark.clone()), Verifier::new(benchmark));
+    let (prover, verifier) = (Prover::new(benchmark.clone()), Verifier::with_all_tables(benchmark));
     let (own_statement, own_proof) = prover.prove(&CONTEXT, &model).unwrap();
     for context in PROOF_VERSIONS.map(build_context) {
         let (statement, proof) = prover.prove(&context, &model).unwrap();
-        assert_eq!(
-            (statement.commitment, proof.len()),
-            (own_statement.commitment, own_proof.len())
-        );
+        assert_eq!(statement.commitment, own_statement.commitment);
+        let has_table = ProofFormat::new(context.proof_version).has_table;
+        assert_eq!(proof.len() == own_proof.len(), has_table == FORMAT.has_table);
         assert_eq!(verifier.verify(&own_statement, &proof).is_ok(), context == CONTEXT);
     }
 }
@@ -126,7 +128,7 @@ fn rejects_all_zero_proof_under_its_own_commitment() {
         crate::statement::hash_model_rows(3, &architecture, &model.schema_digest, &rows);
     let statement = Statement { context: CONTEXT, shape: architecture.into(), commitment, score };
     let proof = vec![0; layout.get_proof_length(FORMAT)];
-    assert_eq!(Verifier::new(benchmark).verify(&statement, &proof), REJECTED);
+    assert_eq!(create_verifier(&benchmark, &statement).verify(&statement, &proof), REJECTED);
 }
 
 /// Each changed element would decode to the same value if its top bit were ignored, or if a scalar
@@ -138,12 +140,10 @@ fn rejects_second_encoding_of_each_element() {
     assert_eq!(prover.submit_proof(&prover.reduce_to_opening(&mut writer), &mut writer), Ok(()));
     let elements = writer.bytes.as_chunks::<ELEMENT_LENGTH>().0;
     let row_count = honest.layout.count_rows();
-    let feature_sums = row_count..row_count + honest.layout.count_feature_sums(FORMAT);
-    let masked_digit = feature_sums.end + writer.openings.len();
-    let scalar_indexes = [masked_digit, elements.len() - 2, elements.len() - 1];
+    let scalar_indexes = ScalarIndexes::new(&honest.layout);
     for index in honest.layout.model_plane_count..elements.len() {
         let mut edited = elements.to_vec();
-        let expected = if feature_sums.contains(&index) || scalar_indexes.contains(&index) {
+        let expected = if scalar_indexes.contains_index(index) {
             let mut value = Field::from_le_bytes_mod_order(&edited[index]).into_bigint();
             value.add_with_carry(&Field::MODULUS);
             edited[index].copy_from_slice(&value.to_bytes_le());
@@ -151,7 +151,7 @@ fn rejects_second_encoding_of_each_element() {
         } else {
             edited[index][ELEMENT_LENGTH - 1] |= 0x80;
             // A changed row changes `tau`, so any feature sums fail before the row is decoded.
-            if index < row_count && !feature_sums.is_empty() {
+            if index < row_count && honest.layout.count_feature_sums(FORMAT) > 0 {
                 VerifyError::EquationFailed
             } else {
                 VerifyError::InvalidPoint

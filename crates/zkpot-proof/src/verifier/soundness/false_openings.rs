@@ -1,9 +1,12 @@
 //! Provers of a false score that change a commitment's contents after its challenges are known.
 
+use ark_ff::Field as _;
 use curve25519_dalek::RistrettoPoint;
 use curve25519_dalek::ristretto::CompressedRistretto;
 
-use super::cheating_prover::{CheatingProver, FORMAT, HINT_LENGTH, REJECTED, Strategy};
+use super::cheating_prover::{
+    CheatingProver, FORMAT, HINT_LENGTH, REJECTED, ScalarIndexes, Strategy,
+};
 use super::forgery::{Forgery, LINEAR, ONE_LAYER};
 use super::transcript::Challenges;
 use crate::VerifyError;
@@ -28,7 +31,7 @@ fn rejects_sumcheck_on_another_table() {
 }
 
 /// Adds a point to the blinded point at `index`, counted from its creation.
-struct PointEditor<'a> {
+pub(super) struct PointEditor<'a> {
     writer: &'a mut ProofWriter,
     index: usize,
     sent_count: usize,
@@ -37,7 +40,7 @@ struct PointEditor<'a> {
 }
 
 impl<'a> PointEditor<'a> {
-    fn new(
+    pub fn new(
         writer: &'a mut ProofWriter,
         index: usize,
         compute_term: &'a dyn Fn(&[Field]) -> RistrettoPoint,
@@ -68,6 +71,11 @@ impl Channel for PointEditor<'_> {
 }
 
 impl Strategy for PointEditor<'_> {}
+
+/// Returns the power of `x` that multiplies each cross term.
+fn list_exponents() -> &'static [i32] {
+    if FORMAT.has_table { &[-3, -2, -1, 1, 2, 3] } else { &[-1, 1] }
+}
 
 /// Returns the sum of the constraints on the table of `forgery`, less the target.
 fn measure_sum_error(forgery: &Forgery) -> Field {
@@ -108,7 +116,7 @@ fn rejects_message_that_changes_an_earlier_message() {
     assert_eq!(submit_overlapping_message(&Forgery::generate_false_score(ONE_LAYER)), REJECTED);
 }
 
-/// `T2`, which is sent after `lambda` and `rho`, has a part on `G[0]` that cancels the residual.
+/// The cross term of the weight `x`, which is sent after `lambda` and `rho`, has a part on `G[0]` that cancels the residual.
 /// Only `xi` keeps that part out of the hidden messages.
 fn submit_overlapping_cross_term(forgery: &Forgery) -> Result<(), VerifyError> {
     let (prover, mut writer) = CheatingProver::commit_table(forgery);
@@ -118,7 +126,8 @@ fn submit_overlapping_cross_term(forgery: &Forgery) -> Result<(), VerifyError> {
     writer.openings[0].values[0] += change / opening.claim.message_weights[0];
     assert_eq!(prover.compute_residual(&opening, &forgery.table, &writer), ZERO);
     let commit_change = |_: &[Field]| derive_column_generator(0) * to_scalar(change);
-    prover.submit_proof(&opening, &mut PointEditor::new(&mut writer, 1, &commit_change))
+    let index = list_exponents().iter().position(|&exponent| exponent == 1).unwrap();
+    prover.submit_proof(&opening, &mut PointEditor::new(&mut writer, index, &commit_change))
 }
 
 #[test]
@@ -142,12 +151,15 @@ fn submit_solved_points(forgery: &Forgery) -> Vec<Result<(), VerifyError>> {
     let (layout, claim) = (&forgery.layout, &opening.claim);
     let mut weights: Vec<Option<Field>> = claim.row_weights.iter().copied().map(Some).collect();
     weights[..layout.model_plane_count].fill(None);
-    weights.extend(vec![None; layout.count_feature_sums(FORMAT)]);
+    let scalars = ScalarIndexes::new(layout);
+    weights.extend(vec![None; scalars.sums.len()]);
     weights.extend(claim.message_weights.iter().map(|weight| Some(x * weight)));
-    weights.extend(vec![None; 3 * prover.constraints.gates.len() + 1]);
-    weights.extend([Some(xi / x), Some(xi * x)]);
+    weights.extend(vec![None; scalars.masked_factors.len() + scalars.stated_values.len()]);
+    weights
+        .extend(list_exponents().iter().map(|&k| Some(xi * x.pow([(3 + k) as u64]) / x.pow([3]))));
     for bit in (0..layout.column_bits).rev() {
-        weights.extend(vec![None; if bit + 1 == FORMAT.hint_bits { HINT_LENGTH } else { 0 }]);
+        let follows_hint = bit + 1 == FORMAT.hint_bits && !FORMAT.has_table;
+        weights.extend(vec![None; if follows_hint { HINT_LENGTH } else { 0 }]);
         let challenge = challenges.get_value(&format!("q_{bit}"));
         weights.extend([Some(ONE / challenge), Some(challenge)]);
     }
@@ -165,7 +177,11 @@ fn submit_solved_points(forgery: &Forgery) -> Vec<Result<(), VerifyError>> {
 
 #[test]
 fn rejects_each_point_solved_after_its_challenge() {
-    // There are 15 value rows, 19 messages, 2 cross terms, 24 folding points and the nonce.
-    assert_eq!(submit_solved_points(&Forgery::generate(ONE_LAYER)), [const { Ok(()) }; 61]);
-    assert_eq!(submit_solved_points(&Forgery::generate_false_score(ONE_LAYER)), [REJECTED; 61]);
+    // There are 15 value rows, 19 messages, the cross terms, 24 folding points and the nonce.
+    let count = 59 + list_exponents().len();
+    assert_eq!(submit_solved_points(&Forgery::generate(ONE_LAYER)), vec![Ok(()); count]);
+    assert_eq!(
+        submit_solved_points(&Forgery::generate_false_score(ONE_LAYER)),
+        vec![REJECTED; count]
+    );
 }

@@ -6,9 +6,10 @@
 use super::cheating_prover::{CheatingProver, REJECTED, Strategy};
 use super::forgery::{Forgery, LINEAR, ONE_LAYER, SHAPES, THREE_LAYERS, TWO_LAYERS};
 use crate::VerifyError;
+use crate::constraints::ScoreTerm;
 use crate::field::{Field, ONE, ZERO, compute_inner_product, iter_powers};
 use crate::layout::LANE_BITS;
-use crate::multilinear::{build_eq_table, evaluate_eq, evaluate_table};
+use crate::multilinear::{build_eq_table, evaluate_eq, evaluate_eq_at_index, evaluate_table};
 use crate::prover::channel::{Channel, ProofWriter};
 use crate::prover::lane_rounds::BoundLanes;
 use crate::prover::polynomial::Polynomial;
@@ -24,7 +25,7 @@ const FIRST_MASK_INDEX: usize = 9;
 
 /// The false message that disposes of the error.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-enum Deviation {
+pub(super) enum Deviation {
     /// The polynomial of this round does not add up to the claim.
     Round(usize),
     /// The claims about one factor of the gates are changed in the given proportions.
@@ -37,6 +38,12 @@ enum Deviation {
     DigitMask,
     /// `range_0` is not `P(d)`.
     RangeValue,
+    /// In version 3, `xterms` and `ysum` are false in the given proportions, and every equation holds.
+    #[allow(dead_code, reason = "only version 3 states values")]
+    StatedValues([i8; 2]),
+    /// Likewise, and their errors cancel if `kappa` is the challenge that precedes them.
+    #[allow(dead_code, reason = "only version 3 states values")]
+    StatedValuesForKnownKappa,
     /// No message does, so the last equation fails.
     None,
 }
@@ -53,6 +60,7 @@ struct SumcheckStrategy<'a> {
     product_change: Field,
     /// The number and the value of the expression that is not zero.
     failure: (usize, Field),
+    stated_errors: [Field; 3],
 }
 
 impl SumcheckStrategy<'_> {
@@ -129,6 +137,28 @@ impl SumcheckStrategy<'_> {
             _ => {}
         }
     }
+
+    fn edit_stated_values(&mut self, values: &mut [Field; 2]) {
+        let proportions = match self.deviation {
+            Deviation::StatedValues(proportions) => proportions.map(Field::from),
+            Deviation::StatedValuesForKnownKappa => {
+                [self.writer.transcript.clone().draw_challenge(), -ONE]
+            }
+            _ => return,
+        };
+        let CheatingProver { forgery, constraints, .. } = self.prover;
+        let (lane_point, _, plane_point) = forgery.layout.split_point(&self.point);
+        let ScoreTerm { lane_weights, plane, label_weights } = &constraints.score_term;
+        let label_weight = evaluate_table(lane_weights, lane_point)
+            * evaluate_eq_at_index(plane_point, *plane)
+            * (label_weights[1] - label_weights[0]);
+        let digit = self.writer.openings.last().unwrap().values[0];
+        let scale = self.take_error() / (digit * (proportions[0] + label_weight * proportions[1]));
+        for index in 0..2 {
+            self.stated_errors[1 + index] = scale * proportions[index];
+            values[index] += self.stated_errors[1 + index];
+        }
+    }
 }
 
 impl Channel for SumcheckStrategy<'_> {
@@ -167,7 +197,10 @@ impl Channel for SumcheckStrategy<'_> {
 
     fn send_scalars(&mut self, values: &[Field]) {
         let mut values = values.to_vec();
-        if let Deviation::MaskedFactor(index) = self.deviation {
+        // The number of masked factors is never 2.
+        if let Ok(stated_values) = <&mut [Field; 2]>::try_from(&mut values[..]) {
+            self.edit_stated_values(stated_values);
+        } else if let Deviation::MaskedFactor(index) = self.deviation {
             let gate_product: Field = values[1 + index / 3 * 3..][..3].iter().product();
             let change = self.product_change * values[1 + index] / gate_product;
             values[1 + index] += change;
@@ -207,17 +240,19 @@ fn submit_deviation(forgery: &Forgery, deviation: Deviation) -> (Result<(), Veri
         claim_changes: Vec::new(),
         product_change: ZERO,
         failure: (0, ZERO),
+        stated_errors: [ZERO; 3],
     };
     prover.run_sumcheck(&forgery.table, &mut strategy);
-    let SumcheckStrategy { mut writer, failure: (number, value), .. } = strategy;
+    let SumcheckStrategy { mut writer, failure: (number, value), stated_errors, .. } = strategy;
     let opening = prover.derive_opening(&mut writer);
     let residual = prover.compute_residual(&opening, &forgery.table, &writer);
-    let is_as_predicted = residual == opening.weigh_expression(number, value);
+    let is_as_predicted = residual
+        == opening.weigh_expression(number, value) + opening.weigh_stated_errors(&stated_errors);
     (prover.submit_proof(&opening, &mut writer), is_as_predicted)
 }
 
 #[track_caller]
-fn assert_rejected(forgery: &Forgery, deviation: Deviation) {
+pub(super) fn assert_rejected(forgery: &Forgery, deviation: Deviation) {
     let result = submit_deviation(forgery, deviation);
     assert_eq!(result, (REJECTED, true), "{deviation:?} for {:?}", forgery.model);
 }

@@ -7,6 +7,7 @@ use ark_ff::PrimeField;
 use zkpot_model::{Benchmark, ConfusionMatrix, InputOptions, NetworkInputs, PrivateModel};
 
 use super::CONTEXT;
+use super::cheating_prover::FORMAT;
 use crate::field::{Field, ZERO, iter_digit_weights};
 use crate::layout::{LANE_COUNT, Layout, SLOTS_PER_PLANE};
 use crate::prover::derive_model_blindings;
@@ -92,7 +93,7 @@ impl Forgery {
 
     fn from_model(benchmark: Benchmark, model: PrivateModel) -> Self {
         let architecture = model.model.expect_network().get_architecture();
-        let layout = Layout::new(architecture, benchmark.get_row_count());
+        let layout = Layout::new(architecture, benchmark.get_row_count()).select_format(FORMAT);
         let mut table =
             FieldTable::from(Witness::new(&layout, model.model.expect_network(), &benchmark));
         for plane in &mut table.planes[layout.model_plane_count..] {

@@ -8,11 +8,11 @@ use std::sync::Arc;
 use zkpot_model::InputOptions;
 
 use super::stored_vectors::load_vector;
-use crate::ProofVersion;
 use crate::benchmark_sums::BenchmarkSums;
 use crate::field::Field;
 use crate::testing::{ValueDistribution, generate_table};
 use crate::verifier::backend::{DalekBackend, GroupBackend, ProjectedBenchmark, VectorBackend};
+use crate::{ProofVersion, TableKind};
 
 /// Request codes of `memcheck.h`.
 const MAKE_MEM_UNDEFINED: usize = 0x4d43_0001;
@@ -45,16 +45,19 @@ fn send_request(code: usize, bytes: &mut [u8]) {
     }
 }
 
-/// Covers building the keys, one proof, a batch, and the search for a false proof.
+/// Covers building the keys and those of a benchmark table, one proof, a batch, and the search for a false proof.
 #[test]
 #[ignore = "needs Valgrind"]
 fn verifies_without_a_secret_branch_or_address() {
     assert!(VectorBackend::is_available(), "the check needs AVX2, FMA and a passing self-test");
     // Four hints of version 1 are enough blocks to be added before the secret is applied.
-    for (version, valid_count) in [(ProofVersion::V1, 3), (ProofVersion::V2, 1)] {
+    for (version, valid_count) in
+        [(ProofVersion::V1, 3), (ProofVersion::V2, 1), (ProofVersion::V3, 1)]
+    {
         let (verifier, statement, proof) = load_vector(version);
         let mut false_proof = proof.to_vec();
-        false_proof.last_chunk_mut::<32>().unwrap()[0] ^= 1;
+        // Zero bytes are a valid `f2`, and a valid point of the hint that ends version 3.
+        false_proof.last_chunk_mut::<32>().unwrap().fill(0);
         let mut batch = vec![(&statement, &false_proof[..])];
         batch.resize(1 + valid_count, (&statement, proof));
         let results = verifier.verify_batch(&batch);
@@ -72,7 +75,7 @@ fn check_feature_sums_on_dalek() {
     assert!(ProjectedBenchmark::new(benchmark).are_feature_sums_correct(options, &point, &sums));
 }
 
-/// The check requires memcheck to report this test, and likewise the next two.
+/// The check requires memcheck to report this test, and likewise the next four.
 #[test]
 #[ignore = "needs Valgrind"]
 fn leaks_the_feature_key() {
@@ -92,9 +95,31 @@ fn leaks_a_dalek_projection() {
     leak_projection::<DalekBackend>();
 }
 
+#[test]
+#[ignore = "needs Valgrind"]
+fn leaks_a_vector_table_key() {
+    leak_table_key::<VectorBackend>();
+}
+
+#[test]
+#[ignore = "needs Valgrind"]
+fn leaks_a_dalek_table_key() {
+    leak_table_key::<DalekBackend>();
+}
+
+fn leak_table_key<G: GroupBackend>() {
+    let (verifier, statement, _) = load_vector(ProofVersion::V3);
+    let table = verifier.get_table(TableKind::from_shape(&statement.shape)).unwrap();
+    leak_point::<G>(&G::get_hint_key().load().load_table_projections(&table));
+}
+
 fn leak_projection<G: GroupBackend>() {
     let projection = G::project_rows(&G::get_hint_key().load().seeds, 1, &|_, j| [j as u8; 64]);
-    read_table_entry(G::is_identity(&G::sum_products(&[(&projection, &[[1; 4]])])).into());
+    leak_point::<G>(&projection);
+}
+
+fn leak_point<G: GroupBackend>(points: &G::Points) {
+    read_table_entry(G::is_identity(&G::sum_products(&[(points, &[[1; 4]])])).into());
 }
 
 fn read_table_entry(index: u8) {

@@ -11,8 +11,9 @@ use crate::layout::ELEMENT_LENGTH;
 use crate::prover::channel::{Channel, ProofWriter};
 use crate::prover::draw_constraints;
 use crate::statement::hash_model_rows;
+use crate::testing::create_verifier;
 use crate::transcript::Transcript;
-use crate::{Prover, Statement, Verifier};
+use crate::{Prover, Statement};
 
 const OTHER_BANK_ID: u32 = 9;
 
@@ -36,7 +37,7 @@ fn claim_model_row(
 fn rejects_mixtures_of_two_valid_proofs() {
     let honest = Forgery::generate(TWO_LAYERS);
     let ((statement, first), (_, second)) = (prove_honestly(&honest), prove_honestly(&honest));
-    let verifier = Verifier::new(honest.benchmark.clone());
+    let verifier = create_verifier(&honest.benchmark, &statement);
     let start = honest.layout.model_plane_count * ELEMENT_LENGTH;
     for offset in (start..first.len()).step_by(ELEMENT_LENGTH) {
         let end = offset + ELEMENT_LENGTH;

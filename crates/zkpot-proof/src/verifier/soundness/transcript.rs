@@ -6,7 +6,7 @@ use std::sync::Arc;
 use zkpot_model::{Architecture, Benchmark, FeatureSchema};
 
 use super::CONTEXT;
-use super::cheating_prover::{FORMAT, HINT_LENGTH};
+use super::cheating_prover::{FORMAT, HINT_LENGTH, ScalarIndexes};
 use crate::field::{Field, encode_field};
 use crate::layout::{ELEMENT_LENGTH, LANE_BITS, Layout};
 use crate::statement::{Instance, Statement};
@@ -40,7 +40,8 @@ impl Challenges {
         for k in 0..layout.get_variable_count() {
             draw_after(if k == 0 { layout.count_rows() } else { 0 }, &format!("tau_{k}"));
         }
-        draw_after(layout.count_feature_sums(FORMAT), "alpha");
+        let scalars = ScalarIndexes::new(layout);
+        draw_after(scalars.sums.len(), "alpha");
         for k in 0..layout.get_variable_count() {
             draw_after(1, &format!("r_{k}"));
             if k + 1 == LANE_BITS {
@@ -49,20 +50,25 @@ impl Challenges {
                 draw_after(1, "gamma");
             }
         }
-        let gate_count: usize = layout.layers[1..].iter().map(|l| l.get_input_group_count()).sum();
-        for (count, name) in
-            [(1, "theta"), (3 * gate_count + 1, "lambda"), (0, "rho"), (2, "x"), (0, "xi")]
-        {
-            draw_after(count, name);
+        draw_after(1, "theta");
+        draw_after(scalars.masked_factors.len() + scalars.stated_values.len(), "lambda");
+        draw_after(0, "rho");
+        if FORMAT.has_table {
+            draw_after(0, "kappa");
         }
+        draw_after(if FORMAT.has_table { 6 } else { 2 }, "x");
+        draw_after(0, "xi");
         for k in (0..layout.column_bits).rev() {
             draw_after(
-                if k + 1 == FORMAT.hint_bits { HINT_LENGTH + 2 } else { 2 },
+                if k + 1 == FORMAT.hint_bits && !FORMAT.has_table { HINT_LENGTH + 2 } else { 2 },
                 &format!("q_{k}"),
             );
         }
         draw_after(1, "zeta");
-        assert_eq!(ELEMENT_LENGTH * (element_count + 2), proof.len());
+        assert_eq!(
+            ELEMENT_LENGTH * (element_count + 2 + usize::from(FORMAT.has_table) * HINT_LENGTH),
+            proof.len()
+        );
         Self(challenges)
     }
 
@@ -73,7 +79,8 @@ impl Challenges {
 
 fn load_instance() -> (Arc<Benchmark>, Statement, Layout, &'static [u8]) {
     let (verifier, statement, proof) = load_vector(CONTEXT.proof_version);
-    let layout = Layout::new(statement.get_architecture(), verifier.benchmark.get_row_count());
+    let layout = Layout::new(statement.get_architecture(), verifier.benchmark.get_row_count())
+        .select_format(FORMAT);
     (verifier.benchmark, statement, layout, proof)
 }
 
@@ -93,6 +100,10 @@ fn challenges_match_the_known_answers() {
     let rows = reader.read_points(layout.count_rows());
     let claim = reduce_to_opening(&instance, instance.benchmark, rows, &mut reader).unwrap();
     assert_eq!(claim.message_weights[0], challenges.get_value("rho"));
+    if let Some((_, [_, label_form])) = &claim.table_forms {
+        let kappa = challenges.get_value("kappa");
+        assert_eq!(label_form.series_weights, [kappa * kappa * kappa]);
+    }
     for (k, &coordinate) in claim.column_point.iter().enumerate() {
         assert_eq!(coordinate, challenges.get_value(&format!("r_{k}")));
     }

@@ -7,7 +7,7 @@ use curve25519_dalek::ristretto::CompressedRistretto;
 use zkpot_model::{IntegerModel, PrivateModel};
 
 use super::CONTEXT;
-use super::cheating_prover::{CheatingProver, FORMAT};
+use super::cheating_prover::{CheatingProver, ScalarIndexes};
 use super::forgery::{Forgery, ONE_LAYER, THREE_LAYERS};
 use crate::field::{Field, ZERO};
 use crate::generators::derive_column_generator;
@@ -26,8 +26,9 @@ fn each_element_has_its_own_mask() {
     let (prover, _) = CheatingProver::commit_table(&honest);
     let (instance, layout) = (prover.get_instance(), &honest.layout);
     let witness = Witness::new(layout, honest.model.model.expect_network(), &honest.benchmark);
-    let feature_sums = layout.count_rows()..layout.count_rows() + layout.count_feature_sums(FORMAT);
-    assert_own_masks(&instance, (0..layout.model_plane_count).chain(feature_sums), |channel| {
+    let ScalarIndexes { sums, stated_values, .. } = ScalarIndexes::new(layout);
+    let public_indexes = (0..layout.model_plane_count).chain(sums).chain(stated_values);
+    assert_own_masks(&instance, public_indexes, |channel| {
         prove_table(&instance, &witness, &honest.model_blindings, channel);
     });
 }
