@@ -150,6 +150,7 @@ impl From<HeaderError> for ApiError {
             | HeaderError::UnscheduledSchema(_)
             | HeaderError::NotAnnounced(_) => ErrorCode::WrongBenchmark,
             HeaderError::UnregisteredCommitment { .. } => ErrorCode::UnregisteredCommitment,
+            HeaderError::WithdrawalNotAdmitted(_) => ErrorCode::MalformedRequest,
             HeaderError::UnsupportedRules(_) => ErrorCode::Internal,
             HeaderError::InvalidChange(error) => match error {
                 ChangeError::StaleParent { .. } => ErrorCode::StaleConfiguration,

@@ -8,7 +8,10 @@ use utoipa::ToSchema;
 use zkpot_model::{Architecture, ConfusionMatrix, ModelShape, ProofVersion};
 
 use crate::rules::{decode_value, reject_encoding};
-use crate::{Announcement, BenchmarkDigest, Commitment, Digest, RecordHash, Release, SignedChange};
+use crate::{
+    Announcement, BenchmarkDigest, Commitment, Digest, RecordHash, Release, SignedChange,
+    Withdrawal,
+};
 
 /// A network's submission with proof version 1 and no cut-off record.
 const VERSION_1_SUBMISSION_TAG: u8 = 0;
@@ -19,6 +22,7 @@ const SUBMISSION_TAG: u8 = 3;
 const ADVANCE_REGISTRATION_TAG: u8 = 4;
 const ANNOUNCEMENT_TAG: u8 = 5;
 const RELEASE_TAG: u8 = 6;
+const WITHDRAWAL_TAG: u8 = 7;
 
 /// The claim that a committed model has this score on the round's benchmark.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -93,6 +97,8 @@ pub enum Body {
     Announcement(Announcement),
     /// A curator's request to use an announced holdout.
     Release(Release),
+    /// A curator's statement that a holdout must score no round.
+    Withdrawal(Withdrawal),
 }
 
 /// The classes of transactions. A sender has a separate limit per round for each.
@@ -112,7 +118,9 @@ impl Body {
         match self {
             Self::Submission(_) => BodyKind::Submission,
             Self::Registration(_) | Self::AdvanceRegistration(_) => BodyKind::Registration,
-            Self::Change(_) | Self::Announcement(_) | Self::Release(_) => BodyKind::Governance,
+            Self::Change(_) | Self::Announcement(_) | Self::Release(_) | Self::Withdrawal(_) => {
+                BodyKind::Governance
+            }
         }
     }
 
@@ -154,6 +162,7 @@ impl BorshSerialize for Body {
             }
             Self::Announcement(body) => borsh::to_writer(writer, &(ANNOUNCEMENT_TAG, body)),
             Self::Release(body) => borsh::to_writer(writer, &(RELEASE_TAG, body)),
+            Self::Withdrawal(body) => borsh::to_writer(writer, &(WITHDRAWAL_TAG, body)),
         }
     }
 }
@@ -175,6 +184,7 @@ impl BorshDeserialize for Body {
             ADVANCE_REGISTRATION_TAG => decode_value(reader).map(Self::AdvanceRegistration),
             ANNOUNCEMENT_TAG => decode_value(reader).map(Self::Announcement),
             RELEASE_TAG => decode_value(reader).map(Self::Release),
+            WITHDRAWAL_TAG => decode_value(reader).map(Self::Withdrawal),
             SUBMISSION_TAG => {
                 let submission: Submission = decode_value(reader)?;
                 // Each value has one encoding.

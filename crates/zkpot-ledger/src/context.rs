@@ -35,6 +35,8 @@ pub enum HeaderError {
     UnscheduledSchema(Digest),
     #[error("benchmark {0} was not an unreleased holdout of this curator two rounds ago")]
     NotAnnounced(BenchmarkDigest),
+    #[error("a withdrawal needs rules version 4, but the round has version {0}")]
+    WithdrawalNotAdmitted(u32),
     #[error("the sender's signature is invalid")]
     InvalidSignature,
     #[error("the proof does not have the hash that the header names")]
@@ -208,6 +210,11 @@ impl RoundContext {
                 let is_releasable =
                     holdout.is_some_and(|h| h.curator == header.sender && h.first_round.is_none());
                 is_releasable.then_some(()).ok_or(HeaderError::NotAnnounced(body.digest))
+            }
+            Body::Withdrawal(_) => {
+                check_curator()?;
+                let error = HeaderError::WithdrawalNotAdmitted(configuration.rules_version);
+                configuration.has_version_4_rules().then_some(()).ok_or(error)
             }
             Body::Change(signed_change) => {
                 if !configuration.is_operator(&header.sender) {

@@ -63,6 +63,8 @@ pub enum Domain {
     Piece = 64,
     ShardManifest = 65,
     Inventory = 66,
+    SourceKey = 80,
+    SourceId = 81,
 }
 
 /// Returns the SHA-256 of `"zkpot/1"`, the byte of `domain` and the Borsh encoding of `value`.

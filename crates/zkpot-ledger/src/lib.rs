@@ -49,6 +49,7 @@ mod tally;
 pub mod testing;
 mod transaction;
 mod verified;
+mod withdrawal;
 
 pub use admission::{Admission, AdmissionCertificate, VoteSignature};
 pub use attempt::{Attempt, BootId, Intent, Nonce, Notice, SignedIntent, Token, VOTE_TIMEOUT};
@@ -96,3 +97,4 @@ pub use state::{LedgerState, RecordError};
 pub use tally::{Tally, Threshold};
 pub use transaction::{Header, MAX_HEADER_LENGTH, SignedHeader, Transaction};
 pub use verified::Verified;
+pub use withdrawal::{MAX_WITHDRAWN_DIGEST_COUNT, Withdrawal};

@@ -11,11 +11,11 @@ use utoipa::ToSchema;
 use zkpot_model::decode_bounded;
 
 use crate::claims::Finalize;
-use crate::rules::{MarkedOption, decode_value};
+use crate::rules::{MarkedList, MarkedOption, decode_marked_list, decode_value};
 use crate::{
     BankId, Certificate, ChainId, ConfigurationHash, Digest, Domain, Header, HoldoutQueue,
     MAX_BANK_COUNT, MAX_VALIDATOR_COUNT, MerkleTree, Metric, RecordHash, Round, RoundBenchmark,
-    ScheduledBenchmark, TransactionId, ValidatorIndex, Verified, compute_hash, merkle,
+    ScheduledBenchmark, TransactionId, ValidatorIndex, Verified, Withdrawal, compute_hash, merkle,
 };
 
 /// What became of a configuration change.
@@ -53,9 +53,10 @@ pub enum Outcome {
     },
     /// A configuration change.
     Change(ChangeResult),
-    /// An announcement or release of a rolling holdout.
+    /// An announcement, release or withdrawal of a rolling holdout.
     Curated {
-        /// False if it repeats an earlier one, exceeds the curator's limit, or comes too late.
+        /// False if it repeats an earlier one, exceeds the curator's limit, comes too late, or
+        /// concerns a withdrawn holdout or another curator's.
         is_effective: bool,
     },
 }
@@ -92,8 +93,7 @@ impl Balances {
 }
 
 /// What a record determines about later benchmarks, so that a client needs no earlier record.
-#[derive(Clone, Debug, PartialEq, Eq)]
-#[derive(BorshSerialize, BorshDeserialize, Serialize, Deserialize, ToSchema)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct UpcomingBenchmarks {
     /// The benchmark of the next round.
     pub next_round: Option<RoundBenchmark>,
@@ -102,6 +102,24 @@ pub struct UpcomingBenchmarks {
     pub round_after_next: Option<RoundBenchmark>,
     /// The rolling holdouts that later rounds may use.
     pub holdouts: HoldoutQueue,
+    /// The withdrawals that took effect in this round, in the order of their entries.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub withdrawals: Vec<Withdrawal>,
+}
+
+impl BorshSerialize for UpcomingBenchmarks {
+    fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
+        let benchmarks = (self.next_round, self.round_after_next, &self.holdouts);
+        borsh::to_writer(writer, &(MarkedList(&self.withdrawals), benchmarks))
+    }
+}
+
+impl BorshDeserialize for UpcomingBenchmarks {
+    fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
+        let (withdrawals, next_round) = decode_marked_list(reader)?;
+        let (round_after_next, holdouts) = decode_value(reader)?;
+        Ok(Self { next_round, round_after_next, holdouts, withdrawals })
+    }
 }
 
 /// The hashes that rules version 3 adds to a header.
@@ -155,6 +173,11 @@ impl RecordHeader {
     /// Returns the hash that validators finalize.
     pub fn compute_hash(&self) -> RecordHash {
         compute_hash(Domain::RecordHeader, self)
+    }
+
+    /// Returns the withdrawals that took effect in this round.
+    pub fn get_withdrawals(&self) -> &[Withdrawal] {
+        self.upcoming.as_ref().map_or(&[], |upcoming| &upcoming.withdrawals)
     }
 
     /// Returns what this record states as the benchmark of `round`, or `None` if it states nothing

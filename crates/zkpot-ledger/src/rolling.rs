@@ -97,12 +97,14 @@ impl HoldoutQueue {
         }
     }
 
-    /// Applies the releases and announcements of `round`, and returns the ids that took effect.
+    /// Applies the releases and announcements of `round`, and returns the ids that took effect. None
+    /// of `withdrawn_digests` joins the queue.
     pub(crate) fn apply_headers(
         &mut self,
         configuration: &Configuration,
         round: Round,
         headers: &Headers,
+        withdrawn_digests: &[BenchmarkDigest],
     ) -> Vec<TransactionId> {
         let mut effective_ids = self.apply_releases(round, headers);
         self.remove_obsolete_holdouts(configuration, round);
@@ -118,6 +120,7 @@ impl HoldoutQueue {
             };
             if self.0.iter().filter(is_pending).count() < MAX_PENDING_HOLDOUT_COUNT
                 && self.find_holdout(digest).is_none()
+                && !withdrawn_digests.contains(&digest)
                 && configuration.schedule.iter().all(|entry| entry.digest != digest)
             {
                 self.0.push(AnnouncedHoldout {

@@ -86,6 +86,32 @@ impl<T: BorshDeserialize> BorshDeserialize for MarkedOption<T> {
     }
 }
 
+/// A list whose encoding follows the marker, or has no bytes if it is empty. An optional value must
+/// come next.
+pub(crate) struct MarkedList<'a, T>(pub &'a [T]);
+
+impl<T: BorshSerialize> BorshSerialize for MarkedList<'_, T> {
+    fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
+        if self.0.is_empty() { Ok(()) } else { (EXTENSION_MARKER, self.0).serialize(writer) }
+    }
+}
+
+/// Reads a [`MarkedList`], and the optional value after it.
+pub(crate) fn decode_marked_list<T: BorshDeserialize, U: BorshDeserialize>(
+    reader: &mut impl Read,
+) -> io::Result<(Vec<T>, Option<U>)> {
+    let first_byte = u8::deserialize_reader(reader)?;
+    if first_byte != EXTENSION_MARKER {
+        return Ok((Vec::new(), decode_value(&mut [first_byte].chain(reader))?));
+    }
+    let list: Vec<T> = decode_value(reader)?;
+    // Each value has one encoding.
+    if list.is_empty() {
+        return reject_encoding("a list that follows a marker must not be empty");
+    }
+    Ok((list, decode_value(reader)?))
+}
+
 /// Reads one Borsh value, and leaves the bytes after it in `reader`.
 pub(crate) fn decode_value<T: BorshDeserialize>(reader: &mut impl Read) -> io::Result<T> {
     T::deserialize_reader(reader)

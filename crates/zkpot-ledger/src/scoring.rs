@@ -81,6 +81,7 @@ impl Configuration {
                 ) => sender_id == Some(bank),
                 (Body::Change(_), Outcome::Change(_))
                 | (Body::Announcement(_) | Body::Release(_), Outcome::Curated { .. }) => true,
+                (Body::Withdrawal(_), Outcome::Curated { .. }) => self.has_version_4_rules(),
                 _ => false,
             };
             is_outcome_consistent && (header.chain_id, header.round) == (self.chain_id, round)
@@ -88,6 +89,11 @@ impl Configuration {
         let is_applied = |entry: &&Entry| entry.outcome == Outcome::Change(ChangeResult::Applied);
         let hash_ranked_banks =
             || RankedBanks::from_entries(entries, self.banks.len()).compute_hash();
+        let withdrawals =
+            entries.iter().filter_map(|entry| match (&entry.header.body, entry.outcome) {
+                (Body::Withdrawal(body), Outcome::Curated { is_effective: true }) => Some(body),
+                _ => None,
+            });
         let is_consistent = ids.is_sorted_by(|left, right| left < right)
             && ids.iter().zip(entries).all(is_entry_consistent)
             && entries.len() == summary.entry_count as usize
@@ -96,6 +102,7 @@ impl Configuration {
             && (summary.chain_id, summary.configuration_hash) == (self.chain_id, self.get_hash())
             && (self.has_curators() || summary.benchmark == self.get_benchmark(round))
             && summary.upcoming.is_some() == self.has_version_2_rules()
+            && withdrawals.eq(summary.get_withdrawals())
             && summary.commitments.map(|commitments| commitments.ranked_banks_hash)
                 == self.has_version_3_rules().then(hash_ranked_banks)
             && (summary.metric, summary.reward_pool) == (rule.metric, rule.reward_pool)

@@ -155,6 +155,9 @@ impl fmt::Display for RecordReport {
                 .map_or("unreleased".to_owned(), |first| format!("used from round {first}"));
             writeln!(formatter, "Holdout {digest:.16}: cut-off round {cutoff_round}, {status}")?;
         }
+        for withdrawal in self.header.get_withdrawals() {
+            writeln!(formatter, "Holdout {:.16}: withdrawn", withdrawal.digest)?;
+        }
         for ChangeRow { change_hash, result, edits, approvers, .. } in &self.changes {
             writeln!(formatter, "Change {change_hash}: {result:?}")?;
             for (number, edit) in (1..).zip(edits) {

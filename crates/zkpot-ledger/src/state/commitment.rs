@@ -6,6 +6,7 @@ use std::sync::Arc;
 use super::{LedgerState, StateExtension};
 use crate::chain::check_hash;
 use crate::registrations::Registrations;
+use crate::rules::MarkedList;
 use crate::{ChainError, Digest, Domain, RecordHeader, compute_hash};
 
 impl LedgerState {
@@ -54,6 +55,7 @@ impl LedgerState {
             registrations,
             cutoff_registrations,
             extension,
+            withdrawn_digests,
         } = self;
         let StateExtension {
             cutoff_record_hashes,
@@ -64,7 +66,12 @@ impl LedgerState {
         let mut earlier_record_hashes = cutoff_record_hashes.clone();
         earlier_record_hashes.remove(round);
         let scheduled_hash = scheduled_configuration.as_ref().map(|scheduled| scheduled.get_hash());
-        let rules = (configuration.get_hash(), scheduled_hash, proposer_order);
+        let rules = (
+            configuration.get_hash(),
+            MarkedList(withdrawn_digests),
+            scheduled_hash,
+            proposer_order,
+        );
         let banks = (balances_hash, registrations.get_hash(), hash_tables(cutoff_registrations));
         let benchmarks = (earlier_record_hashes, holdouts, previous_holdouts);
         let advance = hash_tables(advance_registrations);

@@ -12,15 +12,16 @@ use zkpot_model::decode_bounded;
 
 use crate::record::compute_entries_root;
 use crate::registrations::{Registrations, apply_registrations};
-use crate::rules::decode_value;
+use crate::rules::{MarkedList, decode_marked_list, decode_value};
 use crate::schedule::ACTIVATION_DELAY;
 use crate::scoring::{Headers, Ranking};
+use crate::withdrawal::apply_withdrawals;
 use crate::{
-    Balances, BankId, Body, ChangeResult, Committee, Configuration, Digest, Entry, Header,
-    HeaderCommitments, HeaderError, HoldoutQueue, MAX_VALIDATOR_COUNT, MetricValue, Outcome,
-    RankedBanks, Record, RecordHash, RecordHeader, Registration, Round, RoundBenchmark,
+    Balances, BankId, BenchmarkDigest, Body, ChangeResult, Committee, Configuration, Digest, Entry,
+    Header, HeaderCommitments, HeaderError, HoldoutQueue, MAX_VALIDATOR_COUNT, MetricValue,
+    Outcome, RankedBanks, Record, RecordHash, RecordHeader, Registration, Round, RoundBenchmark,
     RoundContext, SignatureScheme, TransactionId, UnsupportedRules, UpcomingBenchmarks,
-    ValidatorIndex,
+    ValidatorIndex, Withdrawal,
 };
 
 /// The most cut-off rounds, or feature schemas, in a decoded state. Each has a table of registrations,
@@ -54,6 +55,8 @@ pub struct LedgerState {
     /// The registrations as of each past cut-off round whose benchmark is still to be used.
     cutoff_registrations: BTreeMap<Round, Arc<Registrations>>,
     extension: StateExtension,
+    /// The latest withdrawn holdouts, oldest first. It stays empty before rules version 4.
+    withdrawn_digests: Vec<BenchmarkDigest>,
 }
 
 /// The state that rules version 2 adds. It stays empty under version 1.
@@ -83,6 +86,7 @@ impl LedgerState {
             registrations: Arc::default(),
             cutoff_registrations: BTreeMap::new(),
             extension: StateExtension::default(),
+            withdrawn_digests: Vec::new(),
         }
     }
 
@@ -195,7 +199,14 @@ impl LedgerState {
         next.scheduled_configuration = applied_change.map(|(_, child)| Arc::new(child));
         next.apply_registrations(configuration, &headers)?;
         next.extension.previous_holdouts = self.get_holdout_queue().clone();
-        let curated_ids = next.extension.holdouts.apply_headers(configuration, round, &headers);
+        let (queue, withdrawn_digests) =
+            (&mut next.extension.holdouts, &mut next.withdrawn_digests);
+        // A withdrawal takes precedence over an announcement or a release of the same round.
+        let (mut curated_ids, withdrawals): (Vec<_>, _) =
+            apply_withdrawals(queue, withdrawn_digests, configuration, &headers)
+                .into_iter()
+                .unzip();
+        curated_ids.extend(queue.apply_headers(configuration, round, &headers, withdrawn_digests));
         next.retain_cutoffs();
         let ranking = Ranking::new(configuration, &headers)?;
         next.pay_rewards(configuration, &ranking);
@@ -208,7 +219,7 @@ impl LedgerState {
                 Body::Submission(_) => {
                     ranking.get_outcome(configuration.get_sender_id(header)?, id)
                 }
-                Body::Announcement(_) | Body::Release(_) => {
+                Body::Announcement(_) | Body::Release(_) | Body::Withdrawal(_) => {
                     Outcome::Curated { is_effective: curated_ids.contains(&id) }
                 }
                 Body::Registration(_) | Body::AdvanceRegistration(_) => {
@@ -249,7 +260,7 @@ impl LedgerState {
             proposer_order: next.proposer_order.clone(),
             upcoming: configuration
                 .has_version_2_rules()
-                .then(|| next.describe_upcoming_benchmarks()),
+                .then(|| next.describe_upcoming_benchmarks(withdrawals)),
             commitments,
         };
         next.record_hash = header.compute_hash();
@@ -332,11 +343,15 @@ impl LedgerState {
         self.extension.cutoff_record_hashes.retain(|round, _| cutoff_rounds.contains(round));
     }
 
-    fn describe_upcoming_benchmarks(&self) -> Box<UpcomingBenchmarks> {
+    fn describe_upcoming_benchmarks(
+        &self,
+        withdrawals: Vec<Withdrawal>,
+    ) -> Box<UpcomingBenchmarks> {
         Box::new(UpcomingBenchmarks {
             next_round: self.get_benchmark(self.round + 1),
             round_after_next: self.get_benchmark(self.round + 2),
             holdouts: self.get_holdout_queue().clone(),
+            withdrawals,
         })
     }
 
@@ -352,10 +367,11 @@ impl LedgerState {
 /// The fields of version 2 follow those of version 1 once the next round has rules version 2.
 impl BorshSerialize for LedgerState {
     fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
-        let position = (self.round, self.record_hash);
-        let rules = (&self.configuration, &self.scheduled_configuration, &self.proposer_order);
+        let position = (self.round, self.record_hash, &self.configuration);
+        let withdrawn_digests = MarkedList(&self.withdrawn_digests);
+        let rules = (&self.scheduled_configuration, &self.proposer_order);
         let banks = (&self.balances, &self.registrations, &self.cutoff_registrations);
-        borsh::to_writer(&mut *writer, &(position, rules, banks))?;
+        borsh::to_writer(&mut *writer, &(position, withdrawn_digests, rules, banks))?;
         if self.configuration.has_version_2_rules() {
             borsh::to_writer(writer, &self.extension)?;
         }
@@ -365,11 +381,14 @@ impl BorshSerialize for LedgerState {
 
 impl BorshDeserialize for LedgerState {
     fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
+        let (round, record_hash, configuration) = decode_value(reader)?;
+        let (withdrawn_digests, scheduled_configuration) = decode_marked_list(reader)?;
         let mut state = Self {
-            round: decode_value(reader)?,
-            record_hash: decode_value(reader)?,
-            configuration: decode_value(reader)?,
-            scheduled_configuration: decode_value(reader)?,
+            round,
+            record_hash,
+            configuration,
+            withdrawn_digests,
+            scheduled_configuration,
             proposer_order: decode_bounded::<MAX_VALIDATOR_COUNT, _>(reader)?,
             balances: decode_value(reader)?,
             registrations: decode_value(reader)?,

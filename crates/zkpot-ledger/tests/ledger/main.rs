@@ -14,3 +14,4 @@ mod state;
 mod support;
 mod versions;
 mod votes;
+mod withdrawal;

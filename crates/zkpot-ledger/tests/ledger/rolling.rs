@@ -12,10 +12,10 @@ use crate::holdout::describe_holdout;
 use crate::support::{TestLedger, get_outcome};
 
 /// The first byte of the digest of the genesis's public benchmark.
-const PUBLIC: u8 = 2;
+pub const PUBLIC: u8 = 2;
 pub const NEW_SCHEMA: Digest = Digest([9; 32]);
 
-fn get_curator_key(index: usize) -> SecretKey {
+pub fn get_curator_key(index: usize) -> SecretKey {
     derive_key(1, "curator", index)
 }
 
@@ -38,7 +38,7 @@ impl TestLedger {
         self.sign_body(&get_curator_key(curator_index), Body::Announcement(body))
     }
 
-    fn sign_release(&self, curator_index: usize, digest_byte: u8) -> Transaction {
+    pub fn sign_release(&self, curator_index: usize, digest_byte: u8) -> Transaction {
         let body = Release { digest: [digest_byte; 32].into() };
         self.sign_body(&get_curator_key(curator_index), Body::Release(body))
     }
@@ -63,7 +63,7 @@ impl TestLedger {
     }
 
     /// Settles `N` empty rounds, and returns the first digest byte of each benchmark, or 0.
-    fn list_benchmarks<const N: usize>(&mut self) -> [u8; N] {
+    pub fn list_benchmarks<const N: usize>(&mut self) -> [u8; N] {
         [(); N]
             .map(|()| self.settle_round(&[]).record.header.benchmark.map_or(0, |b| b.digest.0[0]))
     }
@@ -212,17 +212,18 @@ fn a_schema_change_gives_notice_and_invalidates_no_scheduled_benchmark() {
 proptest! {
     #![proptest_config(ProptestConfig::with_cases(48))]
 
-    /// Each round has random announcements and releases of two curators, and sometimes a change.
+    /// Each round has random announcements, withdrawals and releases of two curators, and sometimes a change.
     #[test]
     fn admission_is_fixed_two_rounds_ahead_and_the_queue_stays_ordered_and_bounded(
-        rounds in prop::collection::vec((prop::collection::vec((0..2usize, 10..40u8, 0..4u8), 0..24), 0..12u8), 40),
+        rounds in prop::collection::vec((prop::collection::vec((0..2usize, 10..40u8, 0..16u8), 0..24), 0..12u8), 40),
     ) {
-        let mut ledger = create_ledger();
+        let (mut ledger, mut withdrawn_digests) = (create_ledger(), Vec::new());
         for (requests, change_kind) in rounds {
             let next_round = ledger.get_open_round() + 1;
             let early_context = format!("{:?}", ledger.get_context(next_round));
             let mut transactions: Vec<_> = requests.into_iter().map(|(curator_index, digest_byte, kind)| match kind {
-                0 => ledger.sign_announcement(curator_index, digest_byte),
+                0..4 => ledger.sign_announcement(curator_index, digest_byte),
+                4 if digest_byte < 20 => ledger.sign_withdrawal(curator_index, digest_byte),
                 _ => ledger.sign_release(curator_index, digest_byte),
             }).collect();
             let curators = ledger.consortium.settings.curators.iter().cloned();
@@ -234,10 +235,12 @@ proptest! {
             };
             transactions.extend((!edits.is_empty()).then(|| ledger.sign_edits(edits)));
             transactions.retain(|transaction| ledger.check_admission(transaction).is_ok());
-            ledger.settle_round(&transactions);
+            let header = ledger.settle_round(&transactions).record.header;
+            withdrawn_digests.extend(header.get_withdrawals().iter().map(|body| body.digest));
 
             prop_assert_eq!(format!("{:?}", ledger.get_context(next_round)), early_context);
             let queue = &ledger.state.get_holdout_queue().0;
+            prop_assert!(queue.iter().all(|holdout| !withdrawn_digests.contains(&holdout.digest)));
             prop_assert!(queue.len() <= 2 * MAX_PENDING_HOLDOUT_COUNT + 1);
             prop_assert!(queue.is_sorted_by_key(|holdout| holdout.cutoff_round));
             prop_assert!(queue.iter().filter_map(|h| h.first_round).is_sorted_by(|a, b| a < b));
