@@ -8,12 +8,10 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant};
 
-use zkpot_client::{
-    Session, SessionError, SubmitOptions, SubmitOutcome, get_time_ms, upload_benchmark,
-};
+use zkpot_client::{Session, SubmitOptions, get_time_ms, upload_benchmark};
 use zkpot_ledger::{
     ACTIVATION_DELAY, AnnouncedHoldout, Announcement, BenchmarkDigest, Body, HeaderError,
-    HoldoutQueue, MAX_PENDING_HOLDOUT_COUNT, RecordHeader, Release, Round, Signer, Transaction,
+    HoldoutQueue, MAX_PENDING_HOLDOUT_COUNT, RecordHeader, Release, Round, Signer,
 };
 
 use crate::demand::{Activity, Demand};
@@ -22,7 +20,9 @@ use crate::ledger_scan::LedgerScan;
 use crate::markers::Marker;
 use crate::previous_chain::{PreviousExport, check_previous_chain};
 use crate::publication::Publisher;
+use crate::sending::submit_body;
 use crate::store::{Holdout, Store};
+use crate::withdrawal_sync::WithdrawalSync;
 use crate::{CuratorError, Event, Intake};
 
 /// How often the input directory is read, and failed steps are repeated.
@@ -36,6 +36,7 @@ pub struct Curator {
     intake: Intake,
     store: Store,
     publisher: Publisher,
+    withdrawals: WithdrawalSync,
     /// The latest round that is known to be final.
     final_round: Round,
     /// The header of `final_round`.
@@ -101,6 +102,7 @@ impl Curator {
         let mut curator = Self {
             session,
             publisher: Publisher::new(&intake.inspector.benchmarks),
+            withdrawals: WithdrawalSync::default(),
             intake,
             store,
             final_round: 0,
@@ -148,6 +150,7 @@ impl Curator {
     /// Verifies the history. The caller must then call [`Self::add_local_rows`].
     fn verify_hashes(&mut self) -> Result<Integrity, CuratorError> {
         let (history, start_time) = (self.store.lock_history()?, Instant::now());
+        self.store.repair_pending(&history)?;
         let integrity = history.verify_rows()?;
         if integrity != Integrity::Intact {
             // The next scan adds the missing rows.
@@ -187,6 +190,10 @@ impl Curator {
             self.previous_exports
                 .iter()
                 .try_for_each(|export| export.exclude_benchmarks(&history))?;
+            for export in &self.previous_exports {
+                history
+                    .insert_recorded(&export.list_withdrawals(covered_round, trusted.chain_id)?)?;
+            }
             let mut holdouts = self.store.list_holdouts()?;
             holdouts.retain(|holdout| !holdout.is_exposed);
             for export in &self.previous_exports {
@@ -234,7 +241,10 @@ impl Curator {
 
     async fn run_steps(&mut self) -> Result<(), CuratorError> {
         let result = self.remove_withdrawn_holdouts();
-        self.report_failure(self.session.get_next_round(), result)?;
+        // Otherwise a later step could announce or release a withdrawn holdout.
+        if result.is_err() {
+            return self.report_failure(self.session.get_next_round(), result);
+        }
         let result = self.read_latest_record().await;
         let round = self.session.get_next_round();
         if result.is_err() || !self.has_recent_record(round) {
@@ -251,6 +261,12 @@ impl Curator {
         self.report_failure(round, result)?;
         let result = self.announce_next_holdout(round).await;
         self.report_failure(round, result)?;
+        if self.is_history_current() && self.session.get_next_round() == round {
+            let (session, store) = (&self.session, &self.store);
+            let result = self.withdrawals.send_unrecorded(session, store, self.final_round, round);
+            let result = result.await;
+            self.report_failure(round, result)?;
+        }
         let result = self.publisher.upload_missing(&self.session, round).await;
         self.report_failure(round, result)
     }
@@ -268,6 +284,11 @@ impl Curator {
             self.unreported_events.push(event);
         }
         Ok(())
+    }
+
+    fn apply_recorded_withdrawals(&mut self) -> Result<(), CuratorError> {
+        self.withdrawals.adopt_recorded(&self.session, &self.store)?;
+        self.remove_withdrawn_holdouts()
     }
 
     /// Turns the error of a step into an event, unless the database has failed.
@@ -368,6 +389,7 @@ impl Curator {
             let chain_id = self.session.get_reader().get_configuration(round).chain_id;
             self.store.lock_history()?.write_covered_round(chain_id, self.final_round)?;
         }
+        self.apply_recorded_withdrawals()?;
         self.scanned_round = Some(self.final_round);
         Ok(())
     }
@@ -481,6 +503,8 @@ impl Curator {
             && let Some(event) = self.intake.process_next_file(&self.store, schema_digest)?
         {
             self.unreported_events.push(event);
+            // The file may be from a backup. A corrected one must not count as its repetition.
+            self.apply_recorded_withdrawals().inspect_err(|_| self.scanned_round = None)?;
         }
         let next_schema = configuration.get_next_schema(round);
         next_schema
@@ -568,22 +592,11 @@ impl Curator {
         action: &'static str,
         body: Body,
     ) -> Result<(), CuratorError> {
-        let (reader, key) = (self.session.get_reader(), self.session.get_key()?);
-        let chain_id = reader.get_configuration(round).chain_id;
-        let transaction = Transaction::sign(key, chain_id, round, body, Default::default());
-        key.check_signature(&transaction.signed_header.signature).map_err(SessionError::from)?;
-        let report =
-            self.session.get_submitter().submit(key, &transaction, &SubmitOptions::default()).await;
-        let cause = match report.map_err(SessionError::from)?.outcome {
-            SubmitOutcome::Saved(_) => {
-                self.receipt_rounds.insert(holdout.digest, round);
-                return Ok(());
-            }
-            SubmitOutcome::Refused(error) => error.to_string(),
-            SubmitOutcome::Unreachable(error) => error.to_string(),
-            SubmitOutcome::Unknown { .. } => "it has no receipt, but may be recorded".to_owned(),
-        };
-        Err(CuratorError::NotSaved { file_name: holdout.file_name.clone(), action, cause })
+        let result = submit_body(&self.session, round, body, &SubmitOptions::default()).await?;
+        let name = holdout.file_name.clone();
+        result.map_err(|cause| CuratorError::NotSaved { name, action, cause })?;
+        self.receipt_rounds.insert(holdout.digest, round);
+        Ok(())
     }
 }
 

@@ -2,7 +2,9 @@
 
 use zkpot_client::{ReadError, ReleaseError, SessionError};
 use zkpot_files::FileError;
-use zkpot_ledger::{BenchmarkDigest, Digest, HeaderError, MAX_PENDING_HOLDOUT_COUNT, Round};
+use zkpot_ledger::{
+    BenchmarkDigest, Digest, HeaderError, MAX_PENDING_HOLDOUT_COUNT, PublicKey, Round,
+};
 
 /// Why the curator cannot start, or must repeat a step.
 #[derive(Debug, thiserror::Error)]
@@ -16,8 +18,8 @@ pub enum CuratorError {
         "this round or a later one needs feature schema {0}; add a benchmark that has it with --schema-from"
     )]
     MissingSchema(Digest),
-    #[error("{file_name}: the {action} has no receipt: {cause}")]
-    NotSaved { file_name: String, action: &'static str, cause: String },
+    #[error("{name}: the {action} has no receipt: {cause}")]
+    NotSaved { name: String, action: &'static str, cause: String },
     #[error("the state directory has curator.redb, but lacks history/; restore it from a backup")]
     MissingHistory,
     #[error(
@@ -52,9 +54,17 @@ pub enum CuratorError {
     #[error(
         "this state directory will never release holdout {digest}, but the withdrawal is not \
          confirmed: {cause}. If the directory is from a backup, the holdout may have been released \
-         since"
+         since. Under rules version 4, the running curator sends the withdrawal to the ledger"
     )]
     UnconfirmedWithdrawal { digest: BenchmarkDigest, cause: String },
+    #[error(
+        "the withdrawal of {0:?} is stored, but it is not confirmed, because history/pending/ lacks an \
+         intact file of that holdout. Start the curator, which reports `withdrawn` unless it has sent \
+         the release"
+    )]
+    UnidentifiedWithdrawal(String),
+    #[error("the curator key {0} has announced it, so the ledger takes only that key's withdrawal")]
+    ForeignHoldout(PublicKey),
     #[error("new holdouts wait until {0} more benchmarks of the ledger have been downloaded")]
     UnreadBenchmarks(usize),
     #[error(

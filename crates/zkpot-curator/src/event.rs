@@ -53,7 +53,10 @@ impl fmt::Display for Event {
                  {cutoff_round}"
             ),
             Self::Retired { file_name, .. } => {
-                write!(formatter, "[retired] {file_name:?} has been used, or was released too late")
+                write!(
+                    formatter,
+                    "[retired] {file_name:?} has been used or withdrawn, or was released too late"
+                )
             }
             Self::Withdrawn { file_name, .. } => {
                 write!(formatter, "[withdrawn] {file_name:?} will score no round")

@@ -6,10 +6,14 @@ use std::os::unix::fs::{OpenOptionsExt, symlink};
 use std::path::{Path, PathBuf};
 use std::time::{Duration, SystemTime};
 
-use zkpot_files::{FileError, FileErrorKind, attach_path, list_directory};
+use zkpot_files::{
+    Access, FileError, FileErrorKind, attach_path, create_directory, list_directory,
+};
 
-use crate::history::{create_private_directory, list_names};
-
+/// Ends the prefix of a file from `approved/`, so that the approval survives a kill.
+pub(crate) const APPROVED_MARK: &str = ".approved";
+/// The length of the Unix time in milliseconds that begins a prefix.
+const TIME_DIGIT_COUNT: usize = 13;
 /// A file that was modified more recently may still be being written.
 const MIN_FILE_AGE: Duration = Duration::from_secs(2);
 const TEMPORARY_SUFFIXES: [&str; 4] = [".tmp", ".part", ".partial", ".filepart"];
@@ -142,5 +146,31 @@ pub(crate) fn remove_input(path: &Path) -> Result<(), FileError> {
         Ok(metadata) if metadata.is_dir() => Ok(fs::remove_dir_all(path)?),
         Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
         _ => Ok(fs::remove_file(path)?),
+    })
+}
+
+pub(crate) fn create_private_directory(path: &Path) -> Result<(), FileError> {
+    attach_path(path, || Ok(create_directory(path, Access::OwnerOnly)?))
+}
+
+/// Returns the sorted names in `directory`, without the hidden ones of interrupted writes.
+pub(crate) fn list_names(directory: &Path) -> Result<Vec<String>, FileError> {
+    attach_path(directory, || {
+        let names = fs::read_dir(directory)?
+            .map(|entry| Ok(entry?.file_name().to_string_lossy().into_owned()));
+        let mut names = names.collect::<io::Result<Vec<_>>>()?;
+        names.retain(|name| !name.starts_with('.'));
+        names.sort();
+        Ok(names)
+    })
+}
+
+/// Returns `file_name`, and the name that the file had before each of its intakes.
+pub(crate) fn iterate_earlier_names(file_name: &str) -> impl Iterator<Item = &str> {
+    std::iter::successors(Some(file_name), |name| {
+        let (prefix, suffix) = name.split_once('-')?;
+        let time_ms = prefix.strip_suffix(APPROVED_MARK).unwrap_or(prefix);
+        let is_time = time_ms.len() == TIME_DIGIT_COUNT && time_ms.parse::<u64>().is_ok();
+        (is_time && !suffix.is_empty()).then_some(suffix)
     })
 }

@@ -9,16 +9,18 @@ use zkpot_client::get_time_ms;
 use zkpot_files::FileError;
 use zkpot_ledger::Digest;
 
-use crate::history::{create_private_directory, list_names};
-use crate::input_files::{copy_file, find_first_file, move_file, move_new_input, remove_input};
+use crate::history::UnrecordedWithdrawal;
+use crate::input_files::{
+    APPROVED_MARK, copy_file, create_private_directory, find_first_file, iterate_earlier_names,
+    list_names, move_file, move_new_input, remove_input,
+};
 use crate::markers::Marker;
+use crate::source_id::hash_source;
 use crate::store::{Holdout, SOURCES_DIRECTORY, Store};
 use crate::{CuratorError, Event, History, Inspector, NewRows};
 
 /// A second input directory, whose files skip the statistical comparisons.
 const APPROVED_DIRECTORY: &str = "approved";
-/// Ends the prefix of a file that came from there, so that the approval survives a kill.
-const APPROVED_MARK: &str = ".approved";
 const WITHDRAWN_DIRECTORY: &str = "withdrawn";
 const PROCESSING_DIRECTORY: &str = "processing";
 const ACCEPTED_DIRECTORY: &str = "accepted";
@@ -30,8 +32,6 @@ const SUBDIRECTORIES: [&str; 5] = [
     REFUSED_DIRECTORY,
     WITHDRAWN_DIRECTORY,
 ];
-/// The length of the Unix time in milliseconds that begins a prefix.
-const TIME_DIGIT_COUNT: usize = 13;
 /// Leaves room for the prefix within the 255 bytes of a file name.
 const MAX_NAME_LENGTH: usize = 200;
 
@@ -74,7 +74,7 @@ impl Intake {
         if history.list_withdrawn()?.values().any(|name| *name == file_name) {
             return Ok(None);
         }
-        if Marker::Withdrawn.has_file(&self.input_directory, &file_name) {
+        if self.has_withdrawal_marker(store, &file_name) {
             move_file(&path, &self.get_path(WITHDRAWN_DIRECTORY, &file_name))?;
             return Ok(None);
         }
@@ -151,8 +151,9 @@ impl Intake {
             if holdouts.iter().any(|holdout| holdout.file_name == file_name) {
                 continue;
             }
-            let has_marker = |marker: Marker| marker.has_file(&self.input_directory, &file_name);
-            if !has_marker(Marker::Uploaded) && !has_marker(Marker::Withdrawn) {
+            if !Marker::Uploaded.has_file(&self.input_directory, &file_name)
+                && !self.has_withdrawal_marker(store, &file_name)
+            {
                 self.requeue_source(&directory, &file_name)?;
             }
             remove_input(&directory.join(file_name))?;
@@ -195,6 +196,12 @@ impl Intake {
         store.remove_holdout(history, holdout)
     }
 
+    /// The command writes a marker to the state directory if it cannot find the holdout's digest.
+    fn has_withdrawal_marker(&self, store: &Store, file_name: &str) -> bool {
+        let directories = [&*self.input_directory, store.get_state_directory()];
+        directories.iter().any(|directory| Marker::Withdrawn.has_file(directory, file_name))
+    }
+
     /// Moves the file of the next withdrawn holdout to `withdrawn/`, and removes the holdout. After a
     /// kill, the database may lack it while its file is in `processing/`.
     pub(crate) fn complete_next_withdrawal(
@@ -204,7 +211,7 @@ impl Intake {
         let (history, holdouts) = (store.lock_history()?, store.list_holdouts()?);
         // A backup of the state directory lacks the later withdrawals.
         for holdout in &holdouts {
-            if Marker::Withdrawn.has_file(&self.input_directory, &holdout.file_name)
+            if self.has_withdrawal_marker(store, &holdout.file_name)
                 || self.get_path(WITHDRAWN_DIRECTORY, &holdout.file_name).exists()
             {
                 history.mark_withdrawn(holdout.digest)?;
@@ -213,6 +220,8 @@ impl Intake {
         let Some((digest, file_name)) = history.list_withdrawn()?.pop_first() else {
             return Ok(None);
         };
+        let source_hash = hash_source(&store.get_source_path(&file_name), &file_name);
+        history.insert_unrecorded(UnrecordedWithdrawal { digest, source_hash })?;
         self.create_subdirectories()?;
         Marker::Withdrawn.create_file(&self.input_directory, &file_name)?;
         for source in [ACCEPTED_DIRECTORY, PROCESSING_DIRECTORY] {
@@ -263,14 +272,4 @@ impl Intake {
     fn get_path(&self, subdirectory: &str, file_name: &str) -> PathBuf {
         self.input_directory.join(subdirectory).join(file_name)
     }
-}
-
-/// Returns `file_name`, and the name that the file had before each of its intakes.
-pub(crate) fn iterate_earlier_names(file_name: &str) -> impl Iterator<Item = &str> {
-    std::iter::successors(Some(file_name), |name| {
-        let (prefix, suffix) = name.split_once('-')?;
-        let time_ms = prefix.strip_suffix(APPROVED_MARK).unwrap_or(prefix);
-        let is_time = time_ms.len() == TIME_DIGIT_COUNT && time_ms.parse::<u64>().is_ok();
-        (is_time && !suffix.is_empty()).then_some(suffix)
-    })
 }

@@ -1,4 +1,4 @@
-//! Adds every benchmark that banks could download to the [`History`].
+//! Adds every benchmark that banks could download, and every withdrawal, to the [`History`].
 //!
 //! A state directory can be new, restored from a backup, or one of several curators'. So only the ledger
 //! shows which rows are known.
@@ -9,6 +9,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use zkpot_client::{LedgerReader, ReadError, RecordReference, Session};
 use zkpot_ledger::{
     BenchmarkDigest, ChainId, Configuration, RecordHash, RecordHeader, Round, ScheduledBenchmark,
+    Withdrawal,
 };
 use zkpot_model::{Benchmark, FeatureSchema};
 
@@ -68,7 +69,8 @@ impl LedgerScan<'_> {
             }
             progress.schema_count = schemas.len() as u64;
             if let Some(latest) = latest {
-                progress.add_records(reader, latest).await?;
+                let withdrawals = progress.add_records(reader, latest).await?;
+                self.lock_history()?.insert_recorded(&withdrawals)?;
             }
             listed.keys().for_each(|digest| progress.add_digest(*digest, false));
             for (digest, has_paid) in progress.unread_digests.clone() {
@@ -138,39 +140,34 @@ impl ScanProgress {
         }
     }
 
-    /// Follows the hash chain from `latest` back to `last_record`, or to `first_round` if that record
-    /// is of another history.
+    /// Follows the hash chain from `latest` back to `last_record`, or to its start if that record is of
+    /// another history, and returns the withdrawals. Before `first_round` it reads only those.
     async fn add_records(
         &mut self,
         reader: &LedgerReader,
         latest: &RecordHeader,
-    ) -> Result<(), ReadError> {
+    ) -> Result<Vec<Withdrawal>, ReadError> {
         let last_record = self.last_record.filter(|(chain_id, ..)| *chain_id == latest.chain_id);
         let last_record = last_record.map(|(_, round, hash)| RecordReference { round, hash });
         let scanned_round = last_record.map_or(0, |record| record.round);
         if latest.round <= scanned_round {
-            return Ok(());
+            return Ok(Vec::new());
         }
-        let mut page = vec![latest.clone()];
+        let (mut page, mut withdrawals) = (vec![latest.clone()], Vec::new());
         let mut configuration_hash = None;
-        while let Some(header) = page.pop().filter(|header| header.round >= self.first_round) {
-            if configuration_hash.replace(header.configuration_hash) != configuration_hash {
-                for entry in
-                    reader.get_configuration(header.round).get_benchmarks_from(header.round)
-                {
-                    self.add_digest(entry.digest, false);
+        while let Some(header) = page.pop() {
+            if header.round >= self.first_round {
+                if configuration_hash.replace(header.configuration_hash) != configuration_hash {
+                    self.add_configuration(reader, &header).await?;
                 }
-                if header.configuration_hash != reader.get_chain().get_newest().get_hash() {
-                    let configuration = reader.get_configuration(header.round);
-                    for digest in fetch_schema_benchmarks(reader, &configuration).await? {
-                        self.add_digest(digest, false);
-                    }
+                for entry in iterate_benchmarks(&header) {
+                    let has_paid = header.unallocated < header.reward_pool;
+                    self.add_digest(entry.digest, has_paid && Some(entry) == header.benchmark);
                 }
+            } else if !reader.get_configuration(header.round).has_version_4_rules() {
+                break;
             }
-            for entry in iterate_benchmarks(&header) {
-                let has_paid = header.unallocated < header.reward_pool;
-                self.add_digest(entry.digest, has_paid && Some(entry) == header.benchmark);
-            }
+            withdrawals.extend(header.get_withdrawals());
             let parent = RecordReference { round: header.round - 1, hash: header.previous_hash };
             if parent.round == 0 || Some(parent) == last_record {
                 break;
@@ -181,6 +178,24 @@ impl ScanProgress {
             }
         }
         self.last_record = Some((latest.chain_id, latest.round, latest.compute_hash()));
+        Ok(withdrawals)
+    }
+
+    /// Adds the benchmarks that the configuration of `header` names.
+    async fn add_configuration(
+        &mut self,
+        reader: &LedgerReader,
+        header: &RecordHeader,
+    ) -> Result<(), ReadError> {
+        let configuration = reader.get_configuration(header.round);
+        for entry in configuration.get_benchmarks_from(header.round) {
+            self.add_digest(entry.digest, false);
+        }
+        if header.configuration_hash != reader.get_chain().get_newest().get_hash() {
+            for digest in fetch_schema_benchmarks(reader, &configuration).await? {
+                self.add_digest(digest, false);
+            }
+        }
         Ok(())
     }
 }

@@ -21,11 +21,14 @@ mod previous_chain;
 mod publication;
 mod row_matching;
 mod scheduled;
+mod sending;
 mod share;
+mod source_id;
 mod store;
 #[cfg(test)]
 mod tests;
-mod withdrawal;
+mod withdraw;
+mod withdrawal_sync;
 
 pub use comparison::find_departures;
 pub use curator::Curator;
@@ -37,4 +40,4 @@ pub use intake::{Intake, count_refused_files};
 pub use previous_chain::PreviousExport;
 pub use scheduled::ReleaseCheck;
 pub use store::open_history;
-pub use withdrawal::withdraw_holdout;
+pub use withdraw::withdraw_holdout;

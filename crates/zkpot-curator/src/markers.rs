@@ -4,7 +4,7 @@ use std::path::{Path, PathBuf};
 
 use zkpot_files::{Access, FileError, IfExists, write_atomically};
 
-use crate::history::create_private_directory;
+use crate::input_files::create_private_directory;
 
 /// What has happened to the holdout of a file.
 #[derive(Clone, Copy)]

@@ -5,7 +5,7 @@ use std::ops::RangeInclusive;
 use std::path::PathBuf;
 
 use zkpot_files::{FileError, FileFormat};
-use zkpot_ledger::{BenchmarkDigest, ChainId, Configuration, RecordHeader, Round};
+use zkpot_ledger::{BenchmarkDigest, ChainId, Configuration, RecordHeader, Round, Withdrawal};
 use zkpot_model::Benchmark;
 
 use crate::{CuratorError, History};
@@ -41,12 +41,7 @@ impl PreviousExport {
     ) -> Result<BTreeSet<BenchmarkDigest>, FileError> {
         let released = self.released_digests.iter().filter(|digest| digests.contains(digest));
         let mut exposed_digests = BTreeSet::from_iter(released.copied());
-        let first_round = match covered_round {
-            Some((chain_id, _)) if chain_id == current_chain_id => return Ok(exposed_digests),
-            Some((chain_id, round)) if chain_id == self.chain_id => round + 1,
-            _ => 1,
-        };
-        for round in first_round.max(*self.rounds.start())..=*self.rounds.end() {
+        for round in self.iterate_unread_rounds(covered_round, current_chain_id) {
             if exposed_digests.len() == digests.len() {
                 break;
             }
@@ -55,6 +50,32 @@ impl PreviousExport {
             exposed_digests.extend(listed.filter_map(|holdout| digests.get(&holdout.digest)));
         }
         Ok(exposed_digests)
+    }
+
+    /// Returns the withdrawals of the rounds that a state directory with `covered_round` has not read.
+    pub(crate) fn list_withdrawals(
+        &self,
+        covered_round: Option<(ChainId, Round)>,
+        current_chain_id: ChainId,
+    ) -> Result<Vec<Withdrawal>, FileError> {
+        let mut withdrawals = Vec::new();
+        for round in self.iterate_unread_rounds(covered_round, current_chain_id) {
+            withdrawals.extend((self.read_header)(round)?.get_withdrawals());
+        }
+        Ok(withdrawals)
+    }
+
+    fn iterate_unread_rounds(
+        &self,
+        covered_round: Option<(ChainId, Round)>,
+        current_chain_id: ChainId,
+    ) -> impl Iterator<Item = Round> {
+        let last_read_round = match covered_round {
+            Some((chain_id, _)) if chain_id == current_chain_id => Round::MAX,
+            Some((chain_id, round)) if chain_id == self.chain_id => round,
+            _ => 0,
+        };
+        self.rounds.clone().filter(move |round| *round > last_read_round)
     }
 }
 

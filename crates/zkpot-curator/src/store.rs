@@ -17,8 +17,7 @@ use zkpot_files::list_directory;
 use zkpot_ledger::{BenchmarkDigest, ChainId, Digest, Round};
 use zkpot_model::Benchmark;
 
-use crate::history::create_private_directory;
-use crate::input_files::{move_file, remove_input};
+use crate::input_files::{create_private_directory, move_file, remove_input};
 use crate::{CuratorError, History};
 
 /// Each [`Holdout`] by file name.
@@ -101,14 +100,24 @@ impl Store {
         history.create_subdirectories()?;
         create_private_directory(&state_directory.join(SOURCES_DIRECTORY))?;
         // A backup of a running curator can have a database that is older than its history.
-        for holdout in store.list_holdouts()? {
-            if !history.is_pending(holdout.digest) {
-                history.insert_pending(&holdout.file_name, &store.load_benchmark(&holdout)?)?;
-            }
-        }
+        store.repair_pending(&history)?;
         // `sources/` is kept, because it can have the only copy of a file that such a database lacks.
         history.retain_pending(store.list_holdouts()?.iter().map(|h| h.digest).collect())?;
         Ok(store)
+    }
+
+    /// Writes each missing or damaged fingerprint again.
+    pub fn repair_pending(&self, history: &History) -> Result<(), CuratorError> {
+        for holdout in self.list_holdouts()? {
+            if !history.is_pending(holdout.digest, &holdout.file_name) {
+                history.insert_pending(&holdout.file_name, &self.load_benchmark(&holdout)?)?;
+            }
+        }
+        Ok(())
+    }
+
+    pub fn get_state_directory(&self) -> &Path {
+        &self.state_directory
     }
 
     /// Returns whether the database is missing or empty, although `sources/` has files of its holdouts.

@@ -15,7 +15,7 @@ use std::path::{Path, PathBuf};
 use borsh::{BorshDeserialize, BorshSerialize};
 use zkpot_files::{Access, FileError, FileFormat, IfExists, attach_path, write_atomically};
 
-use super::{create_private_directory, list_names, remove_file};
+use crate::input_files::{create_private_directory, list_names, remove_input};
 
 const SPACE_SIZE: u128 = 1 << 64;
 const HASH_LENGTH: usize = size_of::<u64>();
@@ -104,7 +104,7 @@ impl HashIndex {
     pub fn rewrite_shards(&self) -> Result<SetChecksum, FileError> {
         let checksum = self.visit_shards(write_hashes)?;
         for position in self.list_positions("runs")? {
-            remove_file(&self.get_path("runs", position))?;
+            remove_input(&self.get_path("runs", position))?;
         }
         Cursor(0).write_file(&self.directory.join("cursor"), IfExists::Replace)?;
         Ok(checksum)
@@ -176,7 +176,7 @@ impl HashIndex {
         }
         Cursor(cursor).write_file(&cursor_path, IfExists::Replace)?;
         let mut merged_runs = runs.into_iter().filter(|position| position + SPACE_SIZE <= cursor);
-        merged_runs.try_for_each(|position| remove_file(&self.get_path("runs", position)))
+        merged_runs.try_for_each(|position| remove_input(&self.get_path("runs", position)))
     }
 
     /// Adds the hashes of `runs` to the shard of `range`, and returns the number that it then has.

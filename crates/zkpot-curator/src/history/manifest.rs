@@ -8,7 +8,8 @@ use zkpot_files::{FileError, FileErrorKind};
 use zkpot_ledger::{ChainId, Round};
 
 use super::hash_index::{SetChecksum, sort_hashes};
-use super::{History, read_value, remove_file, write_value};
+use super::{History, read_value, write_value};
+use crate::input_files::remove_input;
 use crate::ledger_scan::ScanProgress;
 
 const MANIFEST_FILE: &str = "manifest";
@@ -62,7 +63,7 @@ impl History {
         let checksum = Some(self.row_hashes.rewrite_shards()?);
         self.write_manifest(Manifest { checksum, covered_round, ..Default::default() })?;
         if old_path.exists() {
-            remove_file(&old_path)?;
+            remove_input(&old_path)?;
         }
         Ok(integrity)
     }

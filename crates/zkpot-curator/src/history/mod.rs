@@ -7,6 +7,7 @@ mod hash_index;
 mod manifest;
 mod projection;
 mod samples;
+mod withdrawals;
 
 use std::collections::BTreeMap;
 use std::ffi::OsString;
@@ -18,10 +19,7 @@ use std::path::{Path, PathBuf};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use sha2::{Digest as _, Sha256};
-use zkpot_files::{
-    Access, FileError, FileErrorKind, FileFormat, IfExists, attach_path, create_directory,
-    write_atomically,
-};
+use zkpot_files::{Access, FileError, FileErrorKind, FileFormat, IfExists, attach_path};
 use zkpot_ledger::BenchmarkDigest;
 use zkpot_model::{Benchmark, FeatureSchema};
 
@@ -31,16 +29,12 @@ pub(crate) use self::projection::project_schema;
 use self::projection::{get_hash_prefix, hash_projected_rows, hash_recombined_rows};
 pub use self::samples::describe_copied_rows;
 use self::samples::{Sample, SampleMatcher};
-use crate::input_files::move_file;
-use crate::intake::iterate_earlier_names;
-use crate::{CuratorError, Event};
+pub(crate) use self::withdrawals::UnrecordedWithdrawal;
+use crate::error::CuratorError;
+use crate::input_files::{create_private_directory, list_names, move_file};
 
 /// The holdouts of the database, by digest. Their rows are forgotten unless they get exposed.
 const PENDING_DIRECTORY: &str = "pending";
-/// Empty files, by digest: the pending holdouts that must not be released.
-const WITHDRAWN_DIRECTORY: &str = "withdrawn";
-/// Likewise those whose release may have been signed.
-const RELEASING_DIRECTORY: &str = "releasing";
 /// The absolute path of the input directory at the last start.
 const INPUT_DIRECTORY_FILE: &str = "input-directory";
 const SAMPLES_DIRECTORY: &str = "samples";
@@ -114,9 +108,9 @@ impl History {
     /// A backup can lack the empty ones.
     pub(crate) fn create_subdirectories(&self) -> Result<(), FileError> {
         self.create_owned_directory(&self.row_hashes.get_run_directory())?;
-        let names =
-            [PENDING_DIRECTORY, WITHDRAWN_DIRECTORY, RELEASING_DIRECTORY, SAMPLES_DIRECTORY];
-        names.iter().try_for_each(|name| self.create_owned_directory(&self.directory.join(name)))
+        let mut names =
+            [PENDING_DIRECTORY, SAMPLES_DIRECTORY].iter().chain(&withdrawals::SUBDIRECTORIES);
+        names.try_for_each(|name| self.create_owned_directory(&self.directory.join(name)))
     }
 
     /// Creates `path` and its missing parents with the history's owner, so that the curator's user
@@ -247,13 +241,18 @@ impl History {
         name: &str,
         benchmark: &Benchmark,
     ) -> Result<(), FileError> {
-        let path = self.get_path(PENDING_DIRECTORY, benchmark.get_digest().into());
-        write_value(&path, Fingerprint::new(name.to_owned(), benchmark))
+        let digest = benchmark.get_digest().into();
+        self.insert_name(digest, name)?;
+        write_value(
+            &self.get_path(PENDING_DIRECTORY, digest),
+            Fingerprint::new(name.to_owned(), benchmark),
+        )
     }
 
-    /// Returns whether the fingerprint of the pending `digest` exists and is intact.
-    pub(crate) fn is_pending(&self, digest: BenchmarkDigest) -> bool {
-        read_value::<Fingerprint>(&self.get_path(PENDING_DIRECTORY, digest)).is_ok()
+    /// Returns whether the `name` and the fingerprint of the pending `digest` exist and are intact.
+    pub(crate) fn is_pending(&self, digest: BenchmarkDigest, name: &str) -> bool {
+        self.has_name(digest, name)
+            && read_value::<Fingerprint>(&self.get_path(PENDING_DIRECTORY, digest)).is_ok()
     }
 
     /// Hides each damaged file of samples, which would fail every intake, and returns their number.
@@ -273,88 +272,10 @@ impl History {
         Ok(damaged_count)
     }
 
-    /// Returns the file name of each withdrawn holdout whose withdrawal is not completed.
-    pub(crate) fn list_withdrawn(&self) -> Result<BTreeMap<BenchmarkDigest, String>, FileError> {
-        let pending = self.read_pending_if(|digest| self.is_withdrawn(digest))?;
-        Ok(pending.into_iter().map(|(digest, entry)| (digest, entry.sample.name)).collect())
-    }
-
-    /// Forgets a withdrawn holdout, whose file can no longer be read again.
-    pub(crate) fn complete_withdrawal(&self, digest: BenchmarkDigest) -> Result<(), FileError> {
-        remove_file(&self.get_path(PENDING_DIRECTORY, digest))?;
-        remove_file(&self.get_path(WITHDRAWN_DIRECTORY, digest))
-    }
-
-    /// Removes all pending holdouts except those with `digests`, and the withdrawn ones.
-    pub(crate) fn retain_pending(
-        &self,
-        mut digests: Vec<BenchmarkDigest>,
-    ) -> Result<(), FileError> {
-        digests.extend(self.list_withdrawn()?.into_keys());
-        for subdirectory in [PENDING_DIRECTORY, WITHDRAWN_DIRECTORY, RELEASING_DIRECTORY] {
-            let directory = self.directory.join(subdirectory);
-            for name in list_names(&directory)? {
-                if digests.iter().all(|digest| digest.to_string() != name) {
-                    remove_file(&directory.join(name))?;
-                }
-            }
-        }
-        Ok(())
-    }
-
-    /// Returns the digest and the file name of a pending holdout. `name` is its digest, or the name of
-    /// its file before or after the intake.
-    pub(crate) fn find_pending(
-        &self,
-        name: &str,
-    ) -> Result<(BenchmarkDigest, String), CuratorError> {
-        let mut matches = self.read_pending()?;
-        matches.retain(|digest, Fingerprint { sample, .. }| {
-            digest.to_string() == name || iterate_earlier_names(&sample.name).any(|n| n == name)
-        });
-        let (match_count, name) = (matches.len(), name.to_owned());
-        let Some((digest, entry)) = matches.pop_first() else {
-            return Err(CuratorError::UnknownHoldout(name));
-        };
-        if match_count > 1 {
-            return Err(CuratorError::AmbiguousHoldout { name, match_count });
-        }
-        Ok((digest, entry.sample.name))
-    }
-
     /// Returns whether this state directory knows that the rows of the pending `digest` were uploaded.
     pub(crate) fn is_exposed(&self, digest: BenchmarkDigest) -> Result<bool, FileError> {
         let entry: Fingerprint = read_value(&self.get_path(PENDING_DIRECTORY, digest))?;
         Ok(!self.find_hashes(&entry.sorted_hashes, Vec::new())?.contains(&false))
-    }
-
-    /// Ensures that this state directory never releases the pending holdout `name`.
-    pub(crate) fn withdraw_holdout(&self, name: &str) -> Result<Event, CuratorError> {
-        let (digest, file_name) = self.find_pending(name)?;
-        if !self.mark_withdrawn(digest)? {
-            return Err(CuratorError::AlreadyReleased(name.to_owned()));
-        }
-        Ok(Event::Withdrawn { file_name, digest })
-    }
-
-    /// Returns whether the holdout may be withdrawn. If so, it can no longer be released.
-    pub(crate) fn mark_withdrawn(&self, digest: BenchmarkDigest) -> Result<bool, FileError> {
-        if self.get_path(RELEASING_DIRECTORY, digest).exists() {
-            return Ok(false);
-        }
-        self.create_marker(WITHDRAWN_DIRECTORY, digest).map(|()| true)
-    }
-
-    pub(crate) fn is_withdrawn(&self, digest: BenchmarkDigest) -> bool {
-        self.get_path(WITHDRAWN_DIRECTORY, digest).exists()
-    }
-
-    /// Returns whether the holdout may be released. If so, it can no longer be withdrawn.
-    pub(crate) fn begin_release(&self, digest: BenchmarkDigest) -> Result<bool, FileError> {
-        if self.is_withdrawn(digest) {
-            return Ok(false);
-        }
-        self.create_marker(RELEASING_DIRECTORY, digest).map(|()| true)
     }
 
     /// Keeps the rows of `benchmark` for ever.
@@ -403,20 +324,15 @@ impl History {
         &self,
         is_selected: impl Fn(BenchmarkDigest) -> bool,
     ) -> Result<BTreeMap<BenchmarkDigest, Fingerprint>, FileError> {
-        let names = list_names(&self.directory.join(PENDING_DIRECTORY))?;
         let read_entry =
             |digest| Ok((digest, read_value(&self.get_path(PENDING_DIRECTORY, digest))?));
-        let digests = names.iter().filter_map(|name| name.parse().ok());
+        let digests = self.list_digests(PENDING_DIRECTORY)?.into_iter();
         digests.filter(|digest| is_selected(*digest)).map(read_entry).collect()
     }
 
-    fn create_marker(&self, subdirectory: &str, digest: BenchmarkDigest) -> Result<(), FileError> {
-        write_atomically(
-            &self.get_path(subdirectory, digest),
-            &[],
-            Access::OwnerOnly,
-            IfExists::Replace,
-        )
+    fn list_digests(&self, subdirectory: &str) -> Result<Vec<BenchmarkDigest>, FileError> {
+        let names = list_names(&self.directory.join(subdirectory))?;
+        Ok(names.iter().filter_map(|name| name.parse().ok()).collect())
     }
 
     fn get_path(&self, subdirectory: &str, digest: BenchmarkDigest) -> PathBuf {
@@ -431,7 +347,11 @@ fn hash_rows(benchmark: &Benchmark) -> Vec<u64> {
 /// A collision only leaves one new row out.
 fn hash_row(schema: &FeatureSchema, features: impl Iterator<Item = i16>) -> u64 {
     let prefix = get_hash_prefix(schema).into_iter().flatten();
-    let hash = Sha256::digest(Vec::from_iter(prefix.chain(features.flat_map(i16::to_le_bytes))));
+    compute_index_hash(Vec::from_iter(prefix.chain(features.flat_map(i16::to_le_bytes))))
+}
+
+fn compute_index_hash(bytes: impl AsRef<[u8]>) -> u64 {
+    let hash = Sha256::digest(bytes);
     u64::from_le_bytes(*hash.first_chunk().expect("SHA-256 has 32 bytes"))
 }
 
@@ -444,24 +364,4 @@ fn write_value(
     value: impl BorshSerialize + BorshDeserialize,
 ) -> Result<(), FileError> {
     HistoryFile(value).write_file(path, IfExists::Replace)
-}
-
-pub(crate) fn create_private_directory(path: &Path) -> Result<(), FileError> {
-    attach_path(path, || Ok(create_directory(path, Access::OwnerOnly)?))
-}
-
-pub(crate) fn remove_file(path: &Path) -> Result<(), FileError> {
-    attach_path(path, || Ok(fs::remove_file(path)?))
-}
-
-/// Returns the sorted names in `directory`, without the hidden ones of interrupted writes.
-pub(crate) fn list_names(directory: &Path) -> Result<Vec<String>, FileError> {
-    attach_path(directory, || {
-        let names = fs::read_dir(directory)?
-            .map(|entry| Ok(entry?.file_name().to_string_lossy().into_owned()));
-        let mut names = names.collect::<io::Result<Vec<_>>>()?;
-        names.retain(|name| !name.starts_with('.'));
-        names.sort();
-        Ok(names)
-    })
 }

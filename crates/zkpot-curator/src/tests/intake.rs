@@ -128,18 +128,17 @@ fn a_withdrawal_and_a_release_exclude_each_other_and_only_secret_rows_can_return
         })
     };
     assert_eq!(process_files(), [true; 3]);
-    let (history, mut holdouts) = (fixture.lock_history(), fixture.store.list_holdouts().unwrap());
+    let mut holdouts = fixture.store.list_holdouts().unwrap();
     holdouts.sort_by_key(|holdout| holdout.sequence_number);
-    assert!(history.begin_release(holdouts[2].digest).unwrap());
-    assert!(matches!(history.withdraw_holdout("releasing"), Err(CuratorError::AlreadyReleased(_))));
-    assert!(matches!(history.withdraw_holdout("other"), Err(CuratorError::UnknownHoldout(_))));
+    assert!(fixture.lock_history().begin_release(holdouts[2].digest).unwrap());
+    assert!(matches!(fixture.withdraw_holdout("releasing"), Err(CuratorError::AlreadyReleased(_))));
+    assert!(matches!(fixture.withdraw_holdout("other"), Err(CuratorError::UnknownHoldout(_))));
     for (holdout, name) in holdouts.into_iter().zip(["secret", "exposed"]) {
-        history.withdraw_holdout(name).unwrap();
-        assert!(!history.begin_release(holdout.digest).unwrap());
+        fixture.withdraw_holdout(name).unwrap();
+        assert!(!fixture.lock_history().begin_release(holdout.digest).unwrap());
         let holdout = Holdout { is_exposed: name == "exposed", ..holdout };
         fixture.store.update_holdout(&holdout).unwrap();
     }
-    drop(history);
     while fixture.intake.complete_next_withdrawal(&fixture.store).unwrap().is_some() {}
     assert_eq!(fixture.count_files(), [0, 1, 0]);
     assert_eq!(process_files(), [true, false, false]);
@@ -170,8 +169,9 @@ fn a_withdrawal_holds_after_a_kill_before_the_commit() {
     let file_name = fixture.intake.claim_next_file().unwrap().unwrap();
     let history = fixture.lock_history();
     history.insert_pending(&file_name, &fixture.intake.inspector.benchmarks[0]).unwrap();
-    history.withdraw_holdout("a").unwrap();
-    drop((history, fixture.store));
+    drop(history);
+    fixture.withdraw_holdout("a").unwrap();
+    drop(fixture.store);
     fixture.store = Store::open(&fixture.directory.path().join("state")).unwrap();
     assert!(fixture.process_file(0).is_none());
     assert!(fixture.intake.complete_next_withdrawal(&fixture.store).unwrap().is_some());
@@ -194,7 +194,7 @@ fn the_rows_of_a_withdrawn_holdout_are_new_before_the_curator_has_removed_it() {
     let fixture = Fixture::new();
     ["a", "b"].into_iter().for_each(|name| fixture.write_rows(name, 0..100));
     fixture.process_file(0).unwrap();
-    fixture.lock_history().withdraw_holdout("a").unwrap();
+    fixture.withdraw_holdout("a").unwrap();
     assert!(matches!(fixture.process_file(0), Some(Event::Accepted { row_count: 100, .. })));
 }
 
@@ -268,8 +268,8 @@ fn withdraws_an_approved_file_by_the_name_with_which_it_arrived() {
     let fixture = Fixture::new();
     fixture.write_rows("approved/1800000000000-a-1.csv", 0..100);
     fixture.process_file(0).unwrap();
-    assert!(fixture.lock_history().withdraw_holdout("1.csv").is_err());
-    fixture.lock_history().withdraw_holdout("a-1.csv").unwrap();
+    assert!(fixture.withdraw_holdout("1.csv").is_err());
+    fixture.withdraw_holdout("a-1.csv").unwrap();
 }
 
 #[test]
@@ -281,7 +281,7 @@ fn withdraws_a_holdout_whose_fingerprint_a_backup_lacks() {
     fs::remove_file(path.join(format!("history/pending/{}", holdouts.unwrap()[0].digest))).unwrap();
     drop(fixture.store);
     fixture.store = Store::open(&path).unwrap();
-    fixture.lock_history().withdraw_holdout("a").unwrap();
+    fixture.withdraw_holdout("a").unwrap();
 }
 
 #[test]

@@ -18,6 +18,7 @@ use zkpot_model::{Benchmark, FeatureColumn, FeatureSchema};
 use zkpot_train::table::TableOptions;
 
 use crate::store::{Holdout, Store};
+use crate::withdraw::identify_holdout;
 use crate::{CuratorError, Event, History, Inspector, Intake};
 
 struct Fixture {
@@ -74,6 +75,14 @@ impl Fixture {
     fn process_file(&self, benchmark_index: usize) -> Option<Event> {
         let schema = self.intake.inspector.benchmarks[benchmark_index].get_schema();
         self.intake.process_next_file(&self.store, schema.get_digest().into()).unwrap()
+    }
+
+    /// Stores a withdrawal as the command does.
+    fn withdraw_holdout(&self, name: &str) -> Result<(), CuratorError> {
+        let history = self.lock_history();
+        let (digest, _) = identify_holdout(&history, self.store.get_state_directory(), name)?;
+        let error = CuratorError::AlreadyReleased(name.to_owned());
+        history.mark_withdrawn(digest)?.then_some(()).ok_or(error)
     }
 
     fn count_files(&self) -> [usize; 3] {

@@ -3,6 +3,7 @@
 mod backups;
 mod publication;
 mod released_rows;
+mod withdrawals;
 
 use std::fs;
 use std::io::{Read, Write};
@@ -20,6 +21,22 @@ use crate::stored_formats::extract_archive;
 
 fn spawn_agent(cluster: &Cluster) -> Process {
     cluster.spawn_command(format!("agent {} --model model-0", select_bank(0)))
+}
+
+/// Like [`start_cluster`], with one validator and rounds of `round_duration_ms`.
+fn start_cluster_with_rules(
+    rules_version: u32,
+    round_duration_ms: u64,
+    file_count: u64,
+) -> Cluster {
+    let workspace = Workspace::with_generated_data();
+    fs::create_dir(workspace.get_path("incoming")).unwrap();
+    write_files(&workspace, "rows", 0..file_count);
+    Cluster::start_with(workspace, 1, |consortium| {
+        consortium.appoint_curator();
+        consortium.settings.timing.round_duration_ms = round_duration_ms;
+        consortium.settings.rules_version = rules_version;
+    })
 }
 
 /// Returns the first round of each released holdout, once there are at least `count`.
@@ -138,8 +155,8 @@ fn replaces_a_scheduled_holdout_whose_rows_are_never_released() {
 }
 
 #[test]
-fn reports_that_withdrawn_announcements_fill_the_queue() {
-    let cluster = start_cluster(1, 2000, 30);
+fn reports_that_withdrawn_announcements_fill_the_queue_under_rules_version_3() {
+    let cluster = start_cluster_with_rules(3, 2000, 30);
     cluster.run_command(format!("model register model-0 {}", select_bank(0))).unwrap();
     let (_agent, curator) = (spawn_agent(&cluster), spawn_curator(&cluster, ""));
     let mut handled_count = 0;

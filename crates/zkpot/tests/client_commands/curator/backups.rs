@@ -20,7 +20,7 @@ use crate::cluster::{AUDITOR, Cluster, PROGRAM, Process, Workspace, wait_until};
 use crate::holdout::CURATOR;
 use crate::rolling::{is_ranked, list_events, spawn_curator, start_cluster, write_files};
 
-fn replace_with_copy(cluster: &Cluster, source: &str, destination: &str) {
+pub fn replace_with_copy(cluster: &Cluster, source: &str, destination: &str) {
     let _ = fs::remove_dir_all(cluster.get_path(destination));
     let mut copy = Command::new("cp");
     copy.args(["--archive", source, destination]).current_dir(cluster.get_path(""));
@@ -37,7 +37,7 @@ fn export_scored_holdout(cluster: &Cluster) {
 }
 
 /// Continues `export` on a new chain.
-fn restore_chain(cluster: &mut Cluster, options: &str) {
+pub fn restore_chain(cluster: &mut Cluster, options: &str) {
     cluster.devnet.supervisor.kill_validators(&[0]).unwrap();
     let start_time = format_time(get_time_ms() + 1000);
     let restore = format!("genesis restore {AUDITOR} --export export --start-time {start_time}");
@@ -198,23 +198,27 @@ const CURATOR_DIRECTORIES: [(&str, &str); 2] =
     [("curator/state", "old-state"), ("incoming", "old-incoming")];
 
 /// Starts a cluster, and copies both directories of its curator while the only file is waiting.
-fn start_cluster_with_backup() -> Cluster {
+pub fn start_cluster_with_backup() -> Cluster {
     let cluster = start_cluster(1, 2000, 1);
     wait_for_event(&spawn_curator(&cluster, ""), "accepted", "");
-    for (original, backup) in CURATOR_DIRECTORIES {
-        replace_with_copy(&cluster, original, backup);
-    }
+    create_backup(&cluster);
     cluster
 }
 
-fn restore_backup(cluster: &Cluster) {
+pub fn create_backup(cluster: &Cluster) {
+    for (original, backup) in CURATOR_DIRECTORIES {
+        replace_with_copy(cluster, original, backup);
+    }
+}
+
+pub fn restore_backup(cluster: &Cluster) {
     for (original, backup) in CURATOR_DIRECTORIES {
         replace_with_copy(cluster, backup, original);
     }
 }
 
 /// Runs a curator until it has announced or dropped the only file, and asserts that it has dropped it.
-fn assert_no_announcement(cluster: &Cluster, options: &str) {
+pub fn assert_no_announcement(cluster: &Cluster, options: &str) {
     let (_agent, curator) = (spawn_agent(cluster), spawn_curator(cluster, options));
     let names = ["announced", "refused", "retired", "withdrawn"];
     wait_until("the file is announced or dropped", || {
@@ -254,15 +258,6 @@ fn a_holdout_that_was_released_after_the_last_export_is_not_used_if_both_directo
     restore_chain(&mut cluster, "");
     restore_backup(&cluster);
     assert_no_announcement(&cluster, "--previous-export export");
-}
-
-#[test]
-#[should_panic(expected = "the file was announced again")]
-fn a_withdrawal_holds_if_both_directories_are_restored() {
-    let cluster = start_cluster_with_backup();
-    cluster.run_command(format!("curator withdraw rows-0000.csv {CURATOR}")).unwrap();
-    restore_backup(&cluster);
-    assert_no_announcement(&cluster, "");
 }
 
 #[test]
@@ -509,7 +504,7 @@ fn a_file_that_an_older_database_lacks_is_read_again_unless_it_was_withdrawn() {
     assert!(events.len() == 2 && events[0].to_string().contains("rows-0002.csv"), "{events:?}");
 }
 
-fn invert_middle_bit(path: &Path) {
+pub fn invert_middle_bit(path: &Path) {
     let mut bytes = fs::read(path).unwrap();
     let index = bytes.len() / 2;
     bytes[index] ^= 1;
@@ -624,16 +619,6 @@ fn wait_for_verdict(curator: &Process, file_name: &str) -> Value {
     };
     wait_until(&format!("{file_name} is read"), || find_event().is_some());
     find_event().unwrap()
-}
-
-/// A known issue: the repair needs the database, which a running curator locks.
-#[test]
-#[should_panic(expected = "checksum mismatch")]
-fn withdraw_works_although_a_fingerprint_is_damaged() {
-    let cluster = start_cluster_with_backup();
-    let mut entries = fs::read_dir(cluster.get_path("curator/state/history/pending")).unwrap();
-    invert_middle_bit(&entries.next().unwrap().unwrap().path());
-    cluster.run_command(format!("curator withdraw rows-0000.csv {CURATOR}")).unwrap();
 }
 
 /// A known issue: the row hashes cannot be interpreted without their schemas.

@@ -6,14 +6,14 @@ use std::process::Command;
 use serde_json::Value;
 use zkpot_ledger::Participant;
 
-use super::{spawn_agent, wait_for_event};
+use super::{spawn_agent, start_cluster_with_rules, wait_for_event};
 use crate::cluster::{AUDITOR, Cluster, PROGRAM, Process, Workspace, wait_until};
 use crate::governance::{OPERATOR, approve_change, get_schedule_refusal};
 use crate::holdout::CURATOR;
 use crate::rolling::{list_events, spawn_curator, start_cluster, write_files};
 
 /// Returns the `--config` option of the curator's key with the state directory `name`.
-fn select_state_directory(cluster: &Cluster, name: &str) -> String {
+pub fn select_state_directory(cluster: &Cluster, name: &str) -> String {
     let text =
         format!("genesis = 'genesis.zkc'\nkey = 'curator/curator.key'\nstate_directory = '{name}'");
     cluster.write_text(&format!("{name}.toml"), text);
@@ -175,8 +175,8 @@ fn a_state_directory_releases_no_holdout_again_on_another_chain() {
 }
 
 #[test]
-fn a_backup_cannot_withdraw_a_holdout_that_was_uploaded_after_it() {
-    let cluster = start_cluster(1, 3000, 1);
+fn a_backup_cannot_withdraw_a_holdout_that_was_uploaded_after_it_under_rules_version_3() {
+    let cluster = start_cluster_with_rules(3, 3000, 1);
     let digest = wait_for_event(&spawn_curator(&cluster, ""), "accepted", "")["digest"].take();
     create_backup(&cluster, "curator/state");
     let (_agent, curator) = (spawn_agent(&cluster), spawn_curator(&cluster, ""));
@@ -195,9 +195,10 @@ fn a_backup_from_before_the_release_cannot_withdraw_in_its_round_or_during_an_ou
     assert!(has_waited, "no withdrawal has waited for the round of the release");
 }
 
-/// Asserts that both withdrawals fail, and returns the standard error of the one before the outage.
+/// Asserts that both withdrawals fail under rules version 3, and returns the standard error of the one
+/// before the outage.
 fn withdraw_from_backups() -> String {
-    let mut cluster = start_cluster(1, 4000, 1);
+    let mut cluster = start_cluster_with_rules(3, 4000, 1);
     let (_agent, curator) = (spawn_agent(&cluster), spawn_curator(&cluster, ""));
     let digest = wait_for_event(&curator, "announced", "")["digest"].take();
     let digest = digest.as_str().unwrap();
@@ -250,9 +251,10 @@ fn a_withdrawal_succeeds_although_a_later_release_removes_the_holdout_from_the_q
     assert!([4000, 4000, 8000, 16_000].into_iter().any(withdraw_during_later_release));
 }
 
-/// Returns whether the command waited for the round whose record removed the holdout.
+/// Returns whether the command waited for the round whose record removed the holdout, as it does only
+/// before rules version 4.
 fn withdraw_during_later_release(round_duration_ms: u64) -> bool {
-    let cluster = start_cluster(1, round_duration_ms, 2);
+    let cluster = start_cluster_with_rules(3, round_duration_ms, 2);
     let (_agent, curator) = (spawn_agent(&cluster), spawn_curator(&cluster, ""));
     let [first, second] =
         ["rows-0000.csv", "rows-0001.csv"].map(|name| wait_for_event(&curator, "announced", name));
