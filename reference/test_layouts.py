@@ -38,9 +38,8 @@ def parse_tokens(tokens: deque[str]) -> Layout:
             if separator == ":":
                 fields[name], separator = parse_tokens(tokens), tokens.popleft()
         layout = "struct", fields
-    if tokens[0] == "?":
-        tokens.popleft()
-        return "option", layout
+    if tokens[0] in "?!":
+        return {"?": "option", "!": "marked"}[tokens.popleft()], layout
     return layout
 
 
@@ -72,6 +71,11 @@ def decode_value(layout: Layout, stream: io.BytesIO) -> Any:
             return [decode_value(item, stream) for _ in range(decode_value("u32", stream))]
         case "option", item:
             return decode_value(item, stream) if decode_value("bool", stream) else None
+        case "marked", items:
+            if stream.read(1) == b"\2":
+                return decode_value(items, stream)
+            stream.seek(-1, io.SEEK_CUR)
+            return []
         case "bool":
             return [False, True][decode_value("u8", stream)]
         case "string":
@@ -96,6 +100,8 @@ def encode_value(layout: Layout, value: Any) -> bytes:
             return encode_value("u32", len(value)) + b"".join(encode_value(item, v) for v in value)
         case "option", item:
             return b"\0" if value is None else b"\1" + encode_value(item, value)
+        case "marked", items:
+            return b"\2" + encode_value(items, value) if value else b""
         case "bool":
             return bytes([value])
         case "string":

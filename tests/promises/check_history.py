@@ -161,6 +161,7 @@ class HistoryCheck:
         """Derives each round's rolling holdout from the curator's entries. None may expire."""
         cutoff_rounds: dict[str, int] = {}
         schedule: list[tuple[int, str, int]] = []
+        withdrawn_digests: set[str] = set()
         for number in range(1, self.history["last_round"] + 1):
             benchmark = self.headers[number]["benchmark"]
             cutoff, cutoff_hash = None, None
@@ -174,6 +175,9 @@ class HistoryCheck:
                 scheduled = self.history["genesis"]["schedule"]
                 expected = [item for item in scheduled if item["first_round"] <= number][-1]
                 self.require_condition("rolling_holdout", benchmark == expected, number)
+            # A withdrawal precedes a release of the same round, and does not undo an earlier one.
+            bodies = [entry["header"]["body"] for entry in self.entries[number]]
+            withdrawn_digests.update(b["withdrawal"]["digest"] for b in bodies if "withdrawal" in b)
             for entry in self.entries[number]:
                 ((kind, body),) = entry["header"]["body"].items()
                 if kind == "submission":
@@ -182,7 +186,7 @@ class HistoryCheck:
                     self.require_condition("benchmark", is_bound, entry)
                 elif kind == "announcement":
                     cutoff_rounds.setdefault(body["digest"], number)
-                elif kind == "release":
+                elif kind == "release" and body["digest"] not in withdrawn_digests:
                     announced = cutoff_rounds[body["digest"]]
                     self.require_condition("rolling_holdout", announced + 2 <= number, entry)
                     first_round = max([number + 2, *(holdout[0] + 1 for holdout in schedule)])

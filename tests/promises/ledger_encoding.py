@@ -1,4 +1,4 @@
-"""The encodings and hashes of rules versions 2 and 3, for the JSON values of workloads."""
+"""The encodings and hashes of rules versions 2 to 4, for the JSON values of workloads."""
 
 import hashlib
 import struct
@@ -49,6 +49,10 @@ def encode_shape(submission: Any) -> bytes:
     return struct.pack("<BH", 0, shape["feature_count"] | option_bits) + widths
 
 
+def encode_withdrawal(withdrawal: Any) -> bytes:
+    return encode_hex(withdrawal, "digest") + encode_optional_hash(withdrawal["source_id"])
+
+
 def encode_body(body: Any) -> bytes:
     ((kind, value),) = body.items()
     if kind == "registration":
@@ -62,6 +66,8 @@ def encode_body(body: Any) -> bytes:
         return b"\5" + digests + struct.pack("<Q", value["sequence_number"])
     if kind == "release":
         return b"\6" + encode_hex(value, "digest")
+    if kind == "withdrawal":
+        return b"\7" + encode_withdrawal(value)
     return (
         b"\3"
         + encode_hex(value, "benchmark_digest")
@@ -134,6 +140,8 @@ def compute_record_hash(header: Any) -> str:
         encode_hex(header, "balances_hash"),
         encode_list([struct.pack("<H", index) for index in header["proposer_order"]]),
     ]
+    if withdrawals := header["upcoming"].get("withdrawals"):
+        parts.append(b"\2" + encode_list([encode_withdrawal(item) for item in withdrawals]))
     for name in ("next_round", "round_after_next"):
         parts.append(encode_benchmark(header["upcoming"][name]["scheduled"]))
         parts.append(encode_optional_hash(header["upcoming"][name]["cutoff_record_hash"]))

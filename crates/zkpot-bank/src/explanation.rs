@@ -170,7 +170,8 @@ fn explain_outcome(
         Outcome::Registered { .. } => "A registration with a higher sequence number replaces it.",
         Outcome::Curated { is_effective: true } => "It took effect.",
         Outcome::Curated { .. } => {
-            "It has no effect, because it is repeated, late or over the limit."
+            "It has no effect, because it is repeated, late or over the limit, or its holdout is \
+             withdrawn or another curator's."
         }
         Outcome::Change(ChangeResult::Superseded) => {
             "It has no effect, because another change of the same configuration took precedence."

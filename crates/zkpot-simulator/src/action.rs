@@ -185,6 +185,9 @@ pub enum TransactionKind {
     UnregisteredModel,
     /// The registration of the bank's usual model.
     Registration,
+    /// The curator's withdrawal of a holdout whose digest repeats this byte. It needs
+    /// [`Setup::has_curator`](crate::Setup::has_curator) and rules version 4.
+    Withdrawal(u8),
     /// A change of the newest configuration, approved by a quorum.
     Change(Vec<Membership>),
     /// The same, with one approval too few.
@@ -216,6 +219,7 @@ impl TransactionKind {
             Self::Submission(_)
             | Self::UnregisteredModel
             | Self::Registration
+            | Self::Withdrawal(_)
             | Self::Change(_) => Validity::Valid,
             Self::InflatedScore | Self::CopiedProof | Self::ReplayedProof => Validity::InvalidProof,
             Self::UnapprovedChange(_) | Self::UnknownBank | Self::InvalidSignature => {

@@ -7,8 +7,9 @@ use bytes::Bytes;
 use zkpot_ledger::testing::{TestConsortium, describe_validator};
 use zkpot_ledger::{
     ACTIVATION_DELAY, BenchmarkDigest, Body, Change, Commitment, Configuration, Edit, Evaluation,
-    ModelLimit, NEWEST_RULES_VERSION, PublicKey, Registration, Round, RoundContext,
-    ScheduledBenchmark, SignedChange, Signer, Timing, Transaction, Validator, get_quorum_size,
+    ModelLimit, NEWEST_RULES_VERSION, Participant, PublicKey, Registration, Round, RoundContext,
+    ScheduledBenchmark, SignedChange, Signer, Timing, Transaction, Validator, Withdrawal,
+    get_quorum_size,
 };
 use zkpot_model::{Architecture, ConfusionMatrix, ProofContext, Statement};
 
@@ -78,6 +79,10 @@ pub(crate) fn build_genesis(setup: &Setup) -> Arc<Configuration> {
     for (index, bank) in settings.banks.iter_mut().enumerate() {
         bank.delegate = Some(settings.validators[index % setup.validator_count].name.clone());
     }
+    if setup.has_curator {
+        let public_key = get_bank_key(CURATOR_KEY_INDEX);
+        settings.curators.push(Participant { name: "curator".to_owned(), public_key });
+    }
     if let Some(first_round) = setup.holdout_round {
         let curator = get_bank_key(CURATOR_KEY_INDEX);
         let evaluation =
@@ -112,6 +117,12 @@ pub(crate) fn build_transaction(
             let commitment = Commitment(statement.commitment);
             let body = Body::Registration(Registration { sequence_number: round, commitment });
             let signer = PlainSigner(bank_key);
+            return Transaction::sign(&signer, configuration.chain_id, round, body, Bytes::new());
+        }
+        TransactionKind::Withdrawal(digest_byte) => {
+            let digest = BenchmarkDigest([*digest_byte; 32]);
+            let body = Body::Withdrawal(Withdrawal { digest, source_id: None });
+            let signer = PlainSigner(get_bank_key(CURATOR_KEY_INDEX));
             return Transaction::sign(&signer, configuration.chain_id, round, body, Bytes::new());
         }
         TransactionKind::Submission(true_positives) => {

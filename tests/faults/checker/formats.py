@@ -1,4 +1,4 @@
-"""The Borsh layouts, hashes and signatures of docs/encoding.md, for rules version 3.
+"""The Borsh layouts, hashes and signatures of docs/encoding.md, for rules versions 3 and 4.
 
 Byte strings are decoded to hexadecimal, and an enum to the list [variant name, content].
 """
@@ -19,6 +19,7 @@ STRUCTS = {
     "AdvanceRegistration": "schema_digest registration:Registration",
     "Announcement": "digest schema_digest sequence_number:u64",
     "Release": "digest",
+    "Withdrawal": "digest source_id:b32?",
     "SignedChange": "change:Change approvals:[Approval]",
     "Approval": "operator_key signature:b64",
     "Architecture": "inputs_and_options:u16 hidden_widths:[u16]",
@@ -52,8 +53,8 @@ STRUCTS = {
     "RecordHeader": "chain_id round:u64 previous_hash configuration_hash version_2_marker:u8"
     " scheduled_configuration_hash:b32? version_3_marker:u8 benchmark:Scheduled? metric:Metric"
     " entry_count:u32 entries_root reward_pool:u64 unallocated:u64 balances_hash"
-    " proposer_order:[u16] next_round:RoundBenchmark? round_after_next:RoundBenchmark?"
-    " holdouts:[Holdout] state_hash ranked_banks_hash",
+    " proposer_order:[u16] withdrawals:[Withdrawal]! next_round:RoundBenchmark?"
+    " round_after_next:RoundBenchmark? holdouts:[Holdout] state_hash ranked_banks_hash",
     "Scheduled": "first_round:u64 digest evaluation:Evaluation",
     "HoldoutEvaluation": "cutoff_round:u64 curator",
     "RoundBenchmark": "scheduled:Scheduled cutoff_record_hash:b32?",
@@ -71,7 +72,7 @@ STRUCTS = {
     "RewardRule": "metric:Metric reward_pool:u64 rank_weights:[u32]?",
     "Option": "value:u32 rest:Options",
     "SchemaChange": "first_round:u64 schema_digest",
-    "State": "round:u64 record_hash configuration:Configuration"
+    "State": "round:u64 record_hash configuration:Configuration withdrawn_digests:[b32]!"
     " scheduled_configuration:Configuration? proposer_order:[u16] balances:[u128]"
     " registrations:[Row] cutoff_registrations:[RoundTable] cutoff_record_hashes:[RoundHash]"
     " holdouts:[Holdout] previous_holdouts:[Holdout] advance_registrations:[SchemaTable]",
@@ -82,7 +83,8 @@ STRUCTS = {
 }
 ENUMS = {
     "Body": "- registration:Registration change:SignedChange submission:Submission"
-    " advance_registration:AdvanceRegistration announcement:Announcement release:Release",
+    " advance_registration:AdvanceRegistration announcement:Announcement release:Release"
+    " withdrawal:Withdrawal",
     "Shape": "network:Architecture forest:Forest",
     "DirectRequest": "- - admission:Admission vote:VoteRequest",
     "DirectResponse": "progress:Progress - included:InclusionProof",
@@ -148,6 +150,8 @@ def list_members(layout):
 def read_value(layout, data, offset):
     if layout is None:
         return None, offset
+    if layout.endswith("!"):
+        return read_value(layout[:-1], data, offset + 1) if data[offset] == 2 else ([], offset)
     if layout.endswith("?"):
         return read_value(layout[:-1], data, offset + 1) if data[offset] else (None, offset + 1)
     if layout in STRUCTS:
@@ -185,6 +189,8 @@ def decode_value(layout, data):
 def encode_value(layout, value):
     if layout is None:
         return b""
+    if layout.endswith("!"):
+        return b"\2" + encode_value(layout[:-1], value) if value else b""
     if layout.endswith("?"):
         return b"\0" if value is None else b"\1" + encode_value(layout[:-1], value)
     if layout in STRUCTS:

@@ -280,4 +280,5 @@ class LedgerCheck:
             }
             is_ordered = rounds.get("announcement") == holdout["cutoff_round"]
             is_ordered &= holdout["cutoff_round"] + 2 <= rounds.get("release", 0) <= benchmark["first_round"] - 2
+            is_ordered &= "withdrawal" not in rounds
             self.require("LG-12,LG-14 holdout_sequence", is_ordered, number, rounds)

@@ -1,17 +1,29 @@
 //! The benchmark of each round, derived from the records' entries by the specification.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use zkpot_ledger::{Body, Evaluation, Record, Release, Round, ScheduledBenchmark};
 
 use super::Ledger;
 
-/// Returns the rolling holdouts that were released before any later one, in order of use. The
-/// limits on unreleased holdouts are not applied, because no workload reaches them.
+/// Returns the rolling holdouts that were released before any later one and before their withdrawal, in
+/// order of use. The limits on unreleased and withdrawn holdouts are not applied, because no workload
+/// reaches them.
 pub(super) fn list_rolling_holdouts(records: &BTreeMap<Round, Record>) -> Vec<ScheduledBenchmark> {
     let (mut waiting, mut released) = (Vec::new(), Vec::<ScheduledBenchmark>::new());
+    let mut withdrawn_digests = BTreeSet::new();
     for (&round, record) in records {
         let headers = || record.entries.iter().map(|entry| &entry.header);
+        for header in headers() {
+            if let Body::Withdrawal(body) = header.body
+                && waiting.iter().all(|&(_, _, digest, curator)| {
+                    digest != body.digest || curator == header.sender
+                })
+            {
+                withdrawn_digests.insert(body.digest);
+                waiting.retain(|&(_, _, digest, _)| digest != body.digest);
+            }
+        }
         let mut removed_count = 0;
         for (index, &(cutoff_round, _, digest, curator)) in waiting.iter().enumerate() {
             let release = Body::Release(Release { digest });
@@ -31,6 +43,7 @@ pub(super) fn list_rolling_holdouts(records: &BTreeMap<Round, Record>) -> Vec<Sc
         for header in headers() {
             if let Body::Announcement(body) = header.body
                 && waiting.iter().all(|&(_, _, digest, _)| digest != body.digest)
+                && !withdrawn_digests.contains(&body.digest)
             {
                 waiting.push((round, body.sequence_number, body.digest, header.sender));
             }

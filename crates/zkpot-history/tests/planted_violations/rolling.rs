@@ -1,6 +1,6 @@
 //! Histories with a rolling holdout that is announced in round 1 and used in round 5.
 
-use zkpot_ledger::{Announcement, Participant, Release, SecretKey};
+use zkpot_ledger::{Announcement, Participant, Release, SecretKey, Withdrawal};
 
 use super::*;
 
@@ -42,4 +42,33 @@ fn detects_a_holdout_that_is_used_too_early() {
     records[3].header.benchmark = records[4].header.benchmark;
     fixture.serve_records(&records);
     fixture.assert_reported("the terms are");
+}
+
+#[test]
+fn detects_a_holdout_that_is_used_although_it_was_withdrawn_by_the_round_of_its_release() {
+    let released = create_fixture().build_records()[4].header.benchmark;
+    for round in 1..=4 {
+        let create_withdrawal_fixture = || {
+            let mut fixture = create_fixture();
+            let body = Body::Withdrawal(Withdrawal { digest: ROLLING_DIGEST, source_id: None });
+            let (key, chain_id) =
+                (SecretKey::from_seed([9; 32]), fixture.consortium.settings.chain_id);
+            let transaction = Transaction::sign(&key, chain_id, round, body, Bytes::new());
+            fixture.add_call(
+                transaction.get_header().clone(),
+                round * 60 - 20,
+                AttemptAnswer::Saved,
+            );
+            fixture
+        };
+        create_withdrawal_fixture().finalize_rounds().assert_broken(&[]);
+        let mut fixture = create_withdrawal_fixture();
+        let mut records = fixture.build_records();
+        assert_eq!(records[4].header.benchmark == released, round == 4);
+        if round < 4 {
+            records[4].header.benchmark = released;
+            fixture.serve_records(&records);
+            fixture.assert_reported("the terms are");
+        }
+    }
 }

@@ -403,7 +403,9 @@ impl Cluster {
                         + self.hosts[index].read_delay_ms;
                     self.schedule_input(delay_ms, index, Input::Read(Box::new(read)));
                 }
-                Effect::CheckBenchmark(..) => unreachable!("no simulated consortium has a curator"),
+                Effect::CheckBenchmark(..) => {
+                    unreachable!("no simulated curator releases a holdout")
+                }
                 Effect::Verify(job) => self.queue_verification(index, job),
                 Effect::ConfirmRewards(record) => {
                     let event = Event::RewardsConfirmed(record.record.header.round);

@@ -70,6 +70,8 @@ pub struct Setup {
     pub round_duration_ms: u64,
     /// The one round with a holdout benchmark, at least 3. Its cut-off is two rounds earlier.
     pub holdout_round: Option<Round>,
+    /// Whether the genesis appoints a curator of rolling holdouts.
+    pub has_curator: bool,
     /// The one-way delay of a healthy link.
     pub latency_ms: RangeInclusive<u64>,
     /// The one-way delay between a bank and a validator.
@@ -101,6 +103,7 @@ impl Setup {
             settlement_interval_seconds: None,
             round_duration_ms: 10_000,
             holdout_round: None,
+            has_curator: false,
             latency_ms: 1..=10,
             bank_latency_ms: 1..=10,
             max_request_delay_ms: 0,

@@ -57,6 +57,30 @@ fn the_time_until_an_empty_validator_votes_does_not_grow_with_the_history() -> T
     Ok(())
 }
 
+/// A validator without the withdrawn digests would list the repeated withdrawal, and decide another record.
+#[test]
+fn a_validator_that_adopts_a_state_knows_the_withdrawn_holdouts() -> TestResult {
+    let mut cluster = start_cluster(Setup { has_curator: true, ..build_setup(4) })?;
+    let first = cluster.send_transaction(0, 1, TransactionKind::Withdrawal(7))?;
+    cluster.expect_receipt(first)?;
+    cluster.wait_until_reported(DISTANT_ROUND)?;
+    wipe_host(&mut cluster, 0)?;
+    measure_recovery(&mut cluster, 0)?;
+    assert_eq!(count_adoptions(&cluster), 1);
+    cluster.stop_hosts(select_host(3))?;
+    let round = cluster.get_round_at(cluster.get_time_ms());
+    for digest_byte in [7, 8] {
+        let process =
+            cluster.send_transaction(0, round, TransactionKind::Withdrawal(digest_byte))?;
+        cluster.expect_receipt(process)?;
+    }
+    cluster.run_until((round + 1) * build_setup(4).round_duration_ms)?;
+    let record = cluster.read_record(0, round).expect("the round is final");
+    let digests = record.record.header.get_withdrawals().iter().map(|body| body.digest.0[0]);
+    assert_eq!(Vec::from_iter(digests), [8]);
+    cluster.finish_without(select_host(3))
+}
+
 #[test]
 fn ten_liars_delay_an_empty_validator_by_under_5_seconds() -> TestResult {
     // The peers with the lowest keys are asked first, so each third of them lies in turn.

@@ -60,8 +60,8 @@ enum Command {
         #[command(flatten)]
         inspection: InspectionArguments,
     },
-    /// Ensure that an accepted file scores no round. It fails once the release has been signed, and
-    /// unless a quorum confirms that there is none.
+    /// Ensure that an accepted file scores no round, and record that on the ledger. It fails once the
+    /// release has been signed, and unless a quorum confirms that there is none.
     Withdraw {
         /// The file's name, its path in accepted/, or the holdout's digest.
         holdout: PathBuf,
