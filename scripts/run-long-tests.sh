@@ -4,7 +4,7 @@
 # other. SEED_COUNT and FUZZ_SECONDS set their length. See docs/testing.md.
 set -euo pipefail
 cd "$(dirname "$0")/.."
-readonly PARTS=(ignored workloads promises commands faults upgrade campaign rules verifier fuzz release)
+readonly PARTS=(ignored workloads promises commands faults upgrade libraries campaign rules verifier fuzz release)
 seed_count=${SEED_COUNT:-1000000}
 (($#)) || set -- "${PARTS[@]}"
 
@@ -48,6 +48,8 @@ run_upgrade() {
   local old_binary
   old_binary=$(scripts/build-old-release.sh) && scripts/check_upgrade.py --old "$old_binary"
 }
+
+run_libraries() { .ci/checks/library-releases.sh --newest; }
 
 run_campaign() {
   target/release/zkpot-simulator run --seeds "$seed_count" &&

@@ -11,4 +11,5 @@ if [[ ! -d $ZKPOT_CARD_DATA_DIRECTORY/data ]]; then
   exit 77
 fi
 .ci/run-tests --test model_commands -- --ignored --nocapture
-.ci/run-tests --test client_commands card_data -- --ignored
+# One test runs 31 validators, which would make the banks of another miss their cut-off.
+.ci/run-tests --test client_commands card_data -- --ignored --test-threads 1

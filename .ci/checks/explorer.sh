@@ -4,4 +4,5 @@ set -euo pipefail
 cd "$(dirname "$0")/../.."
 
 .ci/install-packages chromium
-pytest --quiet tests/browser
+source .ci/activate-tools
+.ci/isolate-network pytest --quiet tests/browser

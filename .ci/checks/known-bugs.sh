@@ -5,15 +5,11 @@ cd "$(dirname "$0")/../.."
 
 directory=$(mktemp --directory)
 trap 'rm -rf "$directory"' EXIT
-export PATH=$PATH:/usr/sbin PIP_ROOT_USER_ACTION=ignore PYTHONPATH=$directory/package
-.ci/install-packages faketime haproxy iproute2 opensc prometheus softhsm2 strace
+export PIP_CONSTRAINT=$PWD/.ci/constraints/python-3.11.txt PATH=$PATH:/usr/sbin PIP_ROOT_USER_ACTION=ignore
+.ci/install-packages iproute2
 python3 -m venv "$directory/environment"
 source "$directory/environment/bin/activate"
-pip install --quiet --no-compile --constraint .ci/requirements.txt \
-  --requirement tests/known_bugs/requirements.txt pytest pytest-xdist
-mkdir "$PYTHONPATH"
-cp --recursive python/zkpot "$PYTHONPATH"
-cp --remove-destination target/release/libzkpot_python.so "$PYTHONPATH/zkpot/_native.abi3.so"
+pip install --quiet --no-compile numpy pandas pytest pytest-xdist
 
-pytest --quiet -rxX --durations 5 --numprocesses $((($(nproc) + 1) / 2)) --dist worksteal \
+.ci/isolate-network pytest --quiet -rxX --durations 5 --numprocesses $((($(nproc) + 1) / 2)) --dist worksteal \
   --basetemp "$directory/tests" tests/known_bugs/test_known_bugs.py "$@"

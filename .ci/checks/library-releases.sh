@@ -1,6 +1,7 @@
 #!/usr/bin/env bash
-# Compares imports with old releases of LightGBM, XGBoost and CatBoost, and with the newest on PyPI.
-# A new release that the importer refuses or misreads fails this check.
+# Usage: library-releases.sh [--newest]
+# Compares imports with old and recent releases of LightGBM, XGBoost and CatBoost. With --newest, the recent
+# ones are the newest on PyPI instead of the pinned ones, so the result can change without a commit.
 set -euo pipefail
 cd "$(dirname "$0")/../.."
 
@@ -21,17 +22,24 @@ compare_releases() {
 }
 
 compare_old_releases() {
+  export PIP_CONSTRAINT=$PWD/.ci/constraints/old-libraries.txt
   python3 -m venv "$directory/old"
-  "$directory/old/bin/pip" install --quiet --no-compile numpy==1.26.4 pandas==2.1.4 scikit-learn==1.3.2 six
+  "$directory/old/bin/pip" install --quiet --no-compile numpy pandas scikit-learn six
   compare_releases "$directory/old" lightgbm==3.3.5 xgboost==1.7.6 catboost==1.2
   compare_releases "$directory/old" lightgbm==4.1.0 xgboost-cpu==2.1.4
 }
 compare_old_releases &
 old_process_id=$!
 
+recent_releases=(lightgbm==4.7.0 xgboost-cpu==3.5.1 catboost==1.2.10)
+if [[ ${1:-} == --newest ]]; then
+  recent_releases=("${recent_releases[@]%==*}")
+else
+  export PIP_CONSTRAINT=$PWD/.ci/constraints/python-3.13.txt
+fi
 micromamba create --quiet --yes --prefix "$directory/new" --channel conda-forge python=3.13 pip
 "$directory/new/bin/pip" install --quiet --no-compile narwhals pandas pyarrow scikit-learn six
-compare_releases "$directory/new" lightgbm xgboost-cpu catboost
+compare_releases "$directory/new" "${recent_releases[@]}"
 # These saved categories, and the weights of dropout, in other ways than their successors.
 compare_releases "$directory/new" xgboost-cpu==3.2.0
 compare_releases "$directory/new" xgboost-cpu==3.4.1

@@ -5,6 +5,7 @@ set -euo pipefail
 cd "$(dirname "$0")/../.."
 
 repository=$PWD
+export PIP_CONSTRAINT=$PWD/.ci/constraints/python-3.11.txt
 export PATH=$repository/target/release:$PATH
 directory=$(mktemp -d)
 trap 'kill $(jobs -p) 2>/dev/null || true; wait; rm -rf "$directory"' EXIT

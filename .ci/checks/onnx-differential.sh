@@ -5,7 +5,8 @@ cd "$(dirname "$0")/../.."
 
 directory=$(mktemp -d)
 trap 'rm -rf "$directory"' EXIT
+export PIP_CONSTRAINT=$PWD/.ci/constraints/python-3.11.txt
 python3 -m venv "$directory"
-"$directory/bin/pip" install --quiet --no-compile numpy==2.4.6 onnx==1.24.0 onnxruntime==1.32.0
+"$directory/bin/pip" install --quiet --no-compile numpy onnx onnxruntime
 export RAYON_NUM_THREADS=1 OMP_NUM_THREADS=1
 "$directory/bin/python" crates/zkpot-train/tests/differential/compare_imports.py target/release/zkpot

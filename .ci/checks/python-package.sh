@@ -8,6 +8,7 @@ cd "$(dirname "$0")/../.."
 repository=$PWD
 directory=$(mktemp -d)
 trap 'wait; rm -rf "$directory"' EXIT
+export PIP_CONSTRAINT=$PWD/.ci/constraints/python-3.11.txt
 export OMP_NUM_THREADS=1 PIP_ROOT_USER_ACTION=ignore
 python3 -m venv "$directory/environment"
 source "$directory/environment/bin/activate"
@@ -15,8 +16,7 @@ source "$directory/environment/bin/activate"
 # With the feature that zkpot-simulator enables, only PyO3 and the module are compiled.
 scripts/build-wheel.sh "$directory" --quiet --features zkpot-ledger/test-support &
 build_process_id=$!
-pip install --quiet --no-compile --constraint .ci/requirements.txt \
-  catboost lightgbm mypy pandas-stubs polars pytest pytest-xdist xgboost-cpu
+pip install --quiet --no-compile catboost lightgbm mypy pandas-stubs polars pytest pytest-xdist xgboost-cpu
 wait "$build_process_id"
 scripts/check-wheel.sh "$directory"/*.whl &
 wheel_process_id=$!
@@ -26,8 +26,8 @@ test_torch() {
   command -v micromamba >/dev/null || return 77
   local prefix=$directory/conda
   micromamba create --quiet --yes --prefix "$prefix" --channel conda-forge \
-    python=3.10 pip pytorch-cpu 'libblas=*=*openblas'
-  "$prefix/bin/pip" install --quiet --no-compile "$directory"/*.whl pytest
+    python=3.10 pip pytorch-cpu=2.10.0 'libblas=*=*openblas'
+  PIP_CONSTRAINT=$repository/.ci/constraints/python-3.10.txt "$prefix/bin/pip" install --quiet --no-compile "$directory"/*.whl pytest
   "$prefix/bin/pytest" --quiet --basetemp "$directory/torch-tests" python/tests/test_torch.py
 }
 test_torch &

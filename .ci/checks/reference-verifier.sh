@@ -4,4 +4,5 @@
 set -euo pipefail
 cd "$(dirname "$0")/../.."
 
+source .ci/activate-tools
 pytest --quiet reference tests/promises

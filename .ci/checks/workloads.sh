@@ -4,12 +4,13 @@
 set -euo pipefail
 cd "$(dirname "$0")/../.."
 
+source .ci/activate-tools
 bench=target/release/zkpot-bench
 directory=$(mktemp --directory)
 host_process_ids=()
 trap 'kill "${host_process_ids[@]}"; wait; rm -r "$directory"' EXIT
 
-cluster=(workloads/smoke.toml --hosts 127.0.0.2,127.0.0.3 --first-port 15000)
+cluster=(workloads/smoke.toml --hosts 127.0.0.2,127.0.0.3 --first-port 9000)
 $bench prepare workloads/smoke.toml
 $bench prepare workloads/all-faults.toml
 $bench prepare workloads/rolling.toml

@@ -46,14 +46,8 @@ def run_script(script, temporary_directory):
     core_list = ",".join(map(str, cores[first_index:][:CORES_PER_WORKER]))
     environment = {
         **os.environ,
-        "ALERT_RULES": str(REPOSITORY / "deploy/prometheus/alerts.yml"),
         "BASE_PORT": str(FIRST_PORT + worker_index * PORTS_PER_WORKER),
-        "DEPLOY_DIRECTORY": str(REPOSITORY / "deploy"),
-        "DOCS_DIRECTORY": str(REPOSITORY / "docs"),
-        "FAKETIME_LIBRARY": str(next(Path("/usr/lib").glob("*/faketime/libfaketimeMT.so.1"))),
-        "OPERATOR_MANUAL": str(REPOSITORY / "docs/operator.md"),
         "TMPDIR": str(temporary_directory),
-        "ZKPOT_BENCH": str(BINARY_DIRECTORY / "zkpot-bench"),
     }
     command = ["taskset", "-c", core_list, sys.executable, script, BINARY_DIRECTORY / "zkpot"]
     process = subprocess.Popen(command, env=environment, start_new_session=True)
