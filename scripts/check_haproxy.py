@@ -18,28 +18,18 @@ import tempfile
 from contextlib import suppress
 from pathlib import Path
 
-from local_consortium import (
-    AUDITOR,
-    FIRST_API_PORT,
-    FIRST_PEER_PORT,
-    LocalConsortium,
-    wait_until,
-    write_rows,
-)
+from harness import AUDITOR, Consortium, wait_until
 
 TEMPLATE_PATH = Path(__file__).parent.parent / "deploy/haproxy.cfg"
 VALIDATOR_COUNT = 4
 FIRST_PROXY_PORT = 9000
 ROUND_SECONDS = 4
+PROXY_ADDRESS = "127.0.0.8"
 NON_MEMBER_ADDRESS = "127.0.0.9"
 REFUSAL_MESSAGE = "refused a peer connection"
 
 
-class ProxiedConsortium(LocalConsortium):
-    def __init__(self, directory: Path, program: Path) -> None:
-        super().__init__(directory, VALIDATOR_COUNT, bank_count=2)
-        self.program = program
-
+class ProxiedConsortium(Consortium):
     def get_public_addresses(self, index: int) -> tuple[str, str]:
         port = FIRST_PROXY_PORT + index
         return f"peers.v{index}.test:{port}", f"https://api.v{index}.test:{port}"
@@ -50,8 +40,8 @@ class ProxiedConsortium(LocalConsortium):
         replacements = {
             "bind :443": f"bind {self.host}:{FIRST_PROXY_PORT + index}",
             "north.example": f"v{index}.test",
-            "127.0.0.1:7000": f"{self.host}:{FIRST_PEER_PORT + index} source {self.host}",
-            "127.0.0.1:7001": f"{self.host}:{FIRST_API_PORT + index} source {self.host}",
+            "127.0.0.1:7000": f"{self.host}:{self.get_peer_port(index)} source {self.host}",
+            "127.0.0.1:7001": f"{self.host}:{self.get_api_port(index)} source {self.host}",
             "send-proxy-v2": options,
             "maxconn 8000": "maxconn 400",
             # A connection then reaches a validator only with a server name and ALPN.
@@ -65,49 +55,38 @@ class ProxiedConsortium(LocalConsortium):
 
     def start_proxy(self, index: int) -> None:
         name = f"haproxy-{index}"
-        with (self.directory / f"{name}.log").open("ab") as log_file:
-            command = ["haproxy", "-db", "-f", str(self.directory / f"{name}.cfg")]
-            self.processes[name] = subprocess.Popen(command, stdout=log_file, stderr=log_file)
+        self.start_program(name, ["haproxy", "-db", "-f", f"{name}.cfg"])
 
     def start_all(self) -> None:
-        indexes, program = range(VALIDATOR_COUNT), self.program
+        indexes = range(VALIDATOR_COUNT)
         names = [f"{port}.v{index}.test" for port in ("peers", "api") for index in indexes]
         self.write_file("hosts", "\n".join(f"{self.host} {name}" for name in names))
         subprocess.run(["mount", "--bind", self.directory / "hosts", "/etc/hosts"], check=True)
         os.environ["no_proxy"] = os.environ["NO_PROXY"] = "*"
-        write_rows(self.directory / "rows.csv", row_count=500, feature_count=8, seed=0)
-        self.run_command(
-            program, "benchmark create rows.csv --label-column label --output public.zkb"
-        )
-        self.run_command(program, "model train rows.csv --benchmark public.zkb --output model.zkm")
-        schedule = '[[benchmarks]]\nevaluation = "public"\nfile = "public.zkb"\nfirst_round = 1'
-        self.create_genesis(program, ROUND_SECONDS, schedule)
+        self.create_public_benchmark(row_count=500, feature_count=8)
+        self.validator_settings += f'trusted_proxies = ["{self.host}"]\nallow_late_start = true'
+        self.create_genesis(VALIDATOR_COUNT, 2, ROUND_SECONDS)
         for index in indexes:
-            with (self.directory / f"validator-{index}.toml").open("a") as file:
-                file.write(f'trusted_proxies = ["{self.host}"]\nallow_late_start = true\n')
             self.write_proxy_configuration(index)
             self.start_proxy(index)
-            self.start_validator(program, index)
+            self.start_validator(index)
         self.wait_until_connected()
 
     def wait_until_connected(self) -> None:
         def is_connected() -> bool:
-            _, report = self.try_command(self.program, f"status {AUDITOR}")
+            _, report = self.try_command(f"status {AUDITOR}")
             rows = report["validators"]
             return not any(row["error"] or row["unreachable_peers"] for row in rows)
 
-        wait_until("every validator has a link to every other", is_connected)
-        for index in range(VALIDATOR_COUNT):
-            self.wait_until_ready(index)
+        wait_until("every validator has a link to every other", is_connected, 120)
+        self.wait_until_ready(range(VALIDATOR_COUNT))
 
     def check_submissions(self) -> None:
         for bank in range(self.bank_count):
             self.sleep_until_open(self.get_open_round() + 1)
-            report = self.run_command(
-                self.program, f"submit --config bank-{bank}.toml --model model.zkm"
-            )
+            report = self.run_command(f"submit --config bank-{bank}.toml --model model.zkm")
             command = f"ledger show {AUDITOR} --round {report['round']} --wait"
-            entries = self.run_command(self.program, command)["entries"]
+            entries = self.run_command(command)["entries"]
             assert [entry["submission_id"] for entry in entries] == [report["submission_id"]]
 
     def list_refusals(self, index: int) -> list[dict[str, str]]:
@@ -131,7 +110,7 @@ class ProxiedConsortium(LocalConsortium):
                 context.wrap_socket(connection, server_hostname=f"peers.v{index}.test")
             return bool(self.list_refusals(index))
 
-        wait_until(f"validator {index} logs a refusal", is_refusal_logged)
+        wait_until(f"validator {index} logs a refusal", is_refusal_logged, 120)
         for refusal in self.list_refusals(index):
             assert refusal["address"].startswith(f"{NON_MEMBER_ADDRESS}:"), refusal
 
@@ -142,13 +121,13 @@ class ProxiedConsortium(LocalConsortium):
         self.check_source_address(2)
         for index in range(VALIDATOR_COUNT):
             self.stop_process(f"haproxy-{index}", signal.SIGKILL)
-        exit_status, report = self.try_command(self.program, f"status {AUDITOR}")
+        exit_status, report = self.try_command(f"status {AUDITOR}")
         assert exit_status == 1, f"a validator is reachable without HAProxy: {report}"
         for index in range(VALIDATOR_COUNT):
             self.start_proxy(index)
         self.wait_until_connected()
         self.check_submissions()
-        audit = self.run_command(self.program, f"audit {AUDITOR}")
+        audit = self.run_command(f"audit {AUDITOR}")
         assert (audit["result"], audit["proof_count"]) == ("passed", 4), audit
 
 
@@ -162,7 +141,7 @@ def main() -> None:
         os.execvp("unshare", ["unshare", "--map-root-user", "--mount", *command])
     directory = Path(tempfile.mkdtemp(prefix="zkpot-haproxy-"))
     print(f"the logs are in {directory}, which is removed if all checks pass", flush=True)
-    with ProxiedConsortium(directory, arguments.program.resolve()) as consortium:
+    with ProxiedConsortium(arguments.program, directory, host=PROXY_ADDRESS) as consortium:
         consortium.run_checks()
     shutil.rmtree(directory)
     print("all checks passed")

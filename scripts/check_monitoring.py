@@ -8,7 +8,6 @@ import json
 import re
 import shutil
 import signal
-import subprocess
 import sys
 import tempfile
 from http.client import HTTPConnection, HTTPException
@@ -16,9 +15,10 @@ from pathlib import Path
 from typing import Any
 from urllib.parse import urlencode
 
-from local_consortium import FIRST_API_PORT, LocalConsortium, wait_until, write_rows
+from harness import PUBLIC_SCHEDULE, Consortium, wait_until
 
 DEPLOY_DIRECTORY = Path(__file__).parent.parent / "deploy"
+VALIDATOR_COUNT = 4
 AGENT_PORT = 9464
 PROMETHEUS_PORT = 9465
 CURATOR_PORT = 9466
@@ -27,41 +27,21 @@ TIMEOUT_SECONDS = 60
 IGNORED_ALERTS = {"ZkpotDiskLow", "ZkpotSlowVotes"}
 
 
-def start_consortium(consortium: LocalConsortium, program: Path) -> None:
-    write_rows(consortium.directory / "rows.csv", 500, 4, seed=0)
-    consortium.run_command(
-        program, "benchmark create rows.csv --label-column label --output public.zkb"
-    )
-    consortium.run_command(program, "model train rows.csv --benchmark public.zkb --output model")
-    schedule = '[[benchmarks]]\nfirst_round = 1\nevaluation = "public"\nfile = "public.zkb"'
-    key = consortium.run_command(program, "key generate --output curator.key")["public_key"]
-    curators = f'[[curators]]\nname = "curator"\npublic_key = "{key}"\n'
-    consortium.create_genesis(program, 3, curators + schedule)
-    path = consortium.directory / "validator-0.toml"
-    path.write_text(path.read_text() + "scrub_interval_seconds = 1\n")
-    for index in range(consortium.validator_count):
-        consortium.start_validator(program, index)
+def start_consortium(consortium: Consortium) -> None:
+    consortium.create_public_benchmark(row_count=500, feature_count=4)
+    tables = consortium.create_member("curators", "curator") + PUBLIC_SCHEDULE
+    consortium.create_genesis(VALIDATOR_COUNT, 1, round_seconds=3, tables=tables)
+    consortium.configure_validator(0, "scrub_interval_seconds = 1")
     # With a curator the agent registers at once, and a failure would raise an alert.
-    for index in range(consortium.validator_count):
-        consortium.wait_until_ready(index)
-    metrics_option = f"--metrics-address {consortium.host}:{AGENT_PORT}"
-    consortium.start_process(
-        "agent", program, f"agent --config bank-0.toml --model model {metrics_option}"
-    )
-    (consortium.directory / "incoming").mkdir()
-    consortium.write_file("curator.toml", 'genesis = "genesis.zkc"\nkey = "curator.key"')
-    consortium.start_process(
-        "curator",
-        program,
-        "curator --config curator.toml --directory incoming --schema-from public.zkb "
-        f"--metrics-address {consortium.host}:{CURATOR_PORT}",
-    )
+    consortium.start_validators(range(VALIDATOR_COUNT))
+    consortium.start_agent(0, options=f"--metrics-address {consortium.host}:{AGENT_PORT}")
+    consortium.start_curator(f"--metrics-address {consortium.host}:{CURATOR_PORT}")
 
 
-def start_prometheus(consortium: LocalConsortium) -> None:
+def start_prometheus(consortium: Consortium) -> None:
     """Uses the shipped configuration, with this consortium's targets and shorter intervals."""
     host, directory = consortium.host, consortium.directory
-    targets = [f"{host}:{FIRST_API_PORT + index}" for index in range(consortium.validator_count)]
+    targets = [f"{host}:{consortium.get_api_port(index)}" for index in range(VALIDATOR_COUNT)]
     configuration = (
         (DEPLOY_DIRECTORY / "prometheus/prometheus.yml")
         .read_text()
@@ -72,20 +52,12 @@ def start_prometheus(consortium: LocalConsortium) -> None:
     )
     consortium.write_file("prometheus.yml", configuration)
     shutil.copy(DEPLOY_DIRECTORY / "prometheus/alerts.yml", directory)
-    with (directory / "prometheus.log").open("wb") as log_file:
-        consortium.processes["prometheus"] = subprocess.Popen(
-            [
-                "prometheus",
-                "--config.file=prometheus.yml",
-                "--storage.tsdb.path=prometheus",
-                f"--web.listen-address={host}:{PROMETHEUS_PORT}",
-            ],
-            cwd=directory,
-            stderr=log_file,
-        )
+    options = ["--config.file=prometheus.yml", "--storage.tsdb.path=prometheus"]
+    address_option = f"--web.listen-address={host}:{PROMETHEUS_PORT}"
+    consortium.start_program("prometheus", ["prometheus", *options, address_option])
 
 
-def fetch_data(consortium: LocalConsortium, path: str, **parameters: str) -> Any:
+def fetch_data(consortium: Consortium, path: str, **parameters: str) -> Any:
     connection = HTTPConnection(consortium.host, PROMETHEUS_PORT, timeout=10)
     try:
         connection.request("GET", f"/api/v1/{path}?{urlencode(parameters)}")
@@ -97,11 +69,11 @@ def fetch_data(consortium: LocalConsortium, path: str, **parameters: str) -> Any
         connection.close()
 
 
-def run_query(consortium: LocalConsortium, query: str) -> list[Any]:
+def run_query(consortium: Consortium, query: str) -> list[Any]:
     return list(fetch_data(consortium, "query", query=query)["result"])
 
 
-def wait_for_series(consortium: LocalConsortium, query: str) -> None:
+def wait_for_series(consortium: Consortium, query: str) -> None:
     def has_series() -> bool:
         try:
             return bool(run_query(consortium, query))
@@ -112,7 +84,7 @@ def wait_for_series(consortium: LocalConsortium, query: str) -> None:
     wait_until(f"`{query}` has a result", has_series, TIMEOUT_SECONDS)
 
 
-def wait_for_alerts(consortium: LocalConsortium, expected: set[str]) -> None:
+def wait_for_alerts(consortium: Consortium, expected: set[str]) -> None:
     """Waits until exactly the `expected` alerts are pending or firing."""
 
     def list_alerts() -> set[str]:
@@ -126,7 +98,7 @@ def wait_for_alerts(consortium: LocalConsortium, expected: set[str]) -> None:
     print("active alerts:", sorted(expected))
 
 
-def check_rules(consortium: LocalConsortium) -> None:
+def check_rules(consortium: Consortium) -> None:
     names = set(fetch_data(consortium, "label/__name__/values"))
     rules = [rule for group in fetch_data(consortium, "rules")["groups"] for rule in group["rules"]]
     tests = (DEPLOY_DIRECTORY / "prometheus/alerts-test.yml").read_text()
@@ -137,7 +109,7 @@ def check_rules(consortium: LocalConsortium) -> None:
     print(len(rules), "rules use only metrics that exist")
 
 
-def check_dashboard(consortium: LocalConsortium) -> None:
+def check_dashboard(consortium: Consortium) -> None:
     dashboard = json.loads((DEPLOY_DIRECTORY / "grafana/dashboard.json").read_text())
     queries = [target["expr"] for panel in dashboard["panels"] for target in panel["targets"]]
     for query in queries:
@@ -146,14 +118,14 @@ def check_dashboard(consortium: LocalConsortium) -> None:
     print(len(queries), "dashboard queries have a result")
 
 
-def check_monitoring(consortium: LocalConsortium, program: Path) -> None:
+def check_monitoring(consortium: Consortium) -> None:
     start_prometheus(consortium)
-    start_consortium(consortium, program)
+    start_consortium(consortium)
     wait_for_series(consortium, "count(count_over_time(zkpot_ready[1m]) > 2) == 4")
     wait_for_series(consortium, "increase(zkpot_agent_submissions_total[1m])")
     wait_for_series(consortium, "zkpot_reported_round > 0")
     wait_for_alerts(consortium, set())
-    (consortium.directory / "model").unlink()
+    (consortium.directory / "model.zkm").unlink()
     alerts = {"ZkpotAgentErrors"}
     wait_for_alerts(consortium, alerts)
     check_rules(consortium)
@@ -161,7 +133,7 @@ def check_monitoring(consortium: LocalConsortium, program: Path) -> None:
 
     (consortium.directory / "validator-0/log/000000.log").write_bytes(b"")
     consortium.stop_process("validator-3", signal.SIGKILL)
-    shutil.copy(consortium.directory / "rows.csv", consortium.directory / "incoming")
+    shutil.copy(consortium.directory / "public.csv", consortium.directory / "incoming")
     alerts |= {"ZkpotCuratorRefusedFile", "ZkpotDamageFound", "ZkpotValidatorDown"}
     wait_for_series(consortium, "zkpot_repairs_total > 0")
     wait_for_alerts(consortium, alerts | {"ZkpotQuorumAtRisk"})
@@ -174,9 +146,9 @@ def check_monitoring(consortium: LocalConsortium, program: Path) -> None:
 def main() -> None:
     with (
         tempfile.TemporaryDirectory() as directory,
-        LocalConsortium(Path(directory), validator_count=4, bank_count=1) as consortium,
+        Consortium(sys.argv[1], directory, base_port=8000) as consortium,
     ):
-        check_monitoring(consortium, Path(sys.argv[1]).resolve())
+        check_monitoring(consortium)
 
 
 if __name__ == "__main__":

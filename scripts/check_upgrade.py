@@ -8,7 +8,6 @@ agent must report an error in each round, and its reads must be complete or fail
 """
 
 import argparse
-import json
 import random
 import shutil
 import signal
@@ -17,10 +16,11 @@ import tempfile
 from pathlib import Path
 from typing import Any
 
-from local_consortium import AUDITOR, LocalConsortium, write_rows
+from harness import AUDITOR, PUBLIC_SCHEDULE, Consortium
 
 FEATURE_COUNT = 8
 ROW_COUNT = 500
+READY_TIMEOUT_SECONDS = 120
 OPERATOR = "--config operator-0.toml"
 # The rounds from a holdout's cut-off to its first use, in which the curator releases it.
 RELEASE_ROUND_COUNT = 3
@@ -30,13 +30,13 @@ MODEL_OPTIONS = ["", "--hidden 4", "--trees 3 --leaves 4"]
 
 
 class Upgrade:
-    def __init__(self, consortium: LocalConsortium, arguments: argparse.Namespace) -> None:
+    def __init__(self, consortium: Consortium, arguments: argparse.Namespace) -> None:
         self.consortium = consortium
         self.old_program: Path = arguments.old.resolve()
         self.new_program: Path = arguments.new.resolve()
         self.down_count: int = arguments.down
         self.generator = random.Random(arguments.seed)
-        self.bank_names = [f"bank-{index}" for index in range(consortium.bank_count)]
+        self.bank_names = [f"bank-{index}" for index in range(arguments.banks)]
         self.curator_key = ""
         self.failures: list[str] = []
 
@@ -54,12 +54,11 @@ class Upgrade:
             f'curator = "{self.curator_key}"'
         )
 
-    def start_agent(self, program: Path, name: str) -> None:
-        arguments = f"agent --config {name}.toml --model {name}.zkm"
-        self.consortium.start_process(name, program, arguments)
+    def start_agent(self, index: int) -> None:
+        self.consortium.start_agent(index, f"bank-{index}.zkm")
 
-    def start_old_release(self, round_seconds: int) -> None:
-        consortium, program = self.consortium, self.old_program
+    def start_old_release(self, validator_count: int, round_seconds: int) -> None:
+        consortium = self.consortium
         holdout_options = "--schema-from public.zkb --holdout"
         commands = {
             "public.zkb": "benchmark create --label-column label",
@@ -70,26 +69,21 @@ class Upgrade:
             options = MODEL_OPTIONS[index % len(MODEL_OPTIONS)]
             commands[f"{name}.zkm"] = f"model train --benchmark public.zkb {options}"
         for seed, (output, command) in enumerate(commands.items()):
-            write_rows(consortium.directory / "rows.csv", ROW_COUNT, FEATURE_COUNT, seed)
-            consortium.run_command(program, f"{command} rows.csv --output {output}")
-        report = consortium.run_command(program, "key generate --output curator.key")
-        self.curator_key = report["public_key"]
-        consortium.write_file("curator.toml", 'genesis = "genesis.zkc"\nkey = "curator.key"')
-        schedule = '[[benchmarks]]\nevaluation = "public"\nfile = "public.zkb"\nfirst_round = 1\n'
-        schedule += self.describe_holdout("old-holdout", 1)
-        consortium.create_genesis(program, round_seconds, schedule)
-        for index in range(consortium.validator_count):
-            consortium.start_validator(program, index)
-        for index in range(consortium.validator_count):
-            consortium.wait_until_ready(index)
+            consortium.write_rows("rows.csv", ROW_COUNT, FEATURE_COUNT, seed)
+            consortium.run_command(f"{command} rows.csv --output {output}")
+        self.curator_key = consortium.create_client("curator")
+        tables = PUBLIC_SCHEDULE + self.describe_holdout("old-holdout", 1)
+        consortium.create_genesis(
+            validator_count, len(self.bank_names), round_seconds, tables=tables
+        )
+        consortium.start_validators(range(validator_count))
         consortium.sleep_until_open(1)
-        for name in self.bank_names:
-            self.start_agent(program, name)
-        self.release_holdout(program, "old-holdout")
+        for index in range(consortium.bank_count):
+            self.start_agent(index)
+        self.release_holdout("old-holdout")
 
-    def release_holdout(self, program: Path, name: str) -> None:
-        command = f"benchmark release {name}.zkb --config curator.toml --wait"
-        self.consortium.run_command(program, command)
+    def release_holdout(self, name: str) -> None:
+        self.consortium.run_command(f"benchmark release {name}.zkb --config curator.toml --wait")
         self.report_progress(f"released {name}")
 
     def upgrade_validator(self, index: int) -> None:
@@ -103,24 +97,23 @@ class Upgrade:
         closing_round = consortium.get_open_round()
         consortium.sleep_until_open(closing_round + 1, self.generator.uniform(-0.2, 0.2))
         for other in down_indexes:
-            consortium.stop_process(f"validator-{other}", signal.SIGKILL)
-        consortium.stop_process(f"validator-{index}", signal.SIGTERM)
+            consortium.stop_validator(other, signal.SIGKILL)
+        consortium.stop_validator(index, signal.SIGTERM)
         consortium.sleep_until_open(closing_round + 1, consortium.round_seconds / 5)
-        consortium.start_validator(self.new_program, index)
-        consortium.wait_until_ready(index)
+        consortium.start_validator(index)
+        consortium.wait_until_ready([index], READY_TIMEOUT_SECONDS)
         self.read_record(closing_round)
         for other in down_indexes:
             consortium.start_validator(
-                self.new_program if other < index else self.old_program, other
+                other, self.new_program if other < index else self.old_program
             )
-        for other in down_indexes:
-            consortium.wait_until_ready(other)
+        consortium.wait_until_ready(down_indexes, READY_TIMEOUT_SECONDS)
         self.report_progress(f"upgraded validator {index} while {down_indexes} were down")
 
     def check_early_activation(self, old_index: int) -> None:
         self.consortium.write_file("early.toml", RULES_EDIT)
         command = f"change propose early.toml {OPERATOR} --output early.change"
-        exit_status, report = self.consortium.try_command(self.new_program, command)
+        exit_status, report = self.consortium.try_command(command)
         self.check_condition(
             exit_status != 0 and f"validator-{old_index}" in str(report),
             f"`change propose` did not name validator {old_index}, which is not upgraded: {report}",
@@ -128,34 +121,27 @@ class Upgrade:
 
     def upgrade_banks(self) -> None:
         self.consortium.sleep_until_open(self.consortium.get_open_round() + 1)
-        for name in self.bank_names[:-1]:
+        for index, name in enumerate(self.bank_names[:-1]):
             self.consortium.stop_process(name, signal.SIGTERM)
-            self.start_agent(self.new_program, name)
+            self.start_agent(index)
         self.report_progress(f"upgraded all banks but {self.bank_names[-1]}")
 
-    def submit_change(self, name: str, edits: str) -> int:
+    def submit_change(self, name: str, tables: str) -> int:
         """Returns the round in which the change takes effect."""
-        consortium, program = self.consortium, self.new_program
-        consortium.write_file(f"{name}.toml", edits)
-        consortium.run_command(program, f"change propose {name}.toml {OPERATOR} --output {name}.0")
-        count = consortium.validator_count
-        for index in range(count):
-            options = f"--key operator-{index}.key --output {name}.{index + 1}"
-            consortium.run_command(program, f"change sign {name}.{index} {options}")
-        report = consortium.run_command(program, f"change submit {name}.{count} {OPERATOR} --wait")
-        self.report_progress(f"change {name} takes effect in round {report['activation_round']}")
-        return int(report["activation_round"])
+        consortium = self.consortium
+        activation_round = consortium.submit_change([], range(consortium.validator_count), tables)
+        self.report_progress(f"change {name} takes effect in round {activation_round}")
+        return activation_round
 
     def read_record(self, round_number: int) -> Any:
         command = f"ledger show {AUDITOR} --round {round_number} --wait"
-        return self.consortium.run_command(self.new_program, command)
+        return self.consortium.run_command(command)
 
     def read_records(self, last_round: int) -> list[Any]:
         return [self.read_record(number) for number in range(1, last_round + 1)]
 
     def check_bank(self, name: str, records: list[Any], activation_round: int) -> None:
-        lines = (self.consortium.directory / f"{name}.out").read_text().splitlines()
-        events = [json.loads(line) for line in lines]
+        events = self.consortium.read_events(name)
         registrations = [
             (record["round"], row["commitment"])
             for record in records
@@ -205,7 +191,7 @@ class Upgrade:
         """Returns the total rewards of `records`, which start with round 1."""
         last_round = len(records)
         consortium, selection = self.consortium, f"{AUDITOR} --last-round {last_round}"
-        audit = consortium.run_command(self.new_program, f"audit {selection}")
+        audit = consortium.run_command(f"audit {selection}")
         proof_count = sum(len(record["entries"]) for record in records)
         expected = ("passed", 1, proof_count, records[-1]["record_hash"])
         actual = (audit["result"], audit["first_round"], audit["proof_count"], audit["record_hash"])
@@ -223,7 +209,7 @@ class Upgrade:
             ("audit", "total_rewards", rewards),
         ]:
             arguments = f"{command} --config {self.bank_names[-1]}.toml"
-            exit_status, report = consortium.try_command(self.old_program, arguments)
+            exit_status, report = consortium.try_command(arguments, self.old_program)
             has_error = exit_status == 1 and "error" in report and report.get("result") != "failed"
             self.check_condition(
                 (has_error and may_fail) or (exit_status == 0 and report[field] >= minimum),
@@ -231,9 +217,10 @@ class Upgrade:
             )
             print(f"the old `{command}`: {report.get('error', 'works')}")
 
-    def run_steps(self, round_seconds: int) -> None:
+    def run_steps(self, validator_count: int, round_seconds: int) -> None:
         consortium = self.consortium
-        self.start_old_release(round_seconds)
+        self.start_old_release(validator_count, round_seconds)
+        consortium.program = self.new_program
         self.upgrade_banks()
         for index in range(consortium.validator_count):
             if index == consortium.validator_count - 1:
@@ -244,7 +231,7 @@ class Upgrade:
         consortium.sleep_until_open(activation_round)
         cutoff_round = consortium.get_open_round() + 3
         self.submit_change("holdout", self.describe_holdout("new-holdout", cutoff_round))
-        self.release_holdout(self.new_program, "new-holdout")
+        self.release_holdout("new-holdout")
         last_round = cutoff_round + RELEASE_ROUND_COUNT
         # An agent may report a round's failure only after its deadline.
         self.read_record(last_round + 1)
@@ -270,9 +257,10 @@ def main() -> None:
     arguments = parser.parse_args()
     directory = Path(tempfile.mkdtemp(prefix="zkpot-upgrade-"))
     print(f"the logs are in {directory}, which is removed if all checks pass", flush=True)
-    with LocalConsortium(directory, arguments.validators, arguments.banks) as consortium:
+    with Consortium(arguments.old, directory) as consortium:
+        consortium.thread_count, consortium.command_timeout_seconds = 2, 600
         upgrade = Upgrade(consortium, arguments)
-        upgrade.run_steps(arguments.round_seconds)
+        upgrade.run_steps(arguments.validators, arguments.round_seconds)
     if upgrade.failures:
         sys.exit("\n".join(upgrade.failures))
     shutil.rmtree(directory)

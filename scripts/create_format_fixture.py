@@ -18,7 +18,7 @@ import tempfile
 from pathlib import Path
 from typing import Any
 
-from local_consortium import AUDITOR, LocalConsortium, wait_until
+from harness import AUDITOR, Consortium, wait_until
 
 ROW_COUNT = 200
 ROUND_SECONDS = 15
@@ -71,14 +71,13 @@ def write_transactions(path: Path, seed: int) -> None:
 
 
 class Fixture:
-    def __init__(self, consortium: LocalConsortium, program: Path) -> None:
+    def __init__(self, consortium: Consortium) -> None:
         self.consortium = consortium
         self.directory = consortium.directory
-        self.program = program
         self.reports: dict[str, Any] = {}
 
     def run_command(self, arguments: str) -> Any:
-        return self.consortium.run_command(self.program, arguments)
+        return self.consortium.run_command(arguments)
 
     def create_files(self) -> None:
         self.consortium.write_file("passphrase", "the passphrase of this fixture")
@@ -102,15 +101,12 @@ class Fixture:
             self.reports[output] = self.run_command(f"{command} rows.csv --output {output}")
 
     def start_validators(self) -> None:
-        key = self.run_command("key generate --output curator.key")["public_key"]
-        self.consortium.write_file(
-            "curator.toml",
-            'genesis = "genesis.zkc"\nkey = "curator.key"\nstate_directory = "curator"',
-        )
+        key = self.consortium.create_client("curator")
         self.consortium.create_genesis(
-            self.program,
+            len(VALIDATOR_SETTINGS),
+            3,
             ROUND_SECONDS,
-            f"period_round_count = {PERIOD_ROUND_COUNT}\nsettlement_interval_seconds = 3\n"
+            f"period_round_count = {PERIOD_ROUND_COUNT}\nsettlement_interval_seconds = 3",
             '[reward_rule]\nmetric = "f1"\nreward_pool = 1000\n'
             f'[[curators]]\nname = "curator"\npublic_key = "{key}"\n'
             '[[benchmarks]]\nevaluation = "public"\nfile = "public.zkb"\nfirst_round = 1\n'
@@ -118,12 +114,10 @@ class Fixture:
             f'cutoff_round = 1\ncurator = "{key}"',
         )
         for index, settings in enumerate(VALIDATOR_SETTINGS):
-            name = f"validator-{index}.toml"
-            self.consortium.write_file(name, (self.directory / name).read_text() + settings)
-            self.consortium.start_validator(self.program, index)
+            self.consortium.configure_validator(index, settings)
+            self.consortium.start_validator(index)
         self.run_command(f"encrypt bank-1.key {PASSPHRASE}")
-        for index in range(self.consortium.validator_count):
-            self.consortium.wait_until_ready(index)
+        self.consortium.wait_until_ready(range(len(VALIDATOR_SETTINGS)))
 
     def submit_change(self) -> None:
         digest = self.reports["next.zkb"]["schema_digest"]
@@ -149,22 +143,25 @@ class Fixture:
         wait_until(f"{count} announcements", lambda: path.read_text().count('"announced"') == count)
 
     def wait_for_metric(self, index: int, name: str, expected: int) -> None:
-        line = f"zkpot_{name} {expected}"
         wait_until(
-            f"validator {index} reports {line}",
-            lambda: line in (self.consortium.fetch_text(index, "/metrics") or "").splitlines(),
+            f"validator {index} reports {name} = {expected}",
+            lambda: self.consortium.fetch_metrics(index).get(name) == expected,
+            120,
         )
 
     def restart_empty_validator(self, index: int) -> None:
         self.consortium.stop_process(f"validator-{index}", signal.SIGKILL)
         shutil.rmtree(self.directory / f"validator-{index}")
-        self.consortium.start_validator(self.program, index)
+        self.consortium.start_validator(index)
         self.wait_for_metric(index, "adopted_states_total", 1)
 
     def interrupt_export(self) -> None:
         """The limit on a file's size ends the export after its first rounds."""
         subprocess.run(
-            [self.program, *f"ledger export {AUDITOR} --output interrupted-export".split()],
+            [
+                self.consortium.program,
+                *f"ledger export {AUDITOR} --output interrupted-export".split(),
+            ],
             cwd=self.directory,
             capture_output=True,
             restore_signals=False,  # SIGXFSZ stays ignored, so the write fails instead.
@@ -178,7 +175,7 @@ class Fixture:
         path = shutil.copytree(self.directory / "export", self.directory / "blocking-export")
         (path / f"round-{OPEN_ROUND - 1}.zkr").unlink()
         os.mkfifo(path / f"round-{OPEN_ROUND - 1}.zkr")
-        self.consortium.start_process("audit", self.program, f"audit {AUDITOR} --export {path}")
+        self.consortium.start_process("audit", f"audit {AUDITOR} --export {path}")
         log_path = self.directory / "auditor/audits.zka"
         wait_until("the audit has progress", lambda: b"blocking-export" in log_path.read_bytes())
         self.consortium.stop_process("audit", signal.SIGKILL)
@@ -193,18 +190,14 @@ class Fixture:
         """Returns the receipt of `final.submission`."""
         consortium = self.consortium
         consortium.sleep_until_open(1, 0.5)
-        consortium.start_process(
-            "agent", self.program, "agent --config bank-2.toml --model model-2"
-        )
+        consortium.start_process("agent", "agent --config bank-2.toml --model model-2")
         for index, bank in enumerate(BANKS):
             self.run_command(f"model register model-{index} {bank}")
         consortium.sleep_until_open(2, 0.5)
         self.add_holdout_file(100)
         self.add_holdout_file(101)
         options = "--directory incoming --schema-from public.zkb --schema-from next.zkb"
-        consortium.start_process(
-            "curator", self.program, f"curator --config curator.toml {options}"
-        )
+        consortium.start_process("curator", f"curator --config curator.toml {options}")
         self.submit_change()
         self.run_command(f"prove {BANKS[0]} --model model-0 --round 2 --output final.submission")
         receipt = self.run_command(f"submit {BANKS[0]} --submission final.submission")["receipt"]
@@ -272,9 +265,9 @@ def main() -> None:
     arguments = parser.parse_args()
     with (
         tempfile.TemporaryDirectory() as directory,
-        LocalConsortium(Path(directory), validator_count=4, bank_count=3) as consortium,
+        Consortium(arguments.program, directory) as consortium,
     ):
-        Fixture(consortium, arguments.program.resolve()).write_archive(arguments.archive)
+        Fixture(consortium).write_archive(arguments.archive)
 
 
 if __name__ == "__main__":

@@ -9,15 +9,13 @@ import argparse
 import hashlib
 import json
 import signal
-import ssl
 import struct
 import subprocess
 import tempfile
 from http.client import HTTPSConnection
 from pathlib import Path
 
-import local_consortium
-from local_consortium import AUDITOR, LocalConsortium, wait_until, write_rows
+from harness import AUDITOR, Consortium, create_tls_context, wait_until
 from nacl.signing import SigningKey
 
 ROUND_SECONDS = 4
@@ -35,26 +33,25 @@ def compute_hash(domain: int, encoding: bytes) -> bytes:
     return hashlib.sha256(b"zkpot/1" + bytes([domain]) + encoding).digest()
 
 
-def read_key(consortium: LocalConsortium, name: str) -> SigningKey:
+def read_key(consortium: Consortium, name: str) -> SigningKey:
     return SigningKey((consortium.directory / f"{name}.key").read_bytes()[12:44])
 
 
-def send_direct_request(consortium: LocalConsortium, index: int, request: bytes) -> None:
-    context = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
-    context.check_hostname, context.verify_mode = False, ssl.CERT_NONE
+def send_direct_request(consortium: Consortium, index: int, request: bytes) -> None:
+    context = create_tls_context()
     context.load_cert_chain(consortium.directory / "bank-0.pem")
-    port = local_consortium.FIRST_API_PORT + index
+    port = consortium.get_api_port(index)
     connection = HTTPSConnection(consortium.host, port, context=context, timeout=20)
     connection.request("POST", "/v1/direct", request, {"Content-Type": "application/octet-stream"})
     connection.getresponse().read()
     connection.close()
 
 
-def admit_false_score(consortium: LocalConsortium, program: Path) -> bytes:
+def admit_false_score(consortium: Consortium) -> bytes:
     """Claims a perfect score with the proof of another score, and returns the transaction's id."""
-    consortium.run_command(program, "key export-pem bank-0.key --output bank-0.pem")
+    consortium.run_command("key export-pem bank-0.key --output bank-0.pem")
     consortium.run_command(
-        program, f"prove {BANK} --model model --round {STOPPED_ROUND} --output true.submission"
+        f"prove {BANK} --model model.zkm --round {STOPPED_ROUND} --output true.submission"
     )
     encoding = (consortium.directory / "true.submission").read_bytes()[12:-32]
     (layer_count,) = struct.unpack_from("<I", encoding, LAYER_COUNT_OFFSET)
@@ -65,7 +62,7 @@ def admit_false_score(consortium: LocalConsortium, program: Path) -> bytes:
     struct.pack_into("<4I", header, score_offset, *perfect_score)
     transaction_id = compute_hash(TRANSACTION_DOMAIN, bytes(header))
 
-    genesis = consortium.run_command(program, "genesis show genesis.zkc")
+    genesis = consortium.run_command("genesis show genesis.zkc")
     configuration_hash = bytes.fromhex(genesis["configuration_hash"])
     round_bytes, claim = struct.pack("<Q", STOPPED_ROUND), transaction_id + bytes(32)
     digest = compute_hash(ADMISSION_DOMAIN, configuration_hash + round_bytes + claim)
@@ -86,26 +83,22 @@ def admit_false_score(consortium: LocalConsortium, program: Path) -> bytes:
     return transaction_id
 
 
-def write_archive(consortium: LocalConsortium, old: Path, new: Path, path: Path) -> None:
+def write_archive(consortium: Consortium, new_program: Path, path: Path) -> None:
     directory = consortium.directory
-    write_rows(directory / "rows.csv", row_count=200, feature_count=6, seed=0)
-    consortium.run_command(
-        old, "benchmark create rows.csv --label-column label --output public.zkb"
-    )
-    consortium.run_command(old, "model train rows.csv --benchmark public.zkb --output model")
-    schedule = '[[benchmarks]]\nevaluation = "public"\nfile = "public.zkb"\nfirst_round = 1'
-    consortium.create_genesis(old, ROUND_SECONDS, schedule)
+    consortium.create_public_benchmark(row_count=200, feature_count=6)
+    consortium.create_genesis(len(VALIDATOR_INDEXES), 1, ROUND_SECONDS)
     for index in VALIDATOR_INDEXES:
-        consortium.start_validator(old, index)
+        consortium.start_validator(index)
     for round_number in range(1, LAST_OLD_ROUND + 1):
         consortium.sleep_until_open(round_number, 0.5)
-        consortium.run_command(old, f"submit {BANK} --model model")
-    consortium.run_command(old, f"ledger show {AUDITOR} --round {LAST_OLD_ROUND} --wait")
+        consortium.run_command(f"submit {BANK} --model model.zkm")
+    consortium.run_command(f"ledger show {AUDITOR} --round {LAST_OLD_ROUND} --wait")
+    consortium.program = new_program
     for index in VALIDATOR_INDEXES:
         consortium.stop_process(f"validator-{index}", signal.SIGTERM)
-        consortium.start_validator(new, index)
-        consortium.wait_until_ready(index)
-    transaction_id = admit_false_score(consortium, new)
+        consortium.start_validator(index)
+        consortium.wait_until_ready([index])
+    transaction_id = admit_false_score(consortium)
     wait_until("validator 0 stops reporting", (directory / "validator-0/packs/stops").exists)
     consortium.stop_process("validator-0", signal.SIGTERM)
     expected = {
@@ -121,15 +114,14 @@ def write_archive(consortium: LocalConsortium, old: Path, new: Path, path: Path)
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("old_program", type=Path, help="the zkpot binary of release 0.3")
-    parser.add_argument("new_program", type=Path, help="that of the release to archive")
+    parser.add_argument("new_program", type=Path, help="that of release 0.4")
     parser.add_argument("archive", type=Path, help="the .tar.gz file to write")
     arguments = parser.parse_args()
-    programs = (arguments.old_program.resolve(), arguments.new_program.resolve())
     with (
         tempfile.TemporaryDirectory() as directory,
-        LocalConsortium(Path(directory), len(VALIDATOR_INDEXES), bank_count=1) as consortium,
+        Consortium(arguments.old_program, directory) as consortium,
     ):
-        write_archive(consortium, *programs, arguments.archive)
+        write_archive(consortium, arguments.new_program.resolve(), arguments.archive)
 
 
 if __name__ == "__main__":

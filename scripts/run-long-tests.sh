@@ -5,6 +5,7 @@
 set -euo pipefail
 cd "$(dirname "$0")/.."
 readonly PARTS=(ignored workloads promises commands faults upgrade libraries campaign rules verifier fuzz release)
+export PYTHONPATH=$PWD/tests
 seed_count=${SEED_COUNT:-1000000}
 (($#)) || set -- "${PARTS[@]}"
 

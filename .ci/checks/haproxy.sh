@@ -5,4 +5,4 @@ cd "$(dirname "$0")/../.."
 
 PATH=$PATH:/usr/sbin
 .ci/install-packages haproxy
-scripts/check_haproxy.py
+PYTHONPATH=tests .ci/isolate-network scripts/check_haproxy.py

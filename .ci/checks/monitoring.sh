@@ -18,4 +18,4 @@ if ! messages=$(systemd-analyze verify "$directory"/*.service 2>&1) || [[ $messa
   exit 1
 fi
 
-python3 scripts/check_monitoring.py target/release/zkpot
+PYTHONPATH=tests .ci/isolate-network python3 scripts/check_monitoring.py target/release/zkpot

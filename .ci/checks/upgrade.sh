@@ -5,4 +5,5 @@ set -euo pipefail
 cd "$(dirname "$0")/../.."
 
 old_binary=${ZKPOT_OLD_BINARY:-$(scripts/build-old-release.sh)}
-scripts/check_upgrade.py --old "$old_binary" --validators 7 --down 1 --banks 7 --round-seconds 2
+PYTHONPATH=tests .ci/isolate-network scripts/check_upgrade.py --old "$old_binary" \
+  --validators 7 --down 1 --banks 7 --round-seconds 2

@@ -47,6 +47,7 @@ def run_script(script, temporary_directory):
     environment = {
         **os.environ,
         "BASE_PORT": str(FIRST_PORT + worker_index * PORTS_PER_WORKER),
+        "PYTHONPATH": str(DIRECTORY.parent),
         "TMPDIR": str(temporary_directory),
     }
     command = ["taskset", "-c", core_list, sys.executable, script, BINARY_DIRECTORY / "zkpot"]

@@ -3,23 +3,17 @@
 import signal
 import time
 
-import check_membership
-import check_recovery
 from check_membership import MembershipScenario
-
-create_genesis = check_membership.create_genesis
-
-
-def create_backdated_genesis(consortium, validator_count, bank_count, round_seconds, settings, tables):
-    create_genesis(
-        consortium, validator_count, bank_count, round_seconds, settings.replace("= 4", "= 20"), tables, -3000
-    )
-    for index in range((validator_count - 1) // 3 + 1):
-        consortium.run_command(f"validator confirm --config validator-{index}.toml --last-round 0")
+from check_recovery import main
 
 
 class CatchUpScenario(MembershipScenario):
     has_caught_up = False
+
+    def create_genesis(self, settings):
+        super().create_genesis(settings.replace("= 4", "= 20"), start_delay_seconds=-3000)
+        for index in range(self.get_fault_limit() + 1):
+            self.consortium.run_command(f"validator confirm --config validator-{index}.toml --last-round 0")
 
     def wait_for_progress(self, *arguments):
         consortium, draw, end_time = self.consortium, self.random, time.time() + 150
@@ -48,5 +42,4 @@ class CatchUpScenario(MembershipScenario):
         return super().wait_for_progress(*arguments)
 
 
-check_membership.create_genesis, check_recovery.Scenario = create_backdated_genesis, CatchUpScenario
-raise SystemExit(check_recovery.main())
+raise SystemExit(main(CatchUpScenario))

@@ -5,10 +5,9 @@ The first validator has `retention = "full"`, so it is sometimes the only surviv
 
 import signal
 
-import check_recovery
 from check_membership import MembershipScenario
-from check_recovery import Violation
-from consortium import poll_until
+from check_recovery import Violation, main
+from harness import poll_until
 
 
 class DiskLossScenario(MembershipScenario):
@@ -57,5 +56,4 @@ class DiskLossScenario(MembershipScenario):
         self.wait_for_shards()
 
 
-check_recovery.Scenario = DiskLossScenario
-raise SystemExit(check_recovery.main())
+raise SystemExit(main(DiskLossScenario))

@@ -7,31 +7,24 @@ import os
 import threading
 import time
 
-import check_recovery
-from check_recovery import Scenario, Violation
-from consortium import Consortium, write_rows
-
-create_genesis = Consortium.create_genesis
-
-
-def create_curated_genesis(consortium, validator_count, bank_count, round_seconds, settings):
-    tables = f'[[curators]]\nname = "curator"\npublic_key = "{consortium.create_client("curator")}"'
-    create_genesis(consortium, validator_count, bank_count, round_seconds, settings, tables)
-    (consortium.directory / "incoming").mkdir()
-    consortium.validator_settings += "\nscrub_interval_seconds = 5\n[parameters]\nmax_replay_round_count = 4"
-    consortium.start_process(
-        "curator", "--json curator --config curator.toml --directory incoming --schema-from public.zkb"
-    )
-
-    def supply_holdouts():
-        for index in range(1000):
-            write_rows(consortium.directory / f"incoming/{index:04}.csv", 200, 100 + index)
-            time.sleep(4)
-
-    threading.Thread(target=supply_holdouts, daemon=True).start()
+from check_recovery import Scenario, Violation, main
+from harness import PUBLIC_SCHEDULE
 
 
 class MembershipScenario(Scenario):
+    def create_genesis(self, settings, tables=PUBLIC_SCHEDULE, start_delay_seconds=3):
+        consortium = self.consortium
+        super().create_genesis(settings, tables + consortium.create_member("curators", "curator"), start_delay_seconds)
+        consortium.validator_settings += "\nscrub_interval_seconds = 5\n[parameters]\nmax_replay_round_count = 4"
+        consortium.start_curator()
+
+        def supply_holdouts():
+            for index in range(1000):
+                consortium.write_rows(f"incoming/{index:04}.csv", 200, 4, seed=100 + index, threshold=1)
+                time.sleep(4)
+
+        threading.Thread(target=supply_holdouts, daemon=True).start()
+
     def retire_validator(self, index, first_round):
         name, consortium = f"validator-{index}", self.consortium
         kind = self.random.choice(["stop", "keep", "restart", "erase"])
@@ -147,6 +140,5 @@ class MembershipScenario(Scenario):
         self.log_step("  members", self.members, "entries", record and len(record["record"]["entries"]))
 
 
-Consortium.create_genesis, check_recovery.Scenario = create_curated_genesis, MembershipScenario
 if __name__ == "__main__":
-    raise SystemExit(check_recovery.main())
+    raise SystemExit(main(MembershipScenario))

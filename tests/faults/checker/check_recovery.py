@@ -19,7 +19,7 @@ import traceback
 from collections import Counter
 from pathlib import Path
 
-from consortium import HOST, Consortium, poll_until
+from harness import PUBLIC_SCHEDULE, Consortium, HarnessError, poll_until
 
 PROGRESS_TIMEOUT_SECONDS = 45
 STEP_KINDS = [
@@ -64,7 +64,7 @@ class Scenario:
         self.consortium, self.options, self.random = consortium, options, random.Random(options.seed)
         self.members = list(range(options.validators))
         self.port_indices = {index: index for index in self.members}
-        self.names = {index: f"v{index}" for index in self.members}
+        self.names = {index: f"validator-{index}" for index in self.members}
         self.next_index, self.removed, self.settings, self.headers = options.validators, [], {}, {}
         # The seconds that outages have added to all clocks, and those for which each validator was suspended.
         self.skipped_seconds, self.suspended_seconds = 0, Counter()
@@ -91,8 +91,7 @@ class Scenario:
         return self.next_index - 1
 
     def describe_validator(self, index):
-        entry = self.consortium.describe_validator(index, name=self.names[index], port_index=self.port_indices[index])
-        return f"{{ {entry} }}"
+        return self.consortium.describe_validator(index, self.names[index], self.port_indices[index])
 
     def write_config(self, index):
         """A validator keeps its `bootstrap_peers`, which become stale."""
@@ -103,21 +102,19 @@ class Scenario:
             self.settings[index] = (
                 "bootstrap_peers = ["
                 + ", ".join(
-                    f'{{ public_key = "{self.consortium.public_keys[peer]}", '
-                    f'peer_address = "{HOST}:{self.consortium.get_port(self.port_indices[peer], True)}" }}'
+                    f'{{ public_key = "{self.consortium.public_keys[f"validator-{peer}"]}", '
+                    f'peer_address = "{self.consortium.get_public_addresses(self.port_indices[peer])[0]}" }}'
                     for peer in peers
                 )
                 + "]"
             )
             self.log_step(index, "has the bootstrap peers", peers)
-        self.consortium.write_validator_config(index, self.port_indices[index], self.settings.get(index, ""))
+        self.consortium.configure_validator(index, self.settings.get(index, ""), self.port_indices[index])
 
     def start_validator(self, index, clock_error_seconds=0):
         self.write_config(index)
-        self.consortium.start_process(
-            f"validator-{index}",
-            f"validator --config validator-{index}.toml",
-            {"CLOCK_OFFSET_FILE": self.set_clock(index, clock_error_seconds)},
+        self.consortium.start_validator(
+            index, environment={"CLOCK_OFFSET_FILE": self.set_clock(index, clock_error_seconds)}
         )
 
     def read_header(self, index, selector="latest"):
@@ -135,7 +132,7 @@ class Scenario:
         has_progress = poll_until(lambda: min(map(self.read_header, self.list_running())) >= expected, timeout_seconds)
         if not has_progress and is_required:
             states = {
-                index: self.consortium.send_request(self.port_indices[index], "/ready")[1]
+                index: self.consortium.fetch_path(self.port_indices[index], "/ready")[1]
                 for index in self.list_running()
             }
             raise Violation(f"round {expected} is not reported by all after {timeout_seconds} s: {states}")
@@ -159,7 +156,7 @@ class Scenario:
     def update_checkpoint(self):
         consortium, name = self.consortium, f"checkpoint-{time.time_ns()}.zkc"
         consortium.run_command(f"ledger checkpoint --config auditor.toml --output {name}")
-        for client in (f"operator-{index}" for index in consortium.operator_keys):
+        for client in [name for name in consortium.public_keys if name.startswith("operator-")]:
             consortium.write_file(
                 f"{client}.toml",
                 f'genesis = "genesis.zkc"\ncheckpoint = "{name}"\nkey = "{client}.key"\nstate_directory = "{client}"',
@@ -169,12 +166,12 @@ class Scenario:
         """Returns the first round of the change, or None if the commands refuse it."""
         try:
             self.update_checkpoint()
-            report = self.consortium.submit_change(edits, self.members)
-        except RuntimeError as error:
+            first_round = self.consortium.submit_change(edits, self.members)
+        except HarnessError as error:
             self.log_step("refused:", str(error)[-400:])
             return None
         self.consortium.try_command("status --config auditor.toml")
-        return report["round"] + 2
+        return first_round
 
     def retire_validator(self, index, first_round):
         def may_stop():
@@ -206,7 +203,7 @@ class Scenario:
         if new is not None:
             self.names[new] = self.names[old] if kind == "replace" else f"v{self.allocate_index()}"
             self.start_validator(new)
-            poll_until(lambda: consortium.send_request(self.port_indices[new], "/health")[0], 10)
+            poll_until(lambda: consortium.fetch_path(self.port_indices[new], "/health")[0], 10)
         self.log_step(kind, old, "->", new)
         if kind == "remove":
             edit = f'remove_validator = {{ name = "{self.names[old]}" }}'
@@ -229,9 +226,9 @@ class Scenario:
         added = [self.allocate_index() for _ in range(draw.randint(max(0, 4 - len(kept)), 5))]
         for index in added:
             consortium.create_validator(index)
-            self.port_indices[index], self.names[index] = index, f"v{index}"
+            self.port_indices[index], self.names[index] = index, f"validator-{index}"
             self.start_validator(index)
-        poll_until(lambda: all(consortium.send_request(index, "/health")[0] for index in added), 10)
+        poll_until(lambda: all(consortium.fetch_path(index, "/health")[0] for index in added), 10)
         self.port_indices |= {index: self.allocate_index() for index in moved}
         edits = [f"add_validator = {self.describe_validator(index)}" for index in added]
         edits += [f"replace_validator = {self.describe_validator(index)}" for index in moved]
@@ -380,18 +377,25 @@ class Scenario:
                 self.start_validator(index)
         self.wait_for_progress()
 
+    def create_genesis(self, settings, tables=PUBLIC_SCHEDULE, start_delay_seconds=3):
+        validator_count, round_seconds = self.options.validators, self.options.round_seconds
+        self.consortium.create_genesis(validator_count, 1, round_seconds, settings, tables, start_delay_seconds)
+
     def run_scenario(self):
         consortium, options = self.consortium, self.options
         library, source = consortium.directory / "clock.so", Path(__file__).with_name("clock_offset.c")
         subprocess.run(["cc", "-O2", "-shared", "-fPIC", "-o", library, source], check=True)
         os.environ.update(LD_PRELOAD=str(library), CLOCK_OFFSET_FILE=self.set_clock("clients"))
         settings = ""
+        consortium.validator_settings += 'api_access = "public"\napi_threads = 1\nverifier_threads = 1\n'
         if options.seed % 2:
-            settings, consortium.validator_settings = "period_round_count = 4", "log_retention_seconds = 0"
-        consortium.create_genesis(options.validators, 1, options.round_seconds, settings)
+            settings = "period_round_count = 4"
+            consortium.validator_settings += "log_retention_seconds = 0"
+        consortium.create_public_benchmark(128, 4, seed=1, threshold=1)
+        self.create_genesis(settings)
         for index in self.members:
             self.start_validator(index)
-        consortium.start_process("agent", "--json agent --config bank-0.toml --model model.zkm")
+        consortium.start_agent(0)
         consortium.sleep_until_open(1)
         self.wait_for_progress()
         for _ in range(options.steps):
@@ -410,7 +414,7 @@ class Scenario:
             raise Violation(f"the audit failed: {report}")
 
 
-def main():
+def main(scenario_class=Scenario):
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("binary")
     parser.add_argument("--seed", type=int, default=2, help="an odd seed prunes, and has no disaster")
@@ -428,7 +432,7 @@ def main():
     directory = tempfile.mkdtemp(prefix=f"recovery-{options.seed}-")
     try:
         with Consortium(options.binary, directory, 16000) as consortium:
-            Scenario(consortium, options).run_scenario()
+            scenario_class(consortium, options).run_scenario()
     except Violation as violation:
         print(f"VIOLATION: {violation}\nthe logs are in {directory}")
         return 1

@@ -8,13 +8,18 @@ Expected: with the default `--retry-seconds`, it is saved. With --control, no tu
 import threading
 import time
 
-from consortium import ConnectProxy, run_scenario, wait_until
+from connect_proxy import ConnectProxy
+from harness import run_scenario_script, wait_until
 
 
 def check_scenario(consortium, is_control):
-    consortium.train_model("model", 1)
-    consortium.launch(15)
-    consortium.sleep_until_open(consortium.rotate_bank_key("bank", "new"), 0.3)
+    consortium.thread_count = 2
+    consortium.create_public_benchmark(400, 6)
+    consortium.create_genesis(4, 1, 15, start_delay_seconds=6)
+    consortium.start_validators(range(4))
+    consortium.sleep_until_open(1, 0.1)
+    edit = f'rotate_bank_key = {{ name = "bank-0", public_key = "{consortium.create_key("new")}" }}'
+    consortium.sleep_until_open(consortium.submit_change([edit], range(4), waits_for_record=False), 0.3)
     lock, faulty_tunnels = threading.Lock(), []
 
     def observe_bytes(_tunnel, _is_upload, _data):
@@ -26,9 +31,9 @@ def check_scenario(consortium, is_control):
                     proxy.drop_open_tunnels()
 
     proxy = ConnectProxy(consortium.base_port + 38, observe_bytes=observe_bytes)
-    consortium.write_client_config("bank", key="new", extra=f'proxy = "{proxy.url}"')
+    consortium.create_client("bank-0", key_name="new", settings=f'proxy = "{proxy.url}"')
     start_time = time.monotonic()
-    _, report = consortium.try_command("submit --config bank.toml --model model.zkm")
+    _, report = consortium.try_command("submit --config bank-0.toml --model model.zkm")
     outcome = report.get("outcome", "an error")
     return outcome != "saved", (
         f"it is {outcome} after {time.monotonic() - start_time:.1f} s and "
@@ -36,4 +41,4 @@ def check_scenario(consortium, is_control):
     )
 
 
-run_scenario(check_scenario, 24500)
+run_scenario_script(check_scenario)

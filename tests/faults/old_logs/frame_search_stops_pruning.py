@@ -9,35 +9,33 @@ SIGTERM stops validator 0 within 20 s. With --control the proof has random bytes
 """
 
 import os
+import signal
 import time
 
-from disk_cluster import OLD_PROGRAM, poll_until, run_script, wait_until
+from harness import poll_until, run_scenario_script, wait_until
 from invalid_proofs import PROOF_LENGTH, ProofSender, build_item_chain, flip_bit
+from old_release import OldRelease
 
 MARKER = os.urandom(16)
 
 
-def run_scenario(cluster, is_control):
-    # Release 0.3 stores the proofs of 1 MiB, and the tested program opens that log.
-    new_program, cluster.program = cluster.program, OLD_PROGRAM
-    digest = cluster.create_benchmark("public", 0)["digest"]
-    cluster.create_genesis(4, 1, 2, 3, 'benchmarks = ["public.zkb"]\nlog_retention_seconds = 12')
-    cluster.start_validators(range(4))
-    sender = ProofSender(cluster, "bank-0", 0, digest)
+def run_scenario(consortium, is_control):
+    consortium.validator_settings += "log_retention_seconds = 12\n"
+    old_release = OldRelease(consortium, 2, 3)
+    sender = ProofSender(consortium, "bank-0", 0, old_release.benchmark_digest)
     proof = MARKER + (os.urandom if is_control else build_item_chain)(PROOF_LENGTH - len(MARKER))
-    wait_until("round 1 is open", lambda: cluster.get_open_round() >= 1)
+    wait_until("round 1 is open", lambda: consortium.get_open_round() >= 1)
     wait_until("the proof is refused", lambda: sender.send_proof(proof) == "invalid_proof", 10)
-    cluster.stop_process("validator-0")
-    cluster.program = new_program
-    cluster.start_validators([0])
+    old_release.switch_to_tested_program(signal.SIGTERM)
+    consortium.start_validators([0])
     time.sleep(6)
-    path = cluster.get_data_directory(0) / "log/000000.log"
+    path = consortium.get_data_directory(0) / "log/000000.log"
     if (offset := path.read_bytes().find(MARKER)) < 0:
         raise RuntimeError("the log does not contain the proof")
     flip_bit(path, offset)
-    poll_until(lambda: all(cluster.fetch_metric(index, "pruned_round") >= 12 for index in range(4)), 60)
-    pruned_rounds = [cluster.fetch_metric(index, "pruned_round") for index in range(4)]
-    process = cluster.processes["validator-0"]
+    poll_until(lambda: all(consortium.fetch_metrics(index).get("pruned_round", -1) >= 12 for index in range(4)), 60)
+    pruned_rounds = [consortium.fetch_metrics(index).get("pruned_round", -1) for index in range(4)]
+    process = consortium.processes["validator-0"]
     process.terminate()
     has_exited = poll_until(lambda: process.poll() is not None, 20)
     return (
@@ -46,4 +44,4 @@ def run_scenario(cluster, is_control):
     )
 
 
-run_script(run_scenario, 16340)
+run_scenario_script(run_scenario)

@@ -6,7 +6,7 @@ import socket
 import struct
 
 from cryptography.hazmat.primitives.serialization import load_pem_private_key
-from disk_cluster import create_tls_context, poll_until
+from harness import create_tls_context, poll_until
 
 PROOF_LENGTH = 1 << 20
 STREAM_CONTEXT = create_tls_context("zkpot/3")
@@ -25,19 +25,19 @@ def compute_hash(domain, encoding):
     return hashlib.sha256(b"zkpot/1" + bytes([domain]) + encoding).digest()
 
 
-def load_key(cluster, name):
-    path = cluster.directory / f"{name}.pem"
+def load_key(consortium, name):
+    path = consortium.directory / f"{name}.pem"
     if not path.exists():
-        cluster.run_command(f"key export-pem {name}.key --output {name}.pem")
+        consortium.run_command(f"key export-pem {name}.key --output {name}.pem")
     return load_pem_private_key(path.read_bytes(), None)
 
 
 class ProofSender:
-    def __init__(self, cluster, bank_name, validator_index, benchmark_digest):
-        self.cluster, self.key = cluster, load_key(cluster, bank_name)
-        self.port = cluster.base_port + 2 * validator_index
-        self.validator_key = load_key(cluster, f"validator-{validator_index}").public_key().public_bytes_raw()
-        self.chain_id = bytes.fromhex(cluster.run_command("genesis show genesis.zkc")["chain_id"])
+    def __init__(self, consortium, bank_name, validator_index, benchmark_digest):
+        self.consortium, self.key = consortium, load_key(consortium, bank_name)
+        self.port = consortium.get_api_port(validator_index)
+        self.validator_key = load_key(consortium, f"validator-{validator_index}").public_key().public_bytes_raw()
+        self.chain_id = bytes.fromhex(consortium.run_command("genesis show genesis.zkc")["chain_id"])
         self.benchmark_digest = bytes.fromhex(benchmark_digest)
 
     def send_proof(self, proof, round_number=None):
@@ -45,7 +45,7 @@ class ProofSender:
         proof = struct.pack("<I", len(proof)) + proof
         header = (
             self.chain_id
-            + struct.pack("<Q", round_number or self.cluster.get_open_round())
+            + struct.pack("<Q", round_number or self.consortium.get_open_round())
             + self.key.public_key().public_bytes_raw()
             + b"\x03"
             + self.benchmark_digest
@@ -88,22 +88,22 @@ def flip_bit(path, offset):
         os.pwrite(file.fileno(), bytes([os.pread(file.fileno(), 1, offset)[0] ^ 1]), offset)
 
 
-def try_starts(cluster, index, timeout_seconds, environment=None):
+def try_starts(consortium, index, timeout_seconds):
     """Starts a validator up to three times. Returns whether it became ready, and a description."""
     name = f"validator-{index}"
     for _ in range(3):
-        cluster.start_validator(index, environment)
-        process = cluster.processes[name]
+        consortium.start_validator(index)
+        process = consortium.processes[name]
         if not poll_until(
-            lambda: process.poll() is not None or cluster.fetch_path(index, "/ready", 2)[0] == 200, timeout_seconds
+            lambda: process.poll() is not None or consortium.fetch_path(index, "/ready", 2)[0] == 200, timeout_seconds
         ):
             with open(f"/proc/{process.pid}/io") as file:
                 read_count = next(line.split()[1] for line in file if line.startswith("syscr"))
             return False, (
                 f"not ready after {timeout_seconds} s and {read_count} read calls; "
-                f"/health has status {cluster.fetch_path(index, '/health', 2)[0]}"
+                f"/health has status {consortium.fetch_path(index, '/health', 2)[0]}"
             )
         if process.poll() is None:
             return True, "ready"
-    last_line = (cluster.directory / f"{name}.log").read_text().splitlines()[-1]
+    last_line = (consortium.directory / f"{name}.log").read_text().splitlines()[-1]
     return False, f"3 starts exited with status {process.returncode}: {last_line}"

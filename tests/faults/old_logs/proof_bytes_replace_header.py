@@ -14,19 +14,17 @@ import signal
 import struct
 import time
 import zlib
-from http.client import HTTPSConnection
 
-from disk_cluster import HTTP_CONTEXT, OLD_PROGRAM, run_script, wait_until
+from harness import run_scenario_script, wait_until
 from invalid_proofs import PROOF_LENGTH, ProofSender, flip_bit
+from old_release import OldRelease
 
 MARKER = os.urandom(16)
 HEADER_PATH = "/v1/records/1/header"
 
 
-def fetch_encoded_header(cluster):
-    connection = HTTPSConnection("127.0.0.1", cluster.base_port, timeout=15, context=HTTP_CONTEXT)
-    connection.request("GET", HEADER_PATH, headers={"Accept": "application/octet-stream"})
-    return connection.getresponse().read()
+def fetch_encoded_header(consortium):
+    return consortium.fetch_path(0, HEADER_PATH, accept="application/octet-stream")[1]
 
 
 def build_proof(encoded_header, estimated_offset):
@@ -39,37 +37,37 @@ def build_proof(encoded_header, estimated_offset):
     return bytes(proof)
 
 
-def run_scenario(cluster, is_control):
-    # Release 0.3 stores the proofs of 1 MiB, and the tested program opens that log.
-    new_program, cluster.program = cluster.program, OLD_PROGRAM
-    digest = cluster.create_benchmark("public", 0)["digest"]
-    cluster.create_genesis(4, 1, 600, 144, 'benchmarks = ["public.zkb"]', start_offset_seconds=-585)
-    cluster.start_validators(range(4))
-    wait_until("round 1 is reported", lambda: cluster.fetch_metric(0, "reported_round") == 1)
+def run_scenario(consortium, is_control):
+    old_release = OldRelease(consortium, 600, 144, start_delay_seconds=-585)
+    wait_until("round 1 is reported", lambda: consortium.fetch_metric(0, "reported_round") == 1)
     time.sleep(4)
-    expected, encoding = cluster.fetch_json(0, HEADER_PATH)["header"], fetch_encoded_header(cluster)
+    expected, encoding = consortium.fetch_json(0, HEADER_PATH)["header"], fetch_encoded_header(consortium)
     altered = encoding.replace(bytes.fromhex(expected["balances_hash"]), b"\xee" * 32)
     if altered == encoding:
         raise RuntimeError("the encoded header does not contain balances_hash")
-    (log_length,) = struct.unpack_from("<Q", (cluster.get_data_directory(1) / "watermark").read_bytes())
-    sender, proof = ProofSender(cluster, "bank-0", 0, digest), build_proof(altered, log_length + 320)
+    (log_length,) = struct.unpack_from("<Q", (consortium.get_data_directory(1) / "watermark").read_bytes())
+    sender, proof = (
+        ProofSender(consortium, "bank-0", 0, old_release.benchmark_digest),
+        build_proof(altered, log_length + 320),
+    )
     wait_until("the proof is refused", lambda: sender.send_proof(proof) == "invalid_proof", 10)
     time.sleep(2)
-    cluster.stop_process("validator-0", signal.SIGKILL)
-    cluster.program = new_program
-    path = cluster.get_data_directory(0) / "log/000000.log"
-    if (offset := path.read_bytes().find(MARKER)) >= 0 and not is_control:
+    old_release.switch_to_tested_program(signal.SIGKILL)
+    path = consortium.get_data_directory(0) / "log/000000.log"
+    if (offset := path.read_bytes().find(MARKER)) < 0:
+        raise RuntimeError("the log does not contain the proof")
+    if not is_control:
         flip_bit(path, offset)
-    cluster.start_validators([0])
+    consortium.start_validators([0])
     wrong_hashes = []
     for _ in range(30):
-        actual = (cluster.fetch_json(0, HEADER_PATH) or {"header": expected})["header"]
+        actual = (consortium.fetch_json(0, HEADER_PATH) or {"header": expected})["header"]
         wrong_hashes += [actual["balances_hash"]] if actual != expected else []
         time.sleep(1)
     return bool(wrong_hashes), (
         f"{len(wrong_hashes)} of 30 reads in 30 s returned another header of round 1, with "
-        f"balances_hash {set(wrong_hashes)}; status has {cluster.describe_history()}"
+        f"balances_hash {set(wrong_hashes)}"
     )
 
 
-run_script(run_scenario, 16240)
+run_scenario_script(run_scenario)

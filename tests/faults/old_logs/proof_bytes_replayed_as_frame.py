@@ -15,8 +15,9 @@ import struct
 import time
 import zlib
 
-from disk_cluster import OLD_PROGRAM, run_script, wait_until
+from harness import run_scenario_script, wait_until
 from invalid_proofs import PROOF_LENGTH, ProofSender, flip_bit, try_starts
+from old_release import OldRelease
 
 MARKER = os.urandom(16)
 PAYLOAD = struct.pack("<BIB", 1, 1, 0xFF)
@@ -30,24 +31,19 @@ def build_proof(checksum_mask):
     return bytes(proof)
 
 
-def run_scenario(cluster, is_control):
-    # Release 0.3 stores the proofs of 1 MiB, and the tested program opens that log.
-    new_program, cluster.program = cluster.program, OLD_PROGRAM
-    digest = cluster.create_benchmark("public", 0)["digest"]
-    cluster.create_genesis(4, 1, 600, 144, 'benchmarks = ["public.zkb"]', start_offset_seconds=0)
-    cluster.start_validators(range(4))
-    sender, proof = ProofSender(cluster, "bank-0", 0, digest), build_proof(int(is_control))
+def run_scenario(consortium, is_control):
+    old_release = OldRelease(consortium, 600, 144, start_delay_seconds=0)
+    sender, proof = ProofSender(consortium, "bank-0", 0, old_release.benchmark_digest), build_proof(int(is_control))
     wait_until("the proof is refused", lambda: sender.send_proof(proof) == "invalid_proof", 10)
     time.sleep(2)
-    cluster.stop_process("validator-0", signal.SIGKILL)
-    cluster.program = new_program
-    path = cluster.get_data_directory(0) / "log/000000.log"
+    old_release.switch_to_tested_program(signal.SIGKILL)
+    path = consortium.get_data_directory(0) / "log/000000.log"
     offset = path.read_bytes().find(MARKER)
     if offset < 0:
-        return False, "the log does not contain the bytes of the invalid proof"
+        raise RuntimeError("the log does not contain the proof")
     flip_bit(path, offset)
-    is_ready, description = try_starts(cluster, 0, 40)
+    is_ready, description = try_starts(consortium, 0, 40)
     return not is_ready, f"validator 0: {description}"
 
 
-run_script(run_scenario, 16080)
+run_scenario_script(run_scenario)

@@ -9,18 +9,21 @@ middle of that period, and must prune the later ones. With --control it starts e
 import shutil
 import signal
 
-from consortium import poll_until, run_script, wait_until
+from harness import poll_until, run_scenario_script, wait_until
 
 INDEXES = range(4)
 
 
 def run_scenario(consortium, is_control):
     directory = consortium.directory
-    consortium.validator_settings = "log_retention_seconds = 0"
+    consortium.validator_settings += (
+        'api_access = "public"\napi_threads = 1\nverifier_threads = 1\nlog_retention_seconds = 0'
+    )
+    consortium.create_public_benchmark(128, 4, seed=1, threshold=1)
     consortium.create_genesis(4, 1, 1, "period_round_count = 8", start_delay_seconds=4)
     for index in INDEXES:
         consortium.start_validator(index)
-    consortium.start_process("agent", "--json agent --config bank-0.toml --model model.zkm")
+    consortium.start_agent(0)
     consortium.wait_until_ready(INDEXES)
 
     def list_metric(name):
@@ -32,12 +35,12 @@ def run_scenario(consortium, is_control):
         consortium.start_validator(0)
         consortium.wait_until_ready(INDEXES)
 
-    wait_until("round 4 is reported", lambda: consortium.get_reported_round(0) >= 4)
+    consortium.wait_until_reported(4)
     create_backup()
     wait_until("period 0 is pruned", lambda: min(list_metric("pruned_round")) >= 8)
     for index in INDEXES[:3]:
         consortium.stop_validator(index)
-    last_round = consortium.get_reported_round(3)
+    last_round = consortium.fetch_metric(3, "reported_round")
     for index in INDEXES[:3]:
         consortium.delete_data(index)
         if index == 0 and not is_control:
@@ -47,7 +50,7 @@ def run_scenario(consortium, is_control):
     consortium.wait_until_ready(INDEXES)
     has_pruned = poll_until(lambda: min(list_metric("pruned_round")) >= 24, 35)
     summary = f"round {consortium.get_open_round()}: pruned rounds {list_metric('pruned_round')}, backfilled {list_metric('backfilled_round')}"
-    return int(not has_pruned), summary
+    return not has_pruned, summary
 
 
-run_script(run_scenario)
+run_scenario_script(run_scenario)

@@ -80,10 +80,11 @@ fn version_1_admits_nothing_of_version_2_but_its_activation() {
 #[test]
 fn the_version_only_rises() {
     let ledger = TestLedger::new(4, 1);
-    for actual in [0, 1, 2, 3] {
+    let current = NEWEST_RULES_VERSION;
+    for actual in 0..=current {
         let result =
             ledger.check_admission(&ledger.sign_edits(vec![Edit::SetRulesVersion(actual)]));
-        assert_eq!(result, Err(ChangeError::RulesNotRaised { current: 3, actual }.into()));
+        assert_eq!(result, Err(ChangeError::RulesNotRaised { current, actual }.into()));
     }
 }
 
