@@ -47,14 +47,19 @@ fn each_round_admits_only_the_proof_version_of_its_rules() {
         let key = &ledger.consortium.bank_keys[0];
         ledger.check_admission(&ledger.sign_body(key, Body::Submission(body)))
     };
-    ledger.settle_round(&[ledger.sign_edits(vec![Edit::SetRulesVersion(2)])]);
-    for (expected, actual) in
-        [(ProofVersion::V1, ProofVersion::V2), (ProofVersion::V2, ProofVersion::V1)]
-    {
-        assert_eq!(check_version(&ledger, expected), Ok(()));
-        let error = HeaderError::WrongProofVersion { expected, actual };
-        assert_eq!(check_version(&ledger, actual), Err(error));
+    let versions = [ProofVersion::V1, ProofVersion::V2, ProofVersion::V3];
+    let assert_admits_only = |ledger: &TestLedger, expected| {
+        for actual in versions {
+            let error = HeaderError::WrongProofVersion { expected, actual };
+            let result = if actual == expected { Ok(()) } else { Err(error) };
+            assert_eq!(check_version(ledger, actual), result);
+        }
+    };
+    for (rules_version, previous_index, next_index) in [(2, 0, 1), (3, 1, 1), (4, 1, 2)] {
+        ledger.settle_round(&[ledger.sign_edits(vec![Edit::SetRulesVersion(rules_version)])]);
+        assert_admits_only(&ledger, versions[previous_index]);
         ledger.settle_round(&[]);
+        assert_admits_only(&ledger, versions[next_index]);
     }
 }
 

@@ -96,7 +96,9 @@ fn draw_setup(validator_count: usize, random: &mut Random) -> Setup {
     if !setup.seed.is_multiple_of(4) {
         setup.parameters.max_replay_round_count = MIN_REPLAY_ROUND_COUNT;
     }
-    setup.genesis_rules_version = draw_one(random, &[1, 2, 2, 3, 3, 3, 3, 3, 3, 3]);
+    // Each earlier version gets a tenth of the seeds, and the newest the rest.
+    setup.genesis_rules_version =
+        draw_one(random, &Vec::from_iter(1..=10)).min(NEWEST_RULES_VERSION);
     if setup.genesis_rules_version == NEWEST_RULES_VERSION {
         setup.settlement_interval_seconds = draw_one(random, &[None, None, None, Some(1), Some(3)]);
     }
