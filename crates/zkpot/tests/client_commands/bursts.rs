@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use zkpot_client::{ConnectionSet, LedgerReader, Session, SubmitOptions, Submitter};
+use zkpot_client::{ConnectionSet, LedgerReader, Session, SubmitOptions, Submitter, get_time_ms};
 use zkpot_devnet::{Consortium, KeySource};
 use zkpot_files::{FileFormat, IfExists};
 use zkpot_ledger::{Body, Registration, SecretKey, Transaction};
@@ -74,21 +74,29 @@ async fn fill_round(cluster: &Cluster, keys: Vec<SecretKey>) {
 
 #[test]
 fn results_cost_an_agent_a_few_kilobytes_and_a_burst_of_readers_the_record_about_once() {
-    let mut keys = Vec::new();
-    // Round 1 must admit 2,400 registrations, which takes about 50 s on 2 shared cores.
+    // Round 1 must admit 2,400 registrations, which takes about 50 s on 2 shared cores. This test does
+    // not check that speed, so it starts again with a longer round if the round ends first.
     let core_count = std::thread::available_parallelism().unwrap().get();
-    let duration = std::time::Duration::from_secs(if core_count < 8 { 90 } else { 30 });
-    let cluster = Cluster::start_with(Workspace::with_generated_data(), 4, |consortium| {
-        let benchmark = consortium.public_benchmark.take().unwrap();
-        *consortium = Consortium::generate(KeySource::Random, 4, 301, duration, benchmark);
-        keys = consortium.bank_keys[1..].to_vec();
-    });
-    let proxy = MeteredProxy::start(&cluster, 250e3);
-    let bank = select_bank(0);
-    let mut agent = cluster.spawn_command(format!("agent {bank} --model model-0 --last-round 1"));
-    cluster.wait_until_open(1);
-    let runtime = tokio::runtime::Runtime::new().unwrap();
-    runtime.block_on(fill_round(&cluster, keys));
+    let min_seconds = if core_count < 8 { 90 } else { 30 };
+    let (bank, runtime) = (select_bank(0), tokio::runtime::Runtime::new().unwrap());
+    let start_full_round = |round_seconds| {
+        let (mut keys, duration) = (Vec::new(), std::time::Duration::from_secs(round_seconds));
+        let cluster = Cluster::start_with(Workspace::with_generated_data(), 4, |consortium| {
+            let benchmark = consortium.public_benchmark.take().unwrap();
+            *consortium = Consortium::generate(KeySource::Random, 4, 301, duration, benchmark);
+            keys = consortium.bank_keys[1..].to_vec();
+        });
+        let proxy = MeteredProxy::start(&cluster, 250e3);
+        let agent = cluster.spawn_command(format!("agent {bank} --model model-0 --last-round 1"));
+        cluster.wait_until_open(1);
+        runtime.block_on(fill_round(&cluster, keys));
+        let open_round = cluster.devnet.get_genesis().timing.get_round_at(get_time_ms());
+        (open_round == 1).then_some((cluster, proxy, agent))
+    };
+    let (cluster, proxy, mut agent) = [min_seconds, 3 * min_seconds]
+        .into_iter()
+        .find_map(start_full_round)
+        .expect("the registrations outlasted the longer round");
     let result = agent.wait_for_result().unwrap();
     assert_eq!((&result["status"], &result["rank"]), (&"included".into(), &1.into()));
     let agent_length = proxy.take_received_length();
