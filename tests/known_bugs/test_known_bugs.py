@@ -1,7 +1,7 @@
 """Runs the script of each open bug in the README's known issues, which is expected to fail.
 
-A script takes the zkpot binary, and 400 ports from BASE_PORT. It exits with 1 if its bug shows,
-with 0 if not, with 2 if its harness failed, and with 77 if it lacks a privilege. `--control` leaves its trigger out.
+A script takes the zkpot binary, and 400 ports from BASE_PORT. It prints `BUG: ` and exits with 1 if its bug shows,
+and exits with 0 if not, with 2 if its harness failed, and with 77 if it lacks a privilege. `--control` leaves its trigger out.
 """
 
 import os
@@ -51,12 +51,17 @@ def run_script(script, temporary_directory):
         "TMPDIR": str(temporary_directory),
     }
     command = ["taskset", "-c", core_list, sys.executable, script, BINARY_DIRECTORY / "zkpot"]
-    process = subprocess.Popen(command, env=environment, start_new_session=True)
+    output_path = temporary_directory / "output.txt"
+    with output_path.open("wb") as output_file:
+        process = subprocess.Popen(command, env=environment, stdout=output_file, start_new_session=True)
     with suppress(subprocess.TimeoutExpired):
         process.wait(TIMEOUT_SECONDS)
     with suppress(ProcessLookupError):
         os.killpg(process.pid, signal.SIGKILL)
-    return process.wait()
+    exit_status, output = process.wait(), output_path.read_text()
+    print(output)
+    # Python also exits with 1 after an uncaught exception, such as an `ImportError`.
+    return 2 if exit_status == 1 and "\nBUG: " not in f"\n{output}" else exit_status
 
 
 @pytest.mark.xfail(raises=BugShownError, strict=True)
