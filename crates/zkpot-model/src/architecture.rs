@@ -91,6 +91,11 @@ impl LayerShape {
     pub fn get_bias_bound(&self) -> i64 {
         1 << self.sum_bits
     }
+
+    /// Returns the number of base-4 digits of all weights.
+    pub(crate) fn count_weight_digits(&self) -> usize {
+        self.input_count * self.output_count * self.weight_bits as usize / 2
+    }
 }
 
 impl Architecture {
@@ -204,21 +209,23 @@ impl Architecture {
     /// Returns the committed digits per benchmark row, in units of 16. Beyond format 1, the inputs
     /// and their weights count too.
     pub fn estimate_verification_cost(&self) -> u32 {
+        let mut cost = self.count_value_planes();
+        if !self.is_format_1() {
+            cost += self.get_input_count() / DIGITS_PER_COST_UNIT
+                + self.get_layer_shapes()[0].count_weight_digits() / WEIGHT_DIGITS_PER_COST_UNIT;
+        }
+        cost as u32
+    }
+
+    /// Returns the number of a proof's planes that have 16 digits for each benchmark row.
+    pub(crate) fn count_value_planes(&self) -> usize {
         let layers = self.get_layer_shapes();
         let (output_layer, hidden_layers) = layers.split_last().expect("there is an output layer");
         let count_digits = |layer: &LayerShape| layer.sum_bits.div_ceil(2) as usize + 1;
-        let hidden_costs = hidden_layers
+        let hidden_counts = hidden_layers
             .iter()
             .map(|layer| layer.output_count.div_ceil(DIGITS_PER_COST_UNIT) * count_digits(layer));
-        let mut cost =
-            hidden_costs.sum::<usize>() + count_digits(output_layer).div_ceil(DIGITS_PER_COST_UNIT);
-        if !self.is_format_1() {
-            let LayerShape { input_count, output_count, weight_bits, .. } = layers[0];
-            let weight_digit_count = input_count * output_count * weight_bits as usize / 2;
-            cost += input_count / DIGITS_PER_COST_UNIT
-                + weight_digit_count / WEIGHT_DIGITS_PER_COST_UNIT;
-        }
-        cost as u32
+        hidden_counts.sum::<usize>() + count_digits(output_layer).div_ceil(DIGITS_PER_COST_UNIT)
     }
 }
 

@@ -13,6 +13,7 @@ mod model;
 mod schema;
 mod score;
 mod statement;
+mod verification_time;
 
 pub use architecture::{Architecture, ArchitectureError, LayerShape};
 pub use benchmark::{Benchmark, BenchmarkError};
@@ -34,6 +35,7 @@ pub use schema::{
 };
 pub use score::ConfusionMatrix;
 pub use statement::{MAX_PROOF_LENGTH, ModelShape, ProofContext, ProofVersion, Statement};
+pub use verification_time::MAX_DEFAULT_VERIFICATION_TIME;
 
 /// The largest number of rows in a benchmark.
 pub const MAX_ROW_COUNT: usize = 1 << 20;

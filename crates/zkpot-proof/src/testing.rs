@@ -14,9 +14,9 @@ use crate::field::encode_field;
 pub use crate::forest::testing::{
     ForestDimensions, SplitStyle, generate_code_benchmark, generate_forest,
 };
-use crate::format::ProofFormat;
 use crate::layout::Layout;
 use crate::prover::derive_model_blindings;
+pub use crate::well_formed_proofs::{build_well_formed_proof, list_forest_shapes};
 use crate::{ProofContext, ProofVersion, Statement, TableKind, Verifier};
 
 /// Every version of the proof.
@@ -34,7 +34,7 @@ pub const fn build_context(proof_version: ProofVersion) -> ProofContext {
 /// Returns a verifier that has the table which a proof of `statement` opens, if it opens one.
 pub fn create_verifier(benchmark: &Arc<Benchmark>, statement: &Statement) -> Verifier {
     let verifier = Verifier::new(Arc::clone(benchmark));
-    if ProofFormat::new(statement.context.proof_version).has_table {
+    if statement.context.proof_version.has_tables() {
         verifier.compute_missing_tables(&[TableKind::from_shape(&statement.shape)]);
     }
     verifier

@@ -111,12 +111,17 @@ impl ForestShape {
     /// Returns the cost in the units of
     /// [`ModelShape::estimate_verification_cost`](crate::ModelShape::estimate_verification_cost).
     pub fn estimate_verification_cost(&self) -> u32 {
+        // The margins and the sumchecks cost about as much as 16 units. A level's hidden polynomial
+        // costs about as much as 4,096 digits for each slot.
+        let level_cost = 4096 * u32::from(self.depth) * u32::from(self.slot_count);
+        16 + (self.estimate_digit_count() + level_cost).div_ceil(1 << 20)
+    }
+
+    /// Returns the number of the model's committed digits if it has the most features.
+    pub(crate) fn estimate_digit_count(&self) -> u32 {
         let [trees, leaves, slots, depth] =
             [self.tree_count, self.leaf_count, self.slot_count, self.depth].map(u32::from);
-        // The margins and the sumchecks cost about as much as 16 units.
-        let digit_count = trees * (leaves * (slots + depth + 15) + slots * (depth + 52));
-        // A level's hidden polynomial costs about as much as 4,096 digits for each slot.
-        16 + (digit_count + 4096 * depth * slots).div_ceil(1 << 20)
+        trees * (leaves * (slots + depth + 15) + slots * (depth + 52))
     }
 }
 

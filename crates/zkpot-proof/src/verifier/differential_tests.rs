@@ -1,77 +1,21 @@
 //! Differential tests on well-formed proofs, which need no prover.
-//!
-//! A well-formed proof has the right length, commitment and feature sums, and valid encodings. It
-//! fails only the final group equation, so it executes every step of the verifier.
 
-use std::sync::LazyLock;
-
-use curve25519_dalek::RistrettoPoint;
 use rand::rngs::StdRng;
 use rand::seq::IndexedRandom;
 use rand::{RngExt, SeedableRng};
 use rustix::time::{ClockId, clock_gettime};
 use zkpot_model::{
-    Architecture, ColumnEncoding, ConfusionMatrix, FeatureColumn, FeatureSchema, ForestShape,
-    InputOptions, Knot, Knots, MISSING_CODE, OTHER_CATEGORY_CODE, to_feature,
+    Architecture, ColumnEncoding, FeatureColumn, FeatureSchema, InputOptions, Knot, Knots,
+    MISSING_CODE, OTHER_CATEGORY_CODE, to_feature,
 };
 
 use super::*;
 use crate::field::{Field, ONE, ZERO, decode_field, encode_field, reduce_wide_bytes};
 use crate::forest::constraints::Challenges;
 use crate::forest::digit_forms::DigitForms;
-use crate::testing::{CONTEXT, ValueDistribution, generate_benchmark};
-
-/// Encodings that are both valid points and canonical scalars.
-static ELEMENTS: LazyLock<Vec<[u8; 32]>> = LazyLock::new(|| {
-    let mut rng = StdRng::seed_from_u64(1);
-    let points = std::iter::repeat_with(|| RistrettoPoint::from_uniform_bytes(&rng.random()));
-    let encodings = points.map(|point| point.compress().0);
-    encodings.filter(|encoding| decode_field(encoding).is_some()).take(4096).collect()
-});
-
-/// Returns the statement, the proof, and the element indexes of the feature sums.
-fn build_well_formed_proof(
-    benchmark: &Benchmark,
-    shape: &ModelShape,
-    rng: &mut StdRng,
-) -> (Statement, Vec<u8>, std::ops::Range<usize>) {
-    let row_count = benchmark.get_row_count();
-    let element_count = get_proof_length(shape, row_count, ProofVersion::V2) / 32;
-    let mut elements: Vec<_> = (0..element_count).map(|_| *ELEMENTS.choose(rng).unwrap()).collect();
-    let rows: Vec<_> = elements.iter().copied().map(CompressedRistretto).collect();
-    let digest = benchmark.get_schema().get_digest();
-    let commitment = match shape {
-        ModelShape::Network(architecture) => {
-            let count = Layout::new(architecture, row_count).model_plane_count;
-            hash_model_rows(CONTEXT.bank_id, architecture, &digest, &rows[..count])
-        }
-        ModelShape::Forest(forest) => {
-            let count = ForestLayout::new(forest, row_count).count_model_rows();
-            hash_model_rows(CONTEXT.bank_id, forest, &digest, &rows[..count])
-        }
-    };
-    let score = ConfusionMatrix {
-        true_positives: benchmark.get_positive_count() as u32,
-        true_negatives: benchmark.get_negative_count() as u32,
-        false_positives: 0,
-        false_negatives: 0,
-    };
-    let statement = Statement { context: CONTEXT, shape: shape.clone(), commitment, score };
-    let mut sum_indexes = 0..0;
-    if let ModelShape::Network(architecture) = shape {
-        let layout = &Layout::new(architecture, row_count);
-        let instance = Instance { benchmark, statement: &statement, layout };
-        sum_indexes = layout.count_rows()..layout.count_rows() + instance.count_feature_sums();
-        let mut reader = ProofReader::new(&instance, elements.as_flattened());
-        reader.read_points(layout.count_rows());
-        let tau = reader.draw_point(layout.get_variable_count());
-        let sums = benchmark.sum_features(layout.input_options, layout.split_point(&tau).1);
-        for (element, sum) in elements[sum_indexes.clone()].iter_mut().zip(sums) {
-            *element = encode_field(sum);
-        }
-    }
-    (statement, elements.into_flattened(), sum_indexes)
-}
+use crate::testing::{
+    CONTEXT, ValueDistribution, build_well_formed_proof, generate_benchmark, list_forest_shapes,
+};
 
 #[derive(Clone, Copy, Debug)]
 enum ColumnKind {
@@ -134,14 +78,6 @@ fn build_benchmark(
     Benchmark::with_fractions(schema, [0; 32], features, labels, fractions).unwrap()
 }
 
-fn list_forest_shapes(feature_count: usize) -> Vec<ForestShape> {
-    let build_shape = |index: usize| {
-        let [trees, leaves, slots, depth] = [0, 4, 8, 12].map(|shift| 1 << (index >> shift & 15));
-        ForestShape::new(feature_count, trees, leaves, slots, depth).ok()
-    };
-    Vec::from_iter((0..1 << 16).filter_map(build_shape).collect::<std::collections::BTreeSet<_>>())
-}
-
 fn list_weights(result: Result<Equation, VerifyError>) -> Result<Vec<Field>, VerifyError> {
     result.map(|e| [&e.weights[..], &e.hint_weights, &e.generator_weights].concat())
 }
@@ -190,7 +126,8 @@ fn backends_derive_equal_equations_on_random_schemas() {
             shapes.extend(architecture.ok().map(ModelShape::from));
         }
         for shape in shapes.iter().filter(|shape| shape.check_schema(schema).is_ok()) {
-            let (statement, proof, sum_indexes) = build_well_formed_proof(&benchmark, shape, rng);
+            let (statement, proof, sum_indexes) =
+                build_well_formed_proof(&benchmark, shape, ProofVersion::V2, rng);
             let expected = list_weights(verifier.read_equation(&*benchmark, &statement, &proof));
             let actual = list_weights(verifier.read_equation(
                 &*verifier.packed_benchmark,
@@ -315,7 +252,8 @@ fn the_cost_of_a_network_on_dalek_does_not_grow_with_the_cells() {
         let benchmark = Arc::new(build_benchmark(columns.collect(), 16_000, 0, rng));
         let options = InputOptions::from_bits(7);
         let shape = Architecture::for_schema(benchmark.get_schema(), &[], options).unwrap().into();
-        let (statement, proof, _) = build_well_formed_proof(&benchmark, &shape, rng);
+        let (statement, proof, _) =
+            build_well_formed_proof(&benchmark, &shape, ProofVersion::V2, rng);
         let (verifier, expected) = (Verifier::new(benchmark), Err(VerifyError::EquationFailed));
         let verify = || assert_eq!(verifier.verify_with_dalek(&statement, &proof), expected);
         (0..3).map(|_| measure_cpu_time(verify)).min().unwrap()

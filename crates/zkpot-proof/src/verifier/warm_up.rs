@@ -21,7 +21,7 @@ impl Verifier {
     /// Builds all keys that [`verify`](Self::verify) needs for proofs of `version` about any shape,
     /// on the current rayon pool. It prepares the tables that the verifier holds, and computes none.
     pub fn warm_up(&self, version: ProofVersion) {
-        if ProofFormat::new(version).has_table {
+        if version.has_tables() {
             self.prepare_fastest_backend(
                 &self.tables.list_tables(),
                 self.get_max_column_bits(version),
@@ -54,7 +54,7 @@ impl Verifier {
         let projected_benchmark = Arc::downgrade(&self.projected_benchmark);
         let tables: Vec<_> = self.tables.list_tables().iter().map(Arc::downgrade).collect();
         move || {
-            if !ProofFormat::new(version).has_table {
+            if !version.has_tables() {
                 build_keys::<DalekBackend>(&[], column_bits);
                 if let Some(projected_benchmark) = projected_benchmark.upgrade() {
                     projected_benchmark.load().build_projections();
@@ -134,4 +134,39 @@ fn build_keys<G: GroupBackend>(tables: &[Arc<BenchmarkTable>], column_bits: usiz
     let key = G::get_hint_key().load();
     tables.par_iter().for_each(|table| drop(key.load_table_projections(table)));
     key.build_segments(column_bits);
+}
+
+#[cfg(test)]
+mod tests {
+    use zkpot_model::{InputOptions, MAX_ROW_COUNT};
+
+    use super::*;
+    use crate::testing::{ValueDistribution, generate_benchmark, list_forest_shapes};
+
+    #[test]
+    fn warm_up_covers_the_columns_of_every_shape() {
+        let format = ProofFormat::new(ProofVersion::V3);
+        let cases = [(1, 16), (4097, 17), (50_000, 19), (500_000, 20), (MAX_ROW_COUNT, 20)];
+        for (row_count, expected) in cases {
+            let benchmark = generate_benchmark(row_count, 1, ValueDistribution::Zero, 1);
+            let verifier = Verifier::new(benchmark.into());
+            assert_eq!(
+                verifier.get_max_column_bits(ProofVersion::V3),
+                expected,
+                "{row_count} rows"
+            );
+            let networks = (0..2 * 9 * 9 * 9).flat_map(|index: usize| {
+                let widths = [1, 9, 81].map(|divisor| index / divisor % 9 * 16);
+                let widths = Vec::from_iter(widths.into_iter().filter(|&width| width > 0));
+                Architecture::with_options(3, &widths, InputOptions::from_bits([0, 7][index / 729]))
+            });
+            let forests = list_forest_shapes(1).into_iter().map(ModelShape::Forest);
+            for shape in forests.chain(networks.map(ModelShape::Network)) {
+                assert!(
+                    verifier.get_column_bits(&shape, format) <= expected,
+                    "{shape}, {row_count} rows"
+                );
+            }
+        }
+    }
 }
