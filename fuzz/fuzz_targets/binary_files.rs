@@ -4,7 +4,6 @@
 
 use std::collections::BTreeMap;
 
-use borsh::BorshDeserialize;
 use libfuzzer_sys::fuzz_target;
 use zkpot_api::{AdjacentEntries, BalancesResponse, ClientFrame, ServerFrame, Status};
 use zkpot_archive::{
@@ -15,9 +14,9 @@ use zkpot_consensus::HistoryPage;
 use zkpot_files::FileFormat;
 use zkpot_fuzz::{AcceptAll, GENESIS, PREFIX_LENGTH, decode_canonical, seeds};
 use zkpot_ledger::{
-    BankResult, Configuration, ConfigurationChain, Digest, DirectRequest, Domain, FinalHeader,
-    FinalRecord, LedgerState, Period, SecretKey, SignedChange, StateSnapshot, Transaction,
-    TransactionId, VoteRequest, compute_hash,
+    BankResult, Configuration, ConfigurationChain, Digest, Domain, FinalHeader, FinalRecord,
+    LedgerState, Period, SecretKey, SignedChange, StateSnapshot, Transaction, TransactionId,
+    compute_hash,
 };
 use zkpot_model::Benchmark;
 use zkpot_train::ModelFile;
@@ -31,22 +30,6 @@ fn check_file<T: FileFormat>(bytes: &[u8]) {
         assert_eq!(value.encode_file(), bytes);
     }
     decode_canonical::<T>(bytes.get(PREFIX_LENGTH..).unwrap_or_default());
-}
-
-/// A request of release 0.2 has three fields that the decoder ignores: the goal, and copies of the
-/// transaction's id and the token's hash. All other bytes must be canonical.
-fn check_client_frame(bytes: &[u8]) {
-    let mut bytes = bytes.to_vec();
-    if let Ok(frame) = ClientFrame::deserialize(&mut &bytes[..])
-        && let ClientFrame::Request(_, DirectRequest::Vote(VoteRequest { token: Some(_), .. })) =
-            frame
-    {
-        let encoding = borsh::to_vec(&frame).unwrap();
-        for range in [6..7, 39..71, 103..119] {
-            bytes[range.clone()].copy_from_slice(&encoding[range]);
-        }
-    }
-    decode_canonical::<ClientFrame>(&bytes);
 }
 
 fn check_ledger_evidence(bytes: &[u8]) {
@@ -137,7 +120,7 @@ fuzz_target!(init: seeds::write_seeds(), |bytes: &[u8]| {
     decode_canonical::<HistoryPage>(bytes);
     decode_canonical::<ShardId>(bytes);
     decode_canonical::<Status>(bytes);
-    check_client_frame(bytes);
+    decode_canonical::<ClientFrame>(bytes);
     check_ledger_evidence(bytes);
     check_download_manifest(bytes);
     check_shard_manifest(bytes);

@@ -9,8 +9,7 @@ use zkpot_consensus::HistoryPage;
 use zkpot_files::FileFormat;
 use zkpot_ledger::{
     CommitteeChange, Digest, DirectRequest, DirectResponse, Domain, FinalRecord, LedgerState,
-    Nonce, SecretKey, Settings, Signer, StateSnapshot, Token, Transaction, VoteRequest,
-    compute_hash,
+    Nonce, SecretKey, Settings, Signer, StateSnapshot, Transaction, VoteRequest, compute_hash,
 };
 
 use crate::{GENESIS, PREFIX_LENGTH, get_fixture_path};
@@ -59,11 +58,9 @@ fn write_round_seeds(key: &dyn Signer) {
 }
 
 fn write_frame_seeds(key: &dyn Signer, record: &FinalRecord, transaction: &Transaction) {
-    for token in [None, Some(Token([1; 32]))] {
-        let (nonce, validator) = (Nonce([2; 16]), key.get_public_key());
-        let request = VoteRequest::sign(key, transaction.clone(), nonce, validator, token);
-        write_seed(ClientFrame::Request(0, DirectRequest::Vote(request)));
-    }
+    let (nonce, validator) = (Nonce([2; 16]), key.get_public_key());
+    let request = VoteRequest::sign(key, transaction.clone(), nonce, validator);
+    write_seed(ClientFrame::Request(0, DirectRequest::Vote(request)));
     let inclusion = record.prove_inclusion(transaction.get_header().compute_id()).unwrap();
     write_seed(AdjacentEntries { previous: None, next: Some(inclusion.clone()) });
     write_seed(ServerFrame::Response(0, Ok(DirectResponse::Included(inclusion.into()))));

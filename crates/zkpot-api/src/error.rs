@@ -24,8 +24,8 @@ pub enum ErrorCode {
     Recovering,
     /// The request names another validator, or this one is not in the round's committee.
     WrongGateway,
-    /// A validator of release 0.2 has already refused a request with this token.
-    ReplayedAttempt,
+    /// No validator sends this. It keeps the indexes of the later codes.
+    Reserved,
     /// The proof does not prove the header's statement.
     InvalidProof,
     /// The sender's or curator's signature is invalid.
@@ -87,7 +87,7 @@ impl ErrorCode {
             Self::Late
             | Self::RoundNotOpen
             | Self::WrongGateway
-            | Self::ReplayedAttempt
+            | Self::Reserved
             | Self::BenchmarkUnavailable
             | Self::ReleaseTooEarly
             | Self::StaleConfiguration => 409,

@@ -51,7 +51,6 @@ impl RequestRouter {
     ) {
         let RequestHeader { requester, round, arrival, .. } = header;
         let response = match (request, rounds) {
-            (Request::Poll, _) => Response::Unknown,
             (Request::Intent(intent), rounds) => {
                 if let Some(round) = rounds.and_then(|rounds| rounds.get_mut(round))
                     && let Ok(intent) = intent

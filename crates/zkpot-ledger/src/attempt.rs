@@ -13,13 +13,14 @@ use crate::{
 /// How long a vote keeps its round open at the voter, unless the sender renews it (rule S2).
 pub const VOTE_TIMEOUT: Duration = Duration::from_secs(5);
 
+/// Part of an attempt's hash, which signatures and stored admissions cover.
+const RESERVED_BYTES: [u8; 16] = [0; 16];
+
 define_byte_array! {
     /// A random value that a validator draws at each start.
     BootId[16];
     /// A random value that a sender draws to make its attempts distinct.
     Nonce[16];
-    /// A random value that a validator of release 0.2 requires in each request.
-    Token[32];
     /// A commitment to a transaction, which a sender can transmit ahead of the request.
     /// It differs for each validator, and tells an eavesdropper nothing, because it covers the nonce.
     Notice[32];
@@ -39,7 +40,7 @@ pub struct Attempt {
 impl Attempt {
     /// Returns what validators sign when they vote for the attempt.
     pub fn compute_claim(&self) -> Vote {
-        let attempt_id = self.compute_addressed_hash(self.sender, None);
+        let attempt_id = self.compute_addressed_hash(self.sender);
         Vote { transaction_id: self.transaction_id, attempt_id }
     }
 
@@ -49,20 +50,8 @@ impl Attempt {
     }
 
     /// Returns the hash that names the attempt for the holder of `key`.
-    pub(crate) fn compute_addressed_hash<T: From<[u8; 32]>>(
-        &self,
-        key: PublicKey,
-        token: Option<&Token>,
-    ) -> T {
-        let token_hash = token.map_or([0; 16], Token::compute_hash);
-        compute_hash(Domain::Attempt, &(self.transaction_id, key, token_hash, self.nonce))
-    }
-}
-
-impl Token {
-    pub(crate) fn compute_hash(&self) -> [u8; 16] {
-        let hash: [u8; 32] = compute_hash(Domain::Token, self);
-        std::array::from_fn(|index| hash[index])
+    pub(crate) fn compute_addressed_hash<T: From<[u8; 32]>>(&self, key: PublicKey) -> T {
+        compute_hash(Domain::Attempt, &(self.transaction_id, key, RESERVED_BYTES, self.nonce))
     }
 }
 

@@ -50,7 +50,7 @@ pub enum Domain {
     StateChallenge = 23,
     Intent = 29,
     Notice = 30,
-    Token = 31,
+    // 31 is reserved.
     Vote = 32,
     Ack = 33,
     Closed = 34,

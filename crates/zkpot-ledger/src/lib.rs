@@ -52,7 +52,7 @@ mod verified;
 mod withdrawal;
 
 pub use admission::{Admission, AdmissionCertificate, VoteSignature};
-pub use attempt::{Attempt, BootId, Intent, Nonce, Notice, SignedIntent, Token, VOTE_TIMEOUT};
+pub use attempt::{Attempt, BootId, Intent, Nonce, Notice, SignedIntent, VOTE_TIMEOUT};
 pub use bank_result::{BankEvidence, BankResult};
 pub use body::{AdvanceRegistration, Body, BodyKind, Registration, Submission};
 pub use certificate::{Certificate, Claim, QuorumCollector, Signed, ValidatorSignature};

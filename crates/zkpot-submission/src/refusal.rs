@@ -38,7 +38,6 @@ pub(crate) fn is_transient(code: ErrorCode) -> bool {
             | Recovering
             | Overloaded
             | RoundNotOpen
-            | ReplayedAttempt
             | WrongGateway
             | BenchmarkUnavailable
             | OutcomeUnknown
@@ -151,8 +150,6 @@ fn collect_last_refusals<'a>(
     let mut refusals = Tally::default();
     for request in requests {
         if let Some(error) = request.get_refusal().filter(|error| is_relevant(error.code))
-            // A validator of release 0.2 cannot decode witnesses.
-            && !(request.has_witnesses && error.code == ErrorCode::MalformedRequest)
             && let Some(index) = committee.find_index(&request.validator)
         {
             refusals.set_answer(index, error);

@@ -30,7 +30,7 @@ pub enum Answer {
     Pending,
     /// The validator returned a vote or an admission certificate.
     Accepted,
-    /// The validator returned a receipt or an inclusion proof, which was verified.
+    /// The validator returned an inclusion proof, which was verified.
     Saved,
     /// The validator refused.
     Refused(ApiError),

@@ -95,7 +95,7 @@ impl Fixture {
     fn sign_request(&self, key: &SecretKey, transaction: Transaction) -> DirectRequest {
         let (validator, nonce) =
             (self.devnet.get_validators()[0].public_key, Nonce(rand::random()));
-        DirectRequest::Vote(VoteRequest::sign(key, transaction, nonce, validator, None))
+        DirectRequest::Vote(VoteRequest::sign(key, transaction, nonce, validator))
     }
 
     fn read_peak_memory_mib(&self) -> usize {

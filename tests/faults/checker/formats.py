@@ -113,7 +113,7 @@ ERROR_CODES = [
     "no_quorum",
     "recovering",
     "wrong_gateway",
-    "replayed_attempt",
+    "reserved",
     "invalid_proof",
     "invalid_signature",
     "unknown_bank",

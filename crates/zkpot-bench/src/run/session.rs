@@ -284,8 +284,7 @@ impl Session {
         validator: usize,
     ) -> SubmitResult {
         let (recipient, nonce) = (&self.validators[validator], Nonce(rand::random()));
-        let request =
-            VoteRequest::sign(key, transaction.clone(), nonce, recipient.public_key, None);
+        let request = VoteRequest::sign(key, transaction.clone(), nonce, recipient.public_key);
         let (request, start_us) = (DirectRequest::Vote(request), get_time_us());
         let result = client
             .get_reader()

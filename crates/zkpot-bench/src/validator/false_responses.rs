@@ -4,11 +4,11 @@ use std::sync::{Arc, RwLock};
 
 use rand::seq::IndexedRandom;
 use zkpot_api::{ApiError, ErrorCode};
-use zkpot_ledger::claims::{Ack, UnverifiedVote, Vote};
+use zkpot_ledger::claims::{Ack, Finalize, UnverifiedVote, Vote};
 use zkpot_ledger::{
     AdmissionCertificate, AttemptId, Certificate, Claim, Committee, Configuration,
-    ConfigurationHash, DirectRequest, DirectResponse, Ed25519, Progress, PublicKey, SecretKey,
-    Signed, ValidatorSignature, VoteSignature,
+    ConfigurationHash, DirectRequest, DirectResponse, Ed25519, FinalRecord, Header, LedgerState,
+    Progress, PublicKey, SecretKey, Signed, ValidatorSignature, VoteSignature,
 };
 
 use crate::workload::ClientBehavior;
@@ -80,6 +80,30 @@ impl ResponseForger {
         Committee::new(request.get_round(), Arc::clone(&self.genesis), &Ed25519)
     }
 
+    /// Returns the entry of the requested transaction in a record with the false `signatures`.
+    fn forge_inclusion(
+        &self,
+        request: &DirectRequest,
+        signatures: Vec<ValidatorSignature>,
+    ) -> Option<DirectResponse> {
+        let header = match request {
+            DirectRequest::Vote(request) => request.transaction.get_header(),
+            DirectRequest::Admission(admission) => &admission.header,
+            DirectRequest::Intent(_) => return None,
+        };
+        let state = LedgerState::from_genesis(Arc::clone(&self.genesis));
+        let (mut record, _) = state.build_record([&Header { round: 1, ..header.clone() }]).ok()?;
+        (record.header.round, record.entries[0].header) = (header.round, header.clone());
+        let certificate = Certificate {
+            round: header.round,
+            configuration_hash: record.header.configuration_hash,
+            claim: Finalize { view: 0, record_hash: record.header.compute_hash() },
+            signatures,
+        };
+        let proof = FinalRecord { record, certificate }.prove_inclusion(header.compute_id())?;
+        Some(DirectResponse::Included(proof.into()))
+    }
+
     fn forge_response(&self, request: &DirectRequest) -> Option<DirectResponse> {
         let (committee, claim) = (self.get_committee(request), build_vote(request));
         let transaction_id = claim.transaction_id;
@@ -110,15 +134,9 @@ impl ResponseForger {
                 })
             }
             6 => {
-                let Signed { claim, signature, .. } = ack;
-                let signatures =
-                    signers.map(|signer| ValidatorSignature { signer, signature }).collect();
-                return Some(DirectResponse::Saved(Certificate {
-                    round,
-                    configuration_hash,
-                    claim,
-                    signatures,
-                }));
+                let signature = ack.signature;
+                let signatures = signers.map(|signer| ValidatorSignature { signer, signature });
+                return self.forge_inclusion(request, signatures.collect());
             }
             // An unverified vote that poses as a verified one.
             7 => {

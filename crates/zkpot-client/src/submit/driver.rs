@@ -159,8 +159,6 @@ impl Driver {
     /// Repeats what silent connections have not answered, and returns when to do so again.
     fn poll_spares(&mut self) -> Option<Duration> {
         let committee = self.machine.get_committee();
-        // Rule B4: under earlier rules, a refusal on one connection would not show the other's outcome.
-        committee.get_configuration().has_version_3_rules().then_some(())?;
         let open_connection = |validator, notice| {
             self.connection_count += 1;
             let (messages, connection_number) =
@@ -368,7 +366,6 @@ fn find_signed_configuration(response: &DirectResponse) -> Option<ConfigurationH
             | Progress::Ack { configuration_hash, .. },
         ) => *configuration_hash,
         DirectResponse::Progress(Progress::Admitted(certificate)) => certificate.configuration_hash,
-        DirectResponse::Saved(certificate) => certificate.configuration_hash,
         DirectResponse::Included(proof) => proof.final_header.certificate.configuration_hash,
     })
 }

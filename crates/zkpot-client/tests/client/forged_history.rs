@@ -40,7 +40,7 @@ async fn a_receipt_by_retired_keys_does_not_save_a_transaction() {
     reader.synchronize().await.unwrap();
     let retry_timeout = Some(std::time::Duration::ZERO);
     let options = SubmitOptions { retry_timeout, ..SubmitOptions::default() };
-    // A mock gateway signs a receipt for any round.
+    // The mock validators sign a receipt for any round.
     let transaction = consortium.sign_submission(2, 5, 100, Bytes::new());
     let submitter = Submitter::new(reader.clone());
     let report = submitter.submit(&consortium.bank_keys[2], &transaction, &options).await.unwrap();

@@ -413,9 +413,7 @@ async fn a_validator_that_ignores_the_repetition_does_not_delay_the_others() {
     assert!(duration.as_secs() < 10, "the dropped connections are replaced late");
 }
 
-/// Expected to fail in its second case: see `journal/bug-dead-connections.md`.
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "rules version 2 replaces the dropped connections late")]
 async fn a_dropped_connection_is_replaced_before_the_request_timeout_in_rules_version_2() {
     for rules_version in [3, 2] {
         let mut consortium = TestConsortium::new(1, VALIDATOR_COUNT, 1);

@@ -117,16 +117,15 @@ async fn a_submission_that_stops_at_the_certificate_sends_it_to_nobody() {
 }
 
 #[tokio::test]
-async fn a_request_without_a_refusal_leaves_the_outcome_unknown_only_under_rules_version_2() {
+async fn a_request_without_a_refusal_does_not_leave_the_outcome_unknown() {
     let late = Refusing(ErrorCode::Late);
     let check_outcome = async |(rules_version, behaviour)| {
         let cluster =
             MockCluster::start_with(1, |c| c.settings.rules_version = rules_version).await;
         cluster.set_behaviours(&[behaviour, late, late, late, late, late, late]);
-        match (rules_version, submit_transaction(&cluster, &create_options()).await.outcome) {
-            (2, SubmitOutcome::Unknown { refusal: Some(error) })
-            | (3, SubmitOutcome::Refused(error)) => assert_eq!(error.code, ErrorCode::Late),
-            (_, outcome) => panic!("{behaviour:?} under version {rules_version}: {outcome:?}"),
+        match submit_transaction(&cluster, &create_options()).await.outcome {
+            SubmitOutcome::Refused(error) => assert_eq!(error.code, ErrorCode::Late),
+            outcome => panic!("{behaviour:?} under version {rules_version}: {outcome:?}"),
         }
     };
     let behaviours = [Swallowing, Forging, Substituting, Refusing(ErrorCode::OutcomeUnknown)];

@@ -61,7 +61,6 @@ pub(crate) enum Request {
     Vote(Result<CheckedVoteRequest, Refusal>),
     Admission(Result<CheckedAdmission, Refusal>),
     Intent(Result<SignedIntent, Refusal>),
-    Poll,
 }
 
 /// A request that the transaction's sender has signed for this validator.

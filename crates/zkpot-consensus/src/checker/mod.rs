@@ -137,7 +137,6 @@ impl Checker {
                     DirectRequest::Intent(intent) => Request::Intent(
                         get_checker().and_then(|checker| checker.check_intent(intent)),
                     ),
-                    DirectRequest::Poll(_) => Request::Poll,
                 };
                 Input::Request(Requester { request_id, stream_id }, round, id, request)
             }
@@ -190,7 +189,7 @@ mod tests {
 
         let transaction = consortium.sign_submission(0, 1, 50, Default::default());
         let request =
-            VoteRequest::sign(&consortium.bank_keys[0], transaction, Nonce([0; 16]), own_key, None);
+            VoteRequest::sign(&consortium.bank_keys[0], transaction, Nonce([0; 16]), own_key);
         let request = DirectRequest::Vote(request);
         let events = vec![Event::Request { request_id: 0, request, stream_id: None }];
         let _guard = checker.scheme.generations.lock();

@@ -39,7 +39,7 @@ impl Bank {
     pub fn build_request(&self, cluster: &Cluster, index: usize) -> DirectRequest {
         let (key, transaction) =
             (cluster.find_sender_key(&self.transaction), self.transaction.clone());
-        let request = VoteRequest::sign(key, transaction, self.nonce, cluster.get_key(index), None);
+        let request = VoteRequest::sign(key, transaction, self.nonce, cluster.get_key(index));
         DirectRequest::Vote(VoteRequest { witnesses: self.witnesses.clone(), ..request })
     }
 

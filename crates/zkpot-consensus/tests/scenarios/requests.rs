@@ -98,18 +98,6 @@ fn only_the_stream_that_delivers_an_admission_is_not_told_of_it() {
 }
 
 #[test]
-fn a_poll_of_release_0_2_is_never_refused() {
-    let mut cluster = Cluster::start(4);
-    cluster.restart(0);
-    for index in 0..2 {
-        assert_eq!(
-            cluster.exchange_request(index, DirectRequest::Poll([0; 73])),
-            Response::Unknown
-        );
-    }
-}
-
-#[test]
 fn an_invalid_signature_is_reported_even_if_the_header_has_another_error() {
     let mut cluster = Cluster::start(4);
     let mut transaction = cluster.sign_submission(0, 1);

@@ -4,7 +4,7 @@ use zkpot_ledger::claims::{UnverifiedVote, Vote};
 use zkpot_ledger::testing::TestConsortium;
 use zkpot_ledger::{
     AdmissionCertificate, CertificateError, Committee, DirectRequest, Ed25519, Nonce,
-    SignatureScheme, Signer, Token, VoteRequest, VoteSignature,
+    SignatureScheme, Signer, VoteRequest, VoteSignature,
 };
 
 use crate::support::TestLedger;
@@ -44,7 +44,7 @@ fn sign_certificate(
     }
 }
 
-fn sign_request(token: Option<Token>) -> VoteRequest {
+fn sign_request() -> VoteRequest {
     let ledger = TestLedger::new(4, 1);
     let validator = ledger.consortium.validator_keys[0].get_public_key();
     VoteRequest::sign(
@@ -52,7 +52,6 @@ fn sign_request(token: Option<Token>) -> VoteRequest {
         ledger.sign_submission(0, 50),
         Nonce([5; 16]),
         validator,
-        token,
     )
 }
 
@@ -99,26 +98,29 @@ fn a_certificate_of_verified_votes_has_the_encoding_of_any_other_certificate() {
 }
 
 #[test]
-fn a_request_is_bound_to_its_validator_nonce_token_and_transaction() {
+fn a_request_is_bound_to_its_validator_nonce_and_transaction() {
     let is_valid = |request: &VoteRequest| Ed25519.are_all_valid(&[request.extract_signature()]);
-    let request = sign_request(None);
-    let mut edited = [(); 4].map(|()| request.clone());
+    let request = sign_request();
+    let mut edited = [(); 3].map(|()| request.clone());
     edited[0].validator = request.compute_attempt().sender;
     edited[1].nonce.0[0] ^= 1;
-    edited[2].token = Some(Token([0; 32]));
-    edited[3].transaction.signed_header.header.round += 1;
+    edited[2].transaction.signed_header.header.round += 1;
     assert!(is_valid(&request) && !edited.iter().any(is_valid));
 }
 
 #[test]
-fn both_encodings_of_a_request_decode_to_it() {
-    let mut witnessed = sign_request(None);
-    witnessed.witnesses.push(VoteSignature::new(255, true, witnessed.signature));
-    for request in [witnessed, sign_request(Some(Token([4; 32])))].map(DirectRequest::Vote) {
-        assert_eq!(
-            borsh::from_slice::<DirectRequest>(&borsh::to_vec(&request).unwrap()).unwrap(),
-            request
-        );
+fn a_vote_request_has_tag_3_and_the_reserved_tags_do_not_decode() {
+    let mut request = sign_request();
+    request.witnesses.push(VoteSignature::new(255, true, request.signature));
+    let VoteRequest { validator, nonce, signature, witnesses, transaction } = &request;
+    let mut bytes =
+        borsh::to_vec(&(3u8, validator, nonce, signature, witnesses, transaction)).unwrap();
+    let request = DirectRequest::Vote(request);
+    assert_eq!(borsh::to_vec(&request).unwrap(), bytes);
+    assert_eq!(borsh::from_slice::<DirectRequest>(&bytes).unwrap(), request);
+    for tag in [0, 1] {
+        bytes[0] = tag;
+        assert!(borsh::from_slice::<DirectRequest>(&bytes).is_err());
     }
 }
 

@@ -42,11 +42,7 @@ pub(super) async fn post_direct(
     responder: Responder,
     body: Body,
 ) -> ApiResult<HttpResponse> {
-    // The body may be a poll of release 0.2, whose sender would take `recovering` for a refusal.
-    api.check_member(&client, ErrorCode::Unauthorized).map_err(|error| match error.code {
-        ErrorCode::Recovering => ApiError { code: ErrorCode::OutcomeUnknown, ..error },
-        _ => error,
-    })?;
+    api.check_member(&client, ErrorCode::Unauthorized)?;
     let budget = api.get_reception_budget(&client);
     let (bytes, reservation) =
         read_body(body, DirectRequest::MAX_ENCODED_LENGTH, budget, &client).await?;
@@ -167,7 +163,7 @@ impl Api {
                 Progress::Pending => ("pending", None),
                 Progress::Admitted(_) => ("admitted", None),
             },
-            Ok(DirectResponse::Saved(_) | DirectResponse::Included(_)) => ("saved", None),
+            Ok(DirectResponse::Included(_)) => ("saved", None),
             Err(error) => (error.code.into(), None),
         };
         self.count_outcome(outcome);

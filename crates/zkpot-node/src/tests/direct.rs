@@ -25,13 +25,7 @@ impl TestCluster {
         let mut keys = self.consortium.bank_keys.iter().chain(&self.consortium.validator_keys);
         let key = keys.find(|key| key.get_public_key() == transaction.get_header().sender).unwrap();
         let validator = self.validators[index].public_key;
-        DirectRequest::Vote(VoteRequest::sign(
-            key,
-            transaction.clone(),
-            Nonce([1; 16]),
-            validator,
-            None,
-        ))
+        DirectRequest::Vote(VoteRequest::sign(key, transaction.clone(), Nonce([1; 16]), validator))
     }
 
     /// Sends `request` as bank 0.

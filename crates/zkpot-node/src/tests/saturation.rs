@@ -15,7 +15,8 @@ use zkpot_client::{
 };
 use zkpot_files::FileFormat;
 use zkpot_ledger::{
-    BenchmarkDigest, DirectRequest, FinalRecord, Nonce, Notice, SecretKey, Transaction, VoteRequest,
+    Attempt, BenchmarkDigest, DirectRequest, FinalRecord, Intent, Nonce, Notice, SecretKey,
+    SignedIntent, Signer, Transaction, VoteRequest,
 };
 use zkpot_tls::rustls;
 
@@ -189,14 +190,23 @@ fn each_unread_frame_of_a_stream_keeps_its_own_arrival_time() {
     let requests =
         transactions.each_ref().map(|transaction| cluster.sign_vote_request(0, transaction));
     let get_frame = |index: usize| ClientFrame::Request(index as u32, requests[index].clone());
+    let (key, validator) =
+        (&cluster.consortium.bank_keys[0], cluster.consortium.settings.validators[0].public_key);
+    let attempt = Attempt {
+        transaction_id: [0; 32].into(),
+        sender: key.get_public_key(),
+        nonce: Nonce([0; 16]),
+    };
+    let renewal =
+        DirectRequest::Intent(SignedIntent::sign(key, 1, attempt, validator, Intent::Renew));
     let mut streams = [0, 1].map(|bank| cluster.connect_bank(bank));
     cluster.runtime.block_on(async {
         cluster.sleep_until_offset(-2_000).await;
         let _senders = cluster.block_api_threads();
         cluster.sleep_until_offset(-1_500).await;
-        // The polls exceed the client's slots in the replica's queue, so reading pauses between the requests.
+        // The renewals exceed the client's slots in the replica's queue, so reading pauses between the requests.
         streams[0].send_frames(&[get_frame(0)]);
-        streams[0].send_frames(&vec![ClientFrame::Request(9, DirectRequest::Poll([0; 73])); 40]);
+        streams[0].send_frames(&vec![ClientFrame::Request(9, renewal); 40]);
         streams[0].send_frames(&[get_frame(1)]);
         streams[1].send_frames(&[ClientFrame::Notice(compute_notice(&requests[3]))]);
         cluster.sleep_until_offset(100).await;
@@ -204,11 +214,12 @@ fn each_unread_frame_of_a_stream_keeps_its_own_arrival_time() {
         streams[1].send_frames(&[get_frame(3), get_frame(4)]);
         cluster.sleep_until_offset(3_000).await;
     });
-    let stream_indexes = [0; 43].into_iter().chain([1; 2]);
+    // A stream answers no renewal.
+    let stream_indexes = [0; 3].into_iter().chain([1; 2]);
     let mut responses: Vec<_> =
         stream_indexes.map(|index| streams[index].receive_response()).collect();
     responses.sort_by_key(|(number, _)| *number);
-    let errors: Vec<_> = responses.into_iter().take(5).map(|(_, result)| result.err()).collect();
+    let errors: Vec<_> = responses.into_iter().map(|(_, result)| result.err()).collect();
     assert_eq!(errors, [None, None, Some(ErrorCode::Late), None, Some(ErrorCode::Late)]);
     let expected = [0, 1, 3].map(|index| &transactions[index]);
     expected.iter().for_each(|transaction| drop(cluster.submit_to(0, transaction).unwrap()));
@@ -414,7 +425,6 @@ fn a_round_does_not_wait_for_the_queued_requests_of_strangers() {
         cluster.prove_score(0, 1),
         Nonce([1; 16]),
         cluster.validators[0].public_key,
-        None,
     ));
     // This stands for the other requests of a flood, on cores that the verifiers keep busy.
     let _blocker = node.workers.block_background_workers();

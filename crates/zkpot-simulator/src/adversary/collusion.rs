@@ -134,5 +134,5 @@ impl Attack<'_> {
 fn sign_request(transaction: &Transaction, nonce: Nonce, host: HostIndex) -> VoteRequest {
     let (sender, key) =
         (transaction.get_header().sender, get_validator_signer(host).get_public_key());
-    VoteRequest::sign(&PlainSigner(sender), transaction.clone(), nonce, key, None)
+    VoteRequest::sign(&PlainSigner(sender), transaction.clone(), nonce, key)
 }

@@ -2,7 +2,7 @@
 
 use zkpot_api::{AdmissionProof, ErrorCode};
 use zkpot_ledger::Header;
-use zkpot_submission::{Answer, SubmitOutcome};
+use zkpot_submission::SubmitOutcome;
 
 use super::obligations::Obligation;
 use super::{BankProcess, Cluster};
@@ -153,14 +153,10 @@ impl Cluster {
         else {
             return false;
         };
-        // Under earlier rules, a validator of release 0.2 may forward a request that it has not refused.
-        let mut requests = bank.machine.iter().flat_map(|machine| machine.get_requests());
         let is_undisturbed =
             |index: usize| self.hosts[index].is_undisturbed_since(bank.started_at_ms);
         // A bank with an outdated committee may know no reachable member.
         let configurations = bank.machine.iter().map(|m| m.get_committee().get_configuration());
-        // The bank can rule that out only by the rules of the configuration that it knows.
-        let knows_version_3 = configurations.clone().all(|each| each.has_version_3_rules());
         let validators = configurations.flat_map(|configuration| &configuration.validators);
         let known = HostSet::of(validators.filter_map(|v| find_validator(&v.public_key)));
         !(log.is_quorum(*side) || (reachable & known & log.members).is_empty())
@@ -168,8 +164,6 @@ impl Cluster {
             && period_ms.contains(&bank.started_at_ms)
             && period_ms.contains(&self.get_time_ms())
             && reachable.iter().all(is_undisturbed)
-            && (self.monitor.has_version_3_rules(round) && knows_version_3
-                || requests.all(|r| matches!(r.answer, Answer::Refused(_))))
             && self.is_only_sender(bank)
     }
 

@@ -12,8 +12,7 @@ use rand::seq::SliceRandom;
 use rand::{RngExt, SeedableRng};
 use zkpot_ledger::{
     Admission, AdmissionCertificate, Attempt, Committee, DirectRequest, Intent, Nonce, PublicKey,
-    SignedIntent, Signer, Threshold, Token, Transaction, ValidatorSignature, VoteRequest,
-    VoteSignature,
+    SignedIntent, Signer, Threshold, Transaction, ValidatorSignature, VoteRequest, VoteSignature,
 };
 
 use self::outcome::Feasibility;
@@ -264,11 +263,8 @@ impl SubmissionMachine {
         let witnesses = if recipient.is_late { self.witnesses.clone() } else { Vec::new() };
         (recipient.request_index, recipient.is_withdrawn) = (Some(self.requests.len()), false);
         self.requests.push(RequestRecord::new(recipient.key, !witnesses.is_empty(), now));
-        let needs_token =
-            witnesses.is_empty() && !self.committee.get_configuration().has_version_3_rules();
-        let token = needs_token.then(|| Token(self.rng.random()));
         let (transaction, nonce) = (self.transaction.clone(), self.attempt.nonce);
-        let request = VoteRequest::sign(sender, transaction, nonce, recipient.key, token);
+        let request = VoteRequest::sign(sender, transaction, nonce, recipient.key);
         Action::Send {
             validator: recipient.key,
             request: DirectRequest::Vote(VoteRequest { witnesses, ..request }),

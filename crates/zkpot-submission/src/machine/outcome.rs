@@ -77,12 +77,7 @@ impl SubmissionMachine {
 
     /// Rule B4 [M]: returns whether anyone else could build a certificate of this attempt.
     fn may_be_recorded(&self) -> bool {
-        // Under earlier rules a validator may run release 0.2, which forwards what it has accepted.
-        let may_forward = !self.committee.get_configuration().has_version_3_rules();
-        self.certificate_time.is_some()
-            || self.requests.iter().any(|request| {
-                request.has_witnesses || (may_forward && request.get_refusal().is_none())
-            })
+        self.certificate_time.is_some() || self.requests.iter().any(|request| request.has_witnesses)
     }
 
     fn assess_feasibility(&self, context: &Context) -> Feasibility {

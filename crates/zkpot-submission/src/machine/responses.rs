@@ -63,7 +63,7 @@ impl SubmissionMachine {
         response: DirectResponse,
         now: Duration,
     ) -> Result<Option<Input>, RequestError> {
-        use DirectResponse::{Included, Saved};
+        use DirectResponse::Included;
         use RequestKind::{Admission, Vote};
         let proof = match (kind, response) {
             (
@@ -88,17 +88,7 @@ impl SubmissionMachine {
             (_, DirectResponse::Progress(_)) => {
                 return Err(RequestError::from_invalid("the answer to another kind of request"));
             }
-            (_, Saved(_) | Included(_)) if self.delivery_end_time.is_some() => None,
-            (_, Saved(certificate)) => {
-                check_answer(
-                    certificate.claim == self.get_ack(),
-                    "the receipt of another transaction",
-                )?;
-                let certificate = self.committee.verify_certificate(certificate);
-                let certificate = certificate.map_err(RequestError::from_invalid)?.into_inner();
-                self.record_answer(recipient_index, Answer::Saved, now);
-                Some(self.build_receipt(certificate))
-            }
+            (_, Included(_)) if self.delivery_end_time.is_some() => None,
             (_, Included(proof)) => {
                 let proof = self.verify_inclusion(*proof)?;
                 self.record_answer(recipient_index, Answer::Saved, now);

@@ -3,8 +3,11 @@
 use std::time::Duration;
 
 use zkpot_api::ErrorCode;
-use zkpot_ledger::claims::{Ack, Vote};
-use zkpot_ledger::{AdmissionCertificate, DirectResponse, Progress, TransactionId, VoteSignature};
+use zkpot_ledger::claims::Vote;
+use zkpot_ledger::{
+    AdmissionCertificate, DirectResponse, InclusionProof, LedgerState, Progress, TransactionId,
+    VoteSignature,
+};
 use zkpot_submission::Event;
 
 use crate::network::{Call, Events, Network, is_admission, refuse_connection, reset_connection};
@@ -46,8 +49,12 @@ pub const FAULTY_BEHAVIOURS: [(&str, Behaviour); 18] = [
             }
         })
     }),
-    ("another receipt", |call| return_receipt(call, OTHER_ID)),
-    ("false receipt", |call| return_receipt(call, compute_id(call))),
+    ("another entry", |call| return_other_entry(call, |_| {})),
+    ("false entry", |call| {
+        return_other_entry(call, |proof| {
+            proof.entry.header = call.network.transaction.get_header().clone()
+        })
+    }),
     ("another certificate", |call| return_certificate(call, OTHER_ID, OTHER_ID)),
     ("false certificate", |call| return_certificate(call, OTHER_ID, compute_id(call))),
 ];
@@ -90,11 +97,16 @@ pub fn return_certificate(
     call.return_progress(Progress::Admitted(certificate))
 }
 
-fn return_receipt(call: &Call, named_id: TransactionId) -> Events {
+/// Returns the authentic inclusion proof of another submission, after `alter`.
+fn return_other_entry(call: &Call, alter: impl FnOnce(&mut InclusionProof)) -> Events {
     let Network { consortium, committee, .. } = call.network;
-    let mut receipt = consortium.certify_claim(committee, Ack { transaction_id: OTHER_ID });
-    receipt.claim.transaction_id = named_id;
-    call.return_response(Ok(DirectResponse::Saved(receipt)))
+    let other = consortium.sign_submission(0, 1, 80, Default::default());
+    let state = LedgerState::from_genesis(committee.get_configuration().clone());
+    let (record, _) = state.build_record([other.get_header()]).unwrap();
+    let record = consortium.finalize_record(committee, record);
+    let mut proof = record.prove_inclusion(other.get_header().compute_id()).unwrap();
+    alter(&mut proof);
+    call.return_response(Ok(DirectResponse::Included(proof.into())))
 }
 
 fn alter_progress(call: &Call, alter: impl FnOnce(&mut Progress)) -> Events {

@@ -27,9 +27,6 @@ fn sends_each_validator_one_vote_request_and_the_certificate() {
         let run = Network::new(rules_version).run_submission(|call| call.answer_correctly());
         assert_eq!([is_vote_request, is_admission].map(|kind| run.count_requests(kind)), [31, 31]);
         assert_eq!((run.requests.len(), run.exit_time), (2 * 31, 4 * ROUND_TRIP));
-        let has_token =
-            |r: &DirectRequest| matches!(r, DirectRequest::Vote(r) if r.token.is_some());
-        assert_eq!(run.count_requests(has_token), if rules_version == 2 { 31 } else { 0 });
     }
 }
 

@@ -67,14 +67,16 @@ fn a_certificate_rules_out_a_refusal() {
     }
 }
 
-/// A validator of release 0.2 forwards what it has accepted.
 #[test]
-fn under_rules_version_2_neither_the_deadline_nor_the_loss_of_access_refuses_an_accepted_request() {
+fn under_rules_version_2_one_vote_does_not_make_a_refusal_unknown() {
     let network = Network { remaining_ms: 400, ..Network::new(2) };
-    for code in [ErrorCode::Late, ErrorCode::UnknownBank] {
+    // The submission started on time, so `late` shows a backlog.
+    for (code, expected) in
+        [(ErrorCode::Late, "overloaded"), (ErrorCode::UnknownBank, "unknown_bank")]
+    {
         let refuse = |call: &Call| call.return_error(code);
         let run = network.run_submission(combine_behaviours(1, |c| c.answer_correctly(), refuse));
-        assert_eq!(run.get_outcome_name(), "unknown");
+        assert_eq!(run.get_outcome_name(), expected);
     }
 }
 
@@ -148,7 +150,7 @@ fn ends_at_the_timeout_whatever_the_validators_do() {
     let (ignore_requests, pause): (Behaviour, Behaviour) =
         (|call| call.answer_with(Vec::new()), |_| Vec::new());
     for (rules_version, remaining_ms, behaviour, expected) in [
-        (2, 30_000, ignore_requests, "unknown"),
+        (2, 30_000, ignore_requests, "no_quorum"),
         (3, 30_000, ignore_requests, "no_quorum"),
         (3, -1, ignore_requests, "late"),
         (3, 30_000, pause, "unreachable"),
