@@ -21,9 +21,16 @@ They now check that the registrations preceded the cut-off, and otherwise set up
 A second, model-run reading found that this had dropped checks, which are now relative to observed rounds. The restored bank is included in the round after the new bank's first event, and does not report it as missed.
 The new registration follows the first refusal by at most one round. A second run of each agent, with `--last-round`, exits with status 0.
 
-## Open: a holdout's last round
+## A holdout's last round
 
 **Found by** an independent, model-run test of this fix. If the next round has another benchmark, the open round's registration says nothing about the closed one, which is still reported as missed.
 
-No fix was built. Excusing every such round would hide a real miss of a bank that has lost its state directory, and the exact answer needs the ledger's state at the cut-off, which the agent does not read.
-`a_new_bank_does_not_miss_the_last_round_of_a_holdout` is the expected failure.
+Release 0.4.2 had no fix. Excusing every such round would hide a real miss of a bank that has lost its state directory.
+
+**Fix.** The agent asks about the missed round itself. A saved registration, or the validators' answer for a round of the same holdout that is not final, decides it. Otherwise it replays the records
+since the last period's state, which gives the exact table of the cut-off. That can be a day of records, but only an agent that starts in a holdout's last seconds needs it. A route for past
+rounds was rejected: a validator would have to keep or replay the same table, and validators of 0.4.2 would lack it.
+
+The old rule had the opposite fault too. It excused every holdout with an earlier cut-off than an awaited one, although a schema change can end a registration between the two.
+
+**Tests.** `a_new_bank_does_not_miss_the_last_round_of_a_holdout` was the expected failure. `the_last_round_of_a_holdout_is_missed_only_with_a_registration_by_its_cutoff` also checks that a real miss is reported.

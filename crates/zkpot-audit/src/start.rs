@@ -53,7 +53,7 @@ impl Start {
         {
             return Ok(None);
         }
-        let mut state = fetch_period_state(reader, round).await.map_err(describe_failure)?;
+        let mut state = reader.fetch_period_state(round).await.map_err(describe_failure)?;
         let mut records = stream::iter(state.get_round() + 1..=round)
             .map(|round| async move { (round, reader.fetch_record(round).await) })
             .buffered(CONCURRENT_RECORD_COUNT);
@@ -78,22 +78,6 @@ impl Start {
             committee.is_ok_and(|known| known.get_configuration_hash() == configuration.get_hash())
         })
     }
-}
-
-/// Returns a state at the end of a period up to `round`, normally the last one, or else the genesis.
-async fn fetch_period_state(reader: &LedgerReader, round: Round) -> Result<LedgerState, ReadError> {
-    let genesis = Arc::clone(reader.get_chain().get_trusted());
-    let periods = genesis.get_periods();
-    let (mut period_count, mut step) = (periods.count_complete(round), 1);
-    while let last_round @ 1.. = period_count * periods.get_round_count() {
-        match reader.fetch_state(last_round).await {
-            // Validators derive these states in the background, oldest first.
-            Err(ReadError::Absent { .. } | ReadError::Unconfirmed { .. }) => {}
-            result => return result,
-        }
-        (period_count, step) = (period_count.saturating_sub(step), 2 * step);
-    }
-    Ok(LedgerState::from_genesis(genesis))
 }
 
 /// A [`Start`] with all that verifies it from the genesis, without a network.

@@ -1,6 +1,7 @@
 //! The state that a bank's operations share.
 
 use std::fmt;
+use std::fs::File;
 use std::path::Path;
 use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
@@ -8,27 +9,16 @@ use std::time::Duration;
 
 use tokio::sync::Mutex;
 use zkpot_client::{LedgerReader, ReadError, Session, SessionError, Submitter};
-use zkpot_files::FileError;
+use zkpot_files::{FileError, lock_path};
 use zkpot_ledger::{BankId, Commitment, Round, Signer, Transaction};
 use zkpot_model::PrivateModel;
 use zkpot_secrets::{Keyring, SecretDirectory};
 use zkpot_train::ModelFile;
 
 use crate::commitment_cache::CommitmentCache;
+use crate::model_store::ModelStore;
 use crate::proving_time::ProverLock;
 use crate::{BankError, SendOptions};
-
-/// The directory of the models' copies, within the state directory.
-pub(crate) const MODEL_DIRECTORY: &str = "models";
-
-/// Encrypts the plain copies in the state directory, if a file of `session` has needed a passphrase.
-pub fn encrypt_model_copies(session: &Session) -> Result<(), FileError> {
-    open_model_directory(session).protect_files::<ModelFile>()
-}
-
-fn open_model_directory(session: &Session) -> SecretDirectory {
-    SecretDirectory::new(session.get_state_path(MODEL_DIRECTORY), session.get_keyring().clone())
-}
 
 /// A step of a long operation.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, strum::Display)]
@@ -53,7 +43,7 @@ pub enum ProgressEvent {
 pub struct Bank {
     pub(crate) session: Arc<Session>,
     /// The copies of models that later rounds need.
-    pub(crate) models: Arc<SecretDirectory>,
+    pub(crate) models: Arc<ModelStore>,
     pub(crate) report_progress: Arc<dyn Fn(ProgressEvent) + Send + Sync>,
     /// Held by the running proof, which stops shortly after its future is dropped.
     pub(crate) prover_lock: Arc<ProverLock>,
@@ -78,9 +68,9 @@ impl Bank {
     /// passphrase, the copies of models in the state directory are encrypted.
     pub fn open_with_keyring(path: &Path, keyring: Keyring) -> Result<Self, BankError> {
         let session = Arc::new(Session::open_with_keyring(path, keyring)?);
-        let models = Arc::new(open_model_directory(&session));
+        let models = Arc::new(ModelStore::new(&session));
         session.get_key()?;
-        models.protect_files::<ModelFile>()?;
+        models.protect_files(&session)?;
         Ok(Self {
             session,
             models,
@@ -121,6 +111,28 @@ impl Bank {
     /// next request reports the failure.
     pub async fn try_synchronize(&self) -> Result<(), BankError> {
         self.attempt_synchronization().await.map(drop)
+    }
+
+    /// Learns the configuration changes if no known configuration has the key, because the bank's stored
+    /// models are found by its id. A later request reports an outage.
+    pub async fn learn_id(&self, options: &SendOptions) -> Result<(), BankError> {
+        if self.session.find_own_bank_id().is_none() {
+            let _ = options.limit_synchronization(self).await?;
+        }
+        Ok(())
+    }
+
+    /// Returns the copies of the bank's models.
+    pub(crate) fn open_models(&self) -> Result<Arc<SecretDirectory>, BankError> {
+        let (key, round) =
+            (self.session.get_key()?.get_public_key(), self.session.get_next_round());
+        self.models.open_directory(&self.session)?.ok_or(BankError::UnknownBank { key, round })
+    }
+
+    /// Waits for the lock `name`, which all threads and processes of this bank share.
+    pub(crate) fn acquire_lock(&self, name: &str) -> Result<File, FileError> {
+        let directories = self.session.get_bank_directories();
+        lock_path(&directories.get_directory(directories.get_ids().current).join(name))
     }
 
     /// Learns the configuration changes. The inner result is an error unless a quorum has answered.

@@ -15,9 +15,8 @@ use zkpot_ledger::{Header, Round, RoundBenchmark, Transaction};
 use zkpot_model::PrivateModel;
 use zkpot_train::ModelFile;
 
-use crate::bank::MODEL_DIRECTORY;
+use crate::model_store::{UNSENT_PREFIX, format_model_name};
 use crate::next_step::{AdmittedModel, Goal, NextStep, PlanInputs, RegistrationStatus};
-use crate::registration::{UNSENT_PREFIX, format_model_name};
 use crate::{Bank, BankError, OutcomeName, ProgressEvent, SendOptions, SendReport};
 
 /// Locked while a process chooses the seed of a model, and stores its copy for the others.
@@ -51,6 +50,7 @@ impl Bank {
         model_file: &ModelFile,
         options: &SendOptions,
     ) -> Result<SendReport, BankError> {
+        self.learn_id(options).await?;
         let model_file = self.reuse_sent_model(model_file)?;
         let submit = |outage| self.submit_when_admitted(&model_file, options, outage);
         match options.run_synchronized(self, submit).await {
@@ -168,6 +168,7 @@ impl Bank {
         model_file: &ModelFile,
         options: &SendOptions,
     ) -> Result<SendReport, BankError> {
+        self.learn_id(options).await?;
         let model_file = self.reuse_sent_model(model_file)?;
         let report = options
             .run_synchronized(self, |_| self.resend_or_register(&model_file, options))
@@ -274,7 +275,7 @@ impl Bank {
 
     /// Returns an equal model that was last registered or submitted, or else `model_file`.
     pub fn reuse_sent_model(&self, model_file: &ModelFile) -> Result<ModelFile, BankError> {
-        self.models.unlock::<ModelFile>()?;
+        self.models.unlock(&self.session)?;
         let selected = self.find_equal_model(model_file)?.unwrap_or_else(|| model_file.clone());
         // This fills the cache before a validator can measure the time.
         let _ =
@@ -285,9 +286,9 @@ impl Bank {
     /// Like [`Bank::reuse_sent_model`], but it also takes an equal model that another call is about to
     /// send. The seed of `model_file` must be new, because that call may never register its own.
     pub fn reuse_stored_model(&self, model_file: &ModelFile) -> Result<ModelFile, BankError> {
-        self.models.unlock::<ModelFile>()?;
+        self.models.unlock(&self.session)?;
         let mut last_model = self.last_model.lock().expect("the lock is never held across a panic");
-        let _lock = lock_path(&self.session.get_state_path(SEED_LOCK_NAME))?;
+        let _lock = self.acquire_lock(SEED_LOCK_NAME)?;
         let round = self.session.get_next_round();
         let mut stored = self.find_equal_model(model_file)?;
         let is_equal = |other: &ModelFile| have_equal_parameters(other, model_file);
@@ -302,20 +303,21 @@ impl Bank {
             && is_new
         {
             let name = format!("{UNSENT_PREFIX}{}", format_model_name(commitment));
-            self.models.write_file(&name, &*selected)?;
+            self.open_models()?.write_file(&name, &*selected)?;
         }
         Ok(selected.clone())
     }
 
     /// Returns the copy that was stored last, if that was in `round` or the one before it.
     fn load_newest_model(&self, round: Round) -> Result<Option<ModelFile>, BankError> {
+        let Some(models) = self.models.open_directory(&self.session)? else { return Ok(None) };
         let old_copies = self.list_models_before(round.saturating_sub(1).max(1))?;
         // `store_model` replaces an unsent copy under this lock.
-        let _lock = lock_path(&self.session.get_state_path(MODEL_DIRECTORY))?;
+        let _lock = lock_path(models.get_path())?;
         let copies = self.list_models_before(round + 1)?.into_iter();
         let newest = copies.max_by_key(|(_, time)| *time);
         let newest = newest.filter(|(name, _)| round == 1 || !old_copies.contains_key(name));
-        Ok(newest.and_then(|(name, _)| self.models.read_file(&name).ok()))
+        Ok(newest.and_then(|(name, _)| models.read_file(&name).ok()))
     }
 
     fn find_equal_model(&self, model_file: &ModelFile) -> Result<Option<ModelFile>, BankError> {

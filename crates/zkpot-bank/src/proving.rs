@@ -10,7 +10,6 @@ use zkpot_api::ErrorCode;
 use zkpot_client::{
     ReadError, SessionError, TransactionKind, get_time_ms, prove_submission, wait_for_download_time,
 };
-use zkpot_files::lock_path;
 use zkpot_ledger::{
     BenchmarkDigest, Commitment, Header, PublicKey, RecordHash, Round, RoundBenchmark, Signer,
     Submission, Transaction,
@@ -132,7 +131,7 @@ impl Bank {
     ) -> Result<Transaction, BankError> {
         let (send_log, header) = (self.session.get_send_log(), transaction.get_header());
         let expected = Binding::from_header(header);
-        let _lock = lock_path(&self.session.get_chain_path("submissions"))?;
+        let _lock = self.acquire_lock("submissions")?;
         let selected = (send_log.list_transactions(TransactionKind::Submission, header.round)?)
             .into_iter()
             .find(|stored| Binding::from_header(stored.get_header()) == expected)

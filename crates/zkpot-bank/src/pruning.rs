@@ -5,18 +5,16 @@
 //! copy of a model that was registered is archived instead.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::path::Path;
 use std::sync::atomic::Ordering;
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
 use std::{fs, io};
 
 use tokio::task::spawn_blocking;
-use zkpot_client::{ReadError, TransactionKind};
-use zkpot_files::{FileError, attach_path, lock_path};
+use zkpot_client::{ReadError, TransactionKind, remove_file};
+use zkpot_files::{attach_path, lock_path};
 use zkpot_ledger::{ACTIVATION_DELAY, RecordHeader, Round};
 
-use crate::bank::MODEL_DIRECTORY;
-use crate::registration::{ARCHIVE_SUFFIX, UNSENT_PREFIX, format_model_name};
+use crate::model_store::{ARCHIVE_SUFFIX, UNSENT_PREFIX, format_model_name};
 use crate::{Bank, BankError, OutcomeName, SendReport};
 
 /// The rounds for which a submission's file is kept after its round.
@@ -29,7 +27,7 @@ type Copies = BTreeMap<String, SystemTime>;
 
 /// The names of copies, by what this bank has sent from this directory on this chain.
 struct ModelUsage {
-    /// They are in no transaction. Another chain or bank may share the directory.
+    /// They are in no transaction. Another chain may share the directory.
     foreign: BTreeSet<String>,
     /// They were only submitted to public benchmarks.
     unregistered: BTreeSet<String>,
@@ -101,11 +99,11 @@ impl Bank {
 
     /// Returns the copies that were last written before `round` opened. A newer one may belong to a
     /// transaction that another process is about to store.
-    pub(crate) fn list_models_before(&self, round: Round) -> Result<Copies, FileError> {
+    pub(crate) fn list_models_before(&self, round: Round) -> Result<Copies, BankError> {
         let opening_ms =
             self.get_reader().get_configuration(round).timing.get_deadline_ms(round - 1);
-        let (directory, mut copies) = (self.session.get_state_path(MODEL_DIRECTORY), Copies::new());
-        attach_path(&directory, || {
+        let (directory, mut copies) = (self.open_models()?.get_path().to_owned(), Copies::new());
+        Ok(attach_path(&directory, || {
             for entry in ignore_absence(fs::read_dir(&directory))?.into_iter().flatten() {
                 let entry = entry?;
                 if let Some(metadata) = ignore_absence(entry.metadata())?
@@ -117,7 +115,7 @@ impl Bank {
                 }
             }
             Ok(copies)
-        })
+        })?)
     }
 
     /// Returns the names of the copies that a round after that of `header` may need. A holdout that
@@ -192,8 +190,8 @@ impl Bank {
         &self,
         copies: Copies,
         is_archived: impl Fn(&str) -> bool,
-    ) -> Result<(), FileError> {
-        let directory = self.session.get_state_path(MODEL_DIRECTORY);
+    ) -> Result<(), BankError> {
+        let directory = self.open_models()?.get_path().to_owned();
         for (name, listed_time) in copies {
             let (_lock, path) = (lock_path(&directory)?, directory.join(&name));
             if fs::metadata(&path).and_then(|file| file.modified()).ok() != Some(listed_time) {
@@ -226,10 +224,6 @@ impl Bank {
     }
 }
 
-pub(crate) fn remove_file(path: &Path) -> Result<(), FileError> {
-    attach_path(path, || Ok(ignore_absence(fs::remove_file(path)).map(drop)?))
-}
-
 /// Turns the absence of a file, which a concurrent process may have removed, into `None`.
 fn ignore_absence<T>(result: io::Result<T>) -> io::Result<Option<T>> {
     match result {
@@ -255,7 +249,7 @@ mod tests {
             let file = population.train_bank_model(index, &[], 0).unwrap();
             let commitment = bank.compute_commitment(1, file.get_private_model()).unwrap();
             bank.store_model(commitment, &file).unwrap();
-            let model_directory = bank.session.get_state_path(MODEL_DIRECTORY);
+            let model_directory = bank.open_models().unwrap().get_path().to_owned();
             let copy = fs::File::open(model_directory.join(format_model_name(commitment)));
             copy.unwrap().set_modified(UNIX_EPOCH).unwrap();
             (commitment, file)

@@ -2,7 +2,7 @@
 
 use std::cmp::Reverse;
 
-use zkpot_client::{TransactionKind, get_time_ms};
+use zkpot_client::{TransactionKind, get_time_ms, remove_file};
 use zkpot_files::lock_path;
 use zkpot_ledger::{
     AdvanceRegistration, Body, Commitment, Digest, Header, Registration, Round, ScheduledBenchmark,
@@ -11,19 +11,8 @@ use zkpot_ledger::{
 use zkpot_model::PrivateModel;
 use zkpot_train::ModelFile;
 
-use crate::bank::MODEL_DIRECTORY;
-use crate::pruning::remove_file;
+use crate::model_store::{ARCHIVE_SUFFIX, UNSENT_PREFIX, find_commitment, format_model_name};
 use crate::{Bank, BankError, SendOptions, SendReport};
-
-/// Starts the name of a copy that only shares a new seed with other processes.
-pub(crate) const UNSENT_PREFIX: &str = "unsent-";
-/// Ends the name of a copy that only a fork can make admissible again.
-pub(crate) const ARCHIVE_SUFFIX: &str = ".archived";
-
-/// Returns the name of a model's copy in the state directory.
-pub(crate) fn format_model_name(commitment: Commitment) -> String {
-    format!("{commitment}.zkm")
-}
 
 impl Bank {
     /// Returns the name of the copy of this bank's agent's last model for a feature schema, and the name
@@ -41,7 +30,7 @@ impl Bank {
         model_file: &ModelFile,
         options: &SendOptions,
     ) -> Result<SendReport, BankError> {
-        self.models.unlock::<ModelFile>()?;
+        self.models.unlock(&self.session)?;
         let report =
             options.run_synchronized(self, |_| self.send_registration(model_file, options)).await?;
         self.try_prune_state(&report).await;
@@ -148,23 +137,23 @@ impl Bank {
         commitment: Commitment,
         model_file: &ModelFile,
     ) -> Result<(), BankError> {
-        let (directory, name) =
-            (self.session.get_state_path(MODEL_DIRECTORY), format_model_name(commitment));
-        let _lock = lock_path(&directory)?;
-        self.models.write_file(&name, model_file)?;
-        Ok(remove_file(&directory.join(format!("{UNSENT_PREFIX}{name}")))?)
+        let (models, name) = (self.open_models()?, format_model_name(commitment));
+        let _lock = lock_path(models.get_path())?;
+        models.write_file(&name, model_file)?;
+        Ok(remove_file(&models.get_path().join(format!("{UNSENT_PREFIX}{name}")))?)
     }
 
     pub(crate) fn has_stored_model(&self, commitment: Commitment) -> bool {
-        self.session.get_state_path(MODEL_DIRECTORY).join(format_model_name(commitment)).exists()
+        self.open_models()
+            .is_ok_and(|models| models.get_path().join(format_model_name(commitment)).exists())
     }
 
     /// Reads a copy that [`Bank::store_model`] has stored, also if it has been archived since.
     pub(crate) fn load_model(&self, commitment: Commitment) -> Result<ModelFile, BankError> {
-        let name = format_model_name(commitment);
+        let (models, name) = (self.open_models()?, format_model_name(commitment));
         let read_archived =
-            |error| self.models.read_file(&format!("{name}{ARCHIVE_SUFFIX}")).or(Err(error));
-        Ok(self.models.read_file(&name).or_else(read_archived)?)
+            |error| models.read_file(&format!("{name}{ARCHIVE_SUFFIX}")).or(Err(error));
+        Ok(models.read_file(&name).or_else(read_archived)?)
     }
 
     /// Returns the round and commitment of the registration that stands at the end of `last_round`,
@@ -221,11 +210,7 @@ impl Bank {
         round: Round,
     ) -> Result<Vec<Commitment>, BankError> {
         let transactions = self.session.get_send_log().list_transactions(kind, round)?;
-        let commitments = transactions.iter().map(Transaction::get_header).filter_map(|header| {
-            let registered = header.body.get_registration().map(|body| body.commitment);
-            registered.or(header.get_submission().map(|body| body.commitment))
-        });
-        Ok(commitments.collect())
+        Ok(transactions.iter().map(Transaction::get_header).filter_map(find_commitment).collect())
     }
 
     /// Returns the commitments of `kind` in the last round up to the open one that has any, and in the
@@ -238,7 +223,7 @@ impl Bank {
             (self.session.get_next_round(), self.session.get_send_log().list_rounds(kind)?);
         let mut commitments = self.list_commitments(kind, open_round + 1)?;
         let later_count = commitments.len();
-        // A round may have only the transactions of another bank or chain.
+        // A round may have only the transactions of another chain.
         for round in rounds.into_iter().rev().filter(|round| *round <= open_round) {
             commitments.extend(self.list_commitments(kind, round)?);
             if commitments.len() > later_count {

@@ -12,8 +12,8 @@ use zkpot_bank::{Agent, Bank, Event, OutcomeName, ProgressEvent, SendOptions};
 use zkpot_files::{FileFormat, IfExists};
 use zkpot_ledger::testing::derive_key;
 use zkpot_ledger::{
-    Body, ChainId, Edit, Evaluation, ModelLimit, PublicKey, Round, ScheduledBenchmark,
-    ScheduledSchema, Signer,
+    Body, ChainId, Edit, Evaluation, ModelLimit, PublicKey, Registration, Round,
+    ScheduledBenchmark, ScheduledSchema, Signer, Transaction,
 };
 use zkpot_model::Benchmark;
 use zkpot_train::{ClassWeight, ForestSize, SyntheticPopulation};
@@ -284,7 +284,9 @@ async fn does_not_adopt_the_legacy_schema_model_of_another_bank() {
     let directory = tempfile::tempdir().unwrap();
     let (session, model_path) = (cluster.open_session(&directory), directory.path().join("model"));
     let submission = cluster.get_consortium().sign_submission(1, 1, 90, Default::default());
-    session.get_send_log().store_transaction(&submission).unwrap();
+    session
+        .store_file(&session.get_state_path("submissions/1/id.transaction"), &submission)
+        .unwrap();
     let model_directory = session.get_state_path("models");
     let legacy_path = model_directory.join(format!("schema-{digest}.zkm"));
     session.store_file(&legacy_path, &other).unwrap();
@@ -294,6 +296,7 @@ async fn does_not_adopt_the_legacy_schema_model_of_another_bank() {
     // The first event is the failed download, which follows the selection of the model.
     agent.unwrap().run_rounds(Round::MAX, |_| Err(())).await.unwrap_err();
     let mut paths = zkpot_files::list_directory(&model_directory).unwrap();
+    paths.extend(zkpot_files::list_directory(&session.get_state_path("banks/0/models")).unwrap());
     paths.retain(|path| std::fs::read(path).is_ok_and(|bytes| bytes == other.encode_file()));
     assert_eq!(paths, [legacy_path]);
 }
@@ -334,4 +337,56 @@ async fn a_stored_submission_does_not_wait_for_the_proof_of_the_next_round() {
         _ => Ok(()),
     });
     assert_eq!(tokio::time::timeout(Duration::from_secs(60), run).await, Ok(Err(())));
+}
+
+/// Returns whether an agent reports round 4 as missed, which is final before its first read and is the
+/// only round of a holdout with the cut-off round 2. The ledger has a registration of its bank in
+/// `registration_round`, but the state directory has none.
+async fn is_last_holdout_round_missed(registration_round: Round) -> bool {
+    let model = SyntheticPopulation::new(1, 4).unwrap().train_bank_model(0, &[], 0).unwrap();
+    let cluster = MockCluster::start_with(1, |consortium| {
+        let settings = &mut consortium.settings;
+        settings.timing.round_duration_ms = 5_000;
+        settings.timing.start_time_ms -= 3 * 5_000;
+        settings.schema_digest = model.get_private_model().schema_digest.into();
+        let curator = settings.validators[0].operator_key;
+        let evaluation = Evaluation::Holdout { cutoff_round: 2, curator };
+        settings.schedule.push(ScheduledBenchmark {
+            first_round: 4,
+            digest: [7; 32].into(),
+            evaluation,
+        });
+        settings.schedule.push(ScheduledBenchmark { first_round: 5, ..settings.schedule[0] });
+    })
+    .await;
+    let (key, chain_id) = (&cluster.get_consortium().bank_keys[0], cluster.genesis.chain_id);
+    for round in 1..=4 {
+        let body =
+            Body::Registration(Registration { sequence_number: 0, commitment: [1; 32].into() });
+        let registration = Transaction::sign(key, chain_id, round, body, Default::default());
+        cluster
+            .lock_ledger()
+            .append_round(Some(registration).filter(|_| round == registration_round).as_slice());
+    }
+    // These validators tell no registration, and serve no state and no benchmark.
+    cluster.lock_ledger().last_state_round = 0;
+    let directory = tempfile::tempdir().unwrap();
+    cluster.open_session(&directory);
+    let model_path = directory.path().join("model");
+    model.write_file(&model_path, IfExists::Fail).unwrap();
+
+    let agent = Agent::new(Bank::open(&directory.path().join("bank.toml")).unwrap(), &model_path);
+    let mut is_missed = false;
+    let run = agent.unwrap().run_rounds(4, |event| {
+        is_missed |= matches!(event, Event::MissedRound { round: 4 });
+        Ok::<_, ()>(())
+    });
+    tokio::time::timeout(Duration::from_secs(60), run).await.unwrap().unwrap();
+    is_missed
+}
+
+#[tokio::test]
+async fn the_last_round_of_a_holdout_is_missed_only_with_a_registration_by_its_cutoff() {
+    let actual = tokio::join!(is_last_holdout_round_missed(2), is_last_holdout_round_missed(3));
+    assert_eq!(actual, (true, false));
 }

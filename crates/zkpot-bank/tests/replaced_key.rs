@@ -1,4 +1,4 @@
-//! A running agent whose key file is replaced, against the client's mock validators.
+//! An agent whose key file is replaced, against the client's mock validators.
 
 #[allow(dead_code, reason = "the client's tests use the other behaviours")]
 #[path = "../../zkpot-client/tests/client/mock.rs"]
@@ -15,8 +15,13 @@ use zkpot_train::SyntheticPopulation;
 use self::mock::{MockCluster, sign_change};
 
 /// Returns how many results the agent of `bank-0` reports for its submission in the last round before
-/// the edits of `create_edits` take effect. It gets the new key before it checks that round.
-async fn count_results(create_edits: fn(PublicKey) -> Vec<Edit>) -> usize {
+/// the edits of `create_edits` take effect. It gets the new key before it checks that round, while it runs
+/// and while it is stopped.
+async fn count_results(create_edits: fn(PublicKey) -> Vec<Edit>) -> [usize; 2] {
+    [run_agent(create_edits, false).await, run_agent(create_edits, true).await]
+}
+
+async fn run_agent(create_edits: fn(PublicKey) -> Vec<Edit>, is_restarted: bool) -> usize {
     let (cluster, key) = (MockCluster::start(4).await, derive_key(1, "new", 0));
     let (directory, consortium) = (tempfile::tempdir().unwrap(), cluster.get_consortium());
     let (operators, edits) = (&consortium.validator_keys, create_edits(key.get_public_key()));
@@ -29,8 +34,11 @@ async fn count_results(create_edits: fn(PublicKey) -> Vec<Edit>) -> usize {
     let model = SyntheticPopulation::new(1, 4).unwrap().train_bank_model(0, &[], 0).unwrap();
     let model_path = directory.path().join("model");
     model.write_file(&model_path, IfExists::Fail).unwrap();
-    let agent = Agent::new(Bank::open(&directory.path().join("bank.toml")).unwrap(), &model_path);
+    let open_agent =
+        || Agent::new(Bank::open(&directory.path().join("bank.toml")).unwrap(), &model_path);
+    let agent = open_agent();
     key.write_file(&directory.path().join("key"), IfExists::Replace).unwrap();
+    let agent = if is_restarted { open_agent() } else { agent };
 
     let mut result_count = 0;
     let run = agent.unwrap().run_rounds(2, |event| {
@@ -44,16 +52,14 @@ async fn count_results(create_edits: fn(PublicKey) -> Vec<Edit>) -> usize {
 #[tokio::test]
 async fn reports_the_last_result_before_a_rotation() {
     let rotate_key = |public_key| vec![Edit::RotateBankKey { name: "bank-0".into(), public_key }];
-    assert_eq!(count_results(rotate_key).await, 1);
+    assert_eq!(count_results(rotate_key).await, [1, 1]);
 }
 
-/// A known issue: the earlier id's submissions look like another bank's in a shared state directory.
 #[tokio::test]
-#[should_panic(expected = "the result under the earlier id is omitted")]
 async fn reports_the_last_result_before_its_bank_gets_a_new_id_and_key() {
     let replace_bank = |public_key| {
         let addition = Edit::AddBank { name: "new".into(), public_key, delegate: None };
         vec![Edit::RemoveBank { name: "bank-0".into() }, addition]
     };
-    assert_eq!(count_results(replace_bank).await, 1, "the result under the earlier id is omitted");
+    assert_eq!(count_results(replace_bank).await, [1, 1]);
 }

@@ -319,12 +319,14 @@ impl Endpoint {
 
     /// Returns the state after `round`, the last round of a period.
     pub async fn fetch_state(&self, round: Round) -> Result<LedgerState, RequestError> {
-        self.fetch_value(self.build_get(paths::STATE, &[&round]), LEDGER_RESPONSE).await
+        let request = self.build_get(paths::STATE, &[&round]);
+        self.fetch_value(request, LEDGER_RESPONSE).await
     }
 
     /// Returns the hash of that state.
     pub async fn fetch_state_hash(&self, round: Round) -> Result<Digest, RequestError> {
-        self.fetch_value(self.build_get(paths::STATE_HASH, &[&round]), SMALL_RESPONSE).await
+        let request = self.build_get(paths::STATE_HASH, &[&round]);
+        self.fetch_value(request, SMALL_RESPONSE).await
     }
 
     /// Returns the validator's metrics in the OpenMetrics text format.

@@ -1,6 +1,7 @@
 //! Directories for state and output files.
 
 use std::path::Path;
+use std::{fs, io};
 
 use zkpot_files::{Access, FileError, check_absent, describe_io};
 
@@ -23,6 +24,19 @@ pub fn prepare_output_path(path: &Path) -> Result<(), FileError> {
 /// Calls [`zkpot_files::create_directory`], and attaches `path` to its error.
 pub(crate) fn create_directory(path: &Path, access: Access) -> Result<(), FileError> {
     zkpot_files::create_directory(path, access).map_err(describe_io(path))
+}
+
+/// Removes a file, unless a concurrent process has.
+pub fn remove_file(path: &Path) -> Result<(), FileError> {
+    match fs::remove_file(path) {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
+        result => result.map_err(describe_io(path)),
+    }
+}
+
+/// Returns whether two paths lead to the same existing file or directory.
+pub fn is_same_file(first: &Path, second: &Path) -> bool {
+    first.canonicalize().is_ok_and(|path| second.canonicalize().is_ok_and(|other| other == path))
 }
 
 #[cfg(test)]

@@ -12,6 +12,7 @@
 //! | [`Submitter`] | sends a transaction of any sender to all validators, and collects its receipt |
 //! | [`Session`] | one participant's key and durable state; the only one that writes files |
 
+mod bank_directories;
 mod benchmark_table;
 mod clock;
 mod config;
@@ -36,6 +37,7 @@ mod submit;
 pub mod tasks;
 mod transaction_pages;
 
+pub use bank_directories::{BankDirectories, BankIds, MODEL_DIRECTORY};
 pub use benchmark_table::{download_table, obtain_table};
 pub use clock::{format_time, get_time_ms};
 pub use config::ClientConfig;
@@ -43,7 +45,7 @@ pub use configurations::{can_retired_keys_sign, follow_change};
 pub use connection::{ByteStream, Connector, ProxyUrl, TcpConnector, normalize_host};
 pub use connection_set::ConnectionSet;
 pub use endpoint::{Endpoint, RoundSelector};
-pub use files::{get_directory, prepare_output_path};
+pub use files::{get_directory, is_same_file, prepare_output_path, remove_file};
 pub use pacing::{wait_for_download_time, wait_for_start_time};
 pub use proving::{SubmissionError, prove_submission, verify_submission};
 pub use query::{QuorumRead, ValidatorGroup};

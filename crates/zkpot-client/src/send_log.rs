@@ -1,6 +1,7 @@
 //! The durable record of what a participant has sent.
 //!
-//! In the directory of its kind and round, a transaction has these files:
+//! Submissions and registrations are in their bank's subdirectory, and changes in the state directory
+//! itself. In the directory of its kind and round, a transaction has these files:
 //!
 //! | File | Written | Removed |
 //! | --- | --- | --- |
@@ -8,9 +9,10 @@
 //! | `ID.NONCE.unanswered` | before each call's first attempt | once all its attempts are refused, or the transaction is saved or known to be absent |
 //! | `ID.receipt` | after the receipt is verified | never |
 
-use std::path::{Path, PathBuf};
+use std::collections::BTreeSet;
+use std::fs;
+use std::path::PathBuf;
 use std::time::Duration;
-use std::{fs, io};
 
 use rand::RngExt;
 use zkpot_api::{AdmissionProof, ApiError, ErrorCode};
@@ -18,14 +20,14 @@ use zkpot_files::{
     Access, FileError, FileFormat, IfExists, describe_io, list_directory, write_atomically,
 };
 use zkpot_ledger::{
-    BankId, Body, BodyKind, ChainError, Header, InclusionProof, PublicKey, Round, Signer,
-    Transaction,
+    Body, BodyKind, ChainError, Header, InclusionProof, PublicKey, Round, Signer, Transaction,
 };
 use zkpot_secrets::TrackedSigner;
 use zkpot_submission::Answer;
 
+use crate::files::remove_file;
 use crate::{
-    Session, SessionError, StoredReceipt, SubmitOptions, SubmitOutcome, SubmitReport,
+    BankIds, Session, SessionError, StoredReceipt, SubmitOptions, SubmitOutcome, SubmitReport,
     verify_admission,
 };
 
@@ -83,6 +85,17 @@ impl<'a> SendLog<'a> {
         transaction: &Transaction,
         options: &SubmitOptions,
     ) -> Result<SubmitOutcome, SessionError> {
+        self.send_observed_transaction(transaction, options, |_| {}).await
+    }
+
+    /// Like [`SendLog::send_transaction`], and passes the report of this call's requests, if it makes
+    /// any, to `observe_report`.
+    pub async fn send_observed_transaction(
+        &self,
+        transaction: &Transaction,
+        options: &SubmitOptions,
+        observe_report: impl FnOnce(&SubmitReport),
+    ) -> Result<SubmitOutcome, SessionError> {
         let (key, header) = (self.session.get_key()?, transaction.get_header());
         self.session.link_round(header.round).await?;
         if let Ok(Some(proof)) = self.find_receipt(header) {
@@ -96,19 +109,27 @@ impl<'a> SendLog<'a> {
         key.check_signature(&transaction.signed_header.signature)?;
         self.store_transaction(transaction)?;
         let nonce: u64 = rand::rng().random();
-        let marker_path = self.get_path(header, &format!("{nonce:016x}.{UNANSWERED_EXTENSION}"));
-        write_atomically(&marker_path, &[], Access::Public, IfExists::Fail)?;
+        // The marker migrates if the requests learn the bank's id.
+        let marker_extension = format!("{nonce:016x}.{UNANSWERED_EXTENSION}");
+        write_atomically(
+            &self.prepare_path(header, &marker_extension)?,
+            &[],
+            Access::Public,
+            IfExists::Fail,
+        )?;
 
         let signer = TrackedSigner::new(key);
         let result = self.session.get_submitter().submit(&signer, transaction, options).await;
+        self.session.get_bank_directories().migrate_files()?;
         let signing_result = signer.check_signatures();
         match result.as_ref().map(|report| (&report.outcome, report.is_settled_by_record)) {
             Ok((SubmitOutcome::Saved(proof), _)) => self.store_receipt(header, proof)?,
             Ok((SubmitOutcome::Unknown { .. }, _)) => {}
             Ok((_, true)) => self.remove_markers(header)?,
-            Ok((_, false)) | Err(_) => remove_file(&marker_path)?,
+            Ok((_, false)) | Err(_) => remove_file(&self.prepare_path(header, &marker_extension)?)?,
         }
         let mut report = result?;
+        observe_report(&report);
         if let Some(refusal) = self.find_limit_refusal(header, &report) {
             report.outcome = SubmitOutcome::Refused(refusal);
         }
@@ -148,7 +169,7 @@ impl<'a> SendLog<'a> {
 
     /// Stores `transaction`, unless its file is intact.
     pub fn store_transaction(&self, transaction: &Transaction) -> Result<(), FileError> {
-        let path = self.get_transaction_path(transaction.get_header());
+        let path = self.prepare_path(transaction.get_header(), TRANSACTION_EXTENSION)?;
         if Transaction::read_file(&path).is_ok_and(|stored| stored == *transaction) {
             return Ok(());
         }
@@ -233,67 +254,36 @@ impl<'a> SendLog<'a> {
 
     /// Returns the rounds that have stored transactions of `kind`, in ascending order.
     pub fn list_rounds(&self, kind: TransactionKind) -> Result<Vec<Round>, FileError> {
-        let paths = list_directory(&self.session.get_chain_path(kind.get_directory_name()))?;
-        let mut rounds: Vec<_> =
-            paths.iter().filter_map(|path| path.file_name()?.to_str()?.parse().ok()).collect();
-        rounds.sort_unstable();
-        Ok(rounds)
+        let paths = self.list_paths(kind, "")?;
+        let rounds = paths.iter().filter_map(|path| path.file_name()?.to_str()?.parse().ok());
+        Ok(Vec::from_iter(BTreeSet::from_iter(rounds)))
     }
 
-    /// Returns the id of the bank that sent `header`, if a known configuration has its key.
-    pub fn find_sender_id(&self, header: &Header) -> Option<BankId> {
-        let configuration = self.session.get_reader().get_configuration(header.round);
-        (configuration.find_bank_id(&header.sender))
-            .or_else(|| self.session.find_bank_id(&header.sender))
-    }
-
-    /// Returns whether the state directory has a submission or registration of another bank.
-    pub fn has_other_bank(&self) -> Result<bool, FileError> {
-        for kind in [TransactionKind::Submission, TransactionKind::Registration] {
-            for round in self.list_rounds(kind)?.into_iter().rev() {
-                let stored = self.read_transactions(kind, round)?;
-                if stored.iter().any(|stored| self.is_from_other_bank(stored.get_header())) {
-                    return Ok(true);
-                }
-            }
-        }
-        Ok(false)
-    }
-
-    /// Returns whether `header` is known to belong to another bank that shares the state directory.
-    fn is_from_other_bank(&self, header: &Header) -> bool {
-        let (session, sender) = (self.session, &header.sender);
-        header.body.get_kind() != BodyKind::Governance
-            && session.get_key().is_ok_and(|key| key.get_public_key() != *sender)
-            && session
-                .find_own_bank_id()
-                .is_some_and(|own_id| self.find_sender_id(header).is_some_and(|id| id != own_id))
-    }
-
-    /// Returns this chain's stored transactions of `kind` in `round`, except those of other banks. A
-    /// damaged file is left out, so that it cannot keep a bank from proving again.
+    /// Returns this chain's stored transactions of `kind` in `round`. A damaged file is left out, so that
+    /// it cannot keep a bank from proving again.
     pub fn list_transactions(
         &self,
         kind: TransactionKind,
         round: Round,
     ) -> Result<Vec<Transaction>, FileError> {
-        let mut transactions = self.read_transactions(kind, round)?;
-        transactions.retain(|transaction| !self.is_from_other_bank(transaction.get_header()));
-        Ok(transactions)
-    }
-
-    fn read_transactions(
-        &self,
-        kind: TransactionKind,
-        round: Round,
-    ) -> Result<Vec<Transaction>, FileError> {
-        let chain_id = self.session.get_reader().get_configuration(round).chain_id;
-        Ok(list_directory(&self.get_directory(kind, round))?
-            .iter()
+        Ok((self.list_paths(kind, &round.to_string())?.iter())
             .filter(|path| path.extension().is_some_and(|name| name == TRANSACTION_EXTENSION))
             .filter_map(|path| Transaction::read_file(path).ok())
-            .filter(|transaction| transaction.get_header().chain_id == chain_id)
+            .filter(|transaction| self.is_listed(transaction.get_header()))
             .collect())
+    }
+
+    /// Returns whether `header` is of this chain, and not known to be another bank's. A key without an id
+    /// writes through the links to the first bank's subdirectory.
+    fn is_listed(&self, header: &Header) -> bool {
+        let (directories, ids) =
+            (self.session.get_bank_directories(), self.session.get_bank_directories().get_ids());
+        let is_own_id = |sender_id| ids.iterate_ids().any(|id| id == sender_id);
+        header.chain_id == self.session.get_genesis().chain_id
+            && (header.body.get_kind() == BodyKind::Governance
+                || ids.current.is_none()
+                || self.session.get_key().is_ok_and(|key| key.get_public_key() == header.sender)
+                || directories.find_sender_id(header).is_none_or(is_own_id))
     }
 
     /// Returns the headers of [`SendLog::list_transactions`], and those of the receipts whose
@@ -305,12 +295,12 @@ impl<'a> SendLog<'a> {
     ) -> Result<Vec<Header>, FileError> {
         let transactions = self.list_transactions(kind, round)?;
         let mut headers = Vec::from_iter(transactions.iter().map(Transaction::get_header).cloned());
-        for path in list_directory(&self.get_directory(kind, round))? {
+        for path in self.list_paths(kind, &round.to_string())? {
             if path.extension().is_some_and(|name| name == RECEIPT_EXTENSION)
                 && headers.iter().all(|header| self.get_receipt_path(header) != path)
                 && let Ok(StoredReceipt(proof)) = StoredReceipt::read_file(&path)
                 && let Ok(header) = verify_admission(&self.session.get_reader().get_chain(), &proof)
-                && !self.is_from_other_bank(header)
+                && self.is_listed(header)
             {
                 headers.push(header.clone());
             }
@@ -335,7 +325,7 @@ impl<'a> SendLog<'a> {
 
     /// Returns whether a receipt of `header` was verified and stored, whatever the file holds now.
     pub fn has_receipt_file(&self, header: &Header) -> Result<bool, FileError> {
-        let path = self.get_receipt_path(header);
+        let path = self.prepare_path(header, RECEIPT_EXTENSION)?;
         fs::exists(&path).map_err(describe_io(&path))
     }
 
@@ -346,25 +336,28 @@ impl<'a> SendLog<'a> {
 
     /// Returns where the receipt of `header` is stored.
     pub fn get_receipt_path(&self, header: &Header) -> PathBuf {
-        self.get_path(header, RECEIPT_EXTENSION)
+        self.get_path(&self.session.get_bank_directories().get_ids(), header, RECEIPT_EXTENSION)
     }
 
     /// Returns where the transaction of `header` is stored.
     pub fn get_transaction_path(&self, header: &Header) -> PathBuf {
-        self.get_path(header, TRANSACTION_EXTENSION)
+        self.get_path(&self.session.get_bank_directories().get_ids(), header, TRANSACTION_EXTENSION)
     }
 
     fn store_receipt(&self, header: &Header, proof: &AdmissionProof) -> Result<(), FileError> {
         // The receipt may be signed under a configuration that was learned with it.
         self.session.store_transitions(Some(header.round))?;
-        self.session.store_file(&self.get_receipt_path(header), &StoredReceipt(proof.clone()))?;
+        self.session.store_file(
+            &self.prepare_path(header, RECEIPT_EXTENSION)?,
+            &StoredReceipt(proof.clone()),
+        )?;
         self.remove_markers(header)
     }
 
     fn list_markers(&self, header: &Header) -> Result<Vec<PathBuf>, FileError> {
-        let directory = self.get_directory(TransactionKind::from_body(&header.body), header.round);
         let id = header.compute_id().to_string();
-        let mut paths = list_directory(&directory)?;
+        let mut paths =
+            self.list_paths(TransactionKind::from_body(&header.body), &header.round.to_string())?;
         paths.retain(|path| {
             path.file_prefix().is_some_and(|prefix| *prefix == *id)
                 && path.extension().is_some_and(|extension| extension == UNANSWERED_EXTENSION)
@@ -376,20 +369,42 @@ impl<'a> SendLog<'a> {
         self.list_markers(header)?.iter().try_for_each(|path| remove_file(path))
     }
 
-    fn get_directory(&self, kind: TransactionKind, round: Round) -> PathBuf {
-        self.session.get_chain_path(format!("{}/{round}", kind.get_directory_name()))
+    /// Returns the entries of the directory `name` within those of `kind`, under each of the bank's ids.
+    fn list_paths(&self, kind: TransactionKind, name: &str) -> Result<Vec<PathBuf>, FileError> {
+        let (directories, mut paths) = (self.session.get_bank_directories(), Vec::new());
+        let ids = directories.migrate_files()?;
+        let bank_ids = match (kind, ids.current) {
+            (TransactionKind::Change, _) | (_, None) => vec![None],
+            _ => ids.iterate_ids().map(Some).collect(),
+        };
+        for bank_id in bank_ids {
+            let directory = directories.get_chain_path(bank_id, kind.get_directory_name());
+            paths.extend(list_directory(&directory.join(name))?);
+        }
+        Ok(paths)
     }
 
-    fn get_path(&self, header: &Header, extension: &str) -> PathBuf {
-        let directory = self.get_directory(TransactionKind::from_body(&header.body), header.round);
-        directory.join(format!("{}.{extension}", header.compute_id()))
+    /// Returns the path of a file of `header`, after any migration.
+    fn prepare_path(&self, header: &Header, extension: &str) -> Result<PathBuf, FileError> {
+        let ids = self.session.get_bank_directories().migrate_files()?;
+        Ok(self.get_path(&ids, header, extension))
     }
-}
 
-/// Removes a file, unless a concurrent process has.
-fn remove_file(path: &Path) -> Result<(), FileError> {
-    match fs::remove_file(path) {
-        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
-        result => result.map_err(describe_io(path)),
+    fn get_path(&self, ids: &BankIds, header: &Header, extension: &str) -> PathBuf {
+        let (directories, kind) =
+            (self.session.get_bank_directories(), TransactionKind::from_body(&header.body));
+        let bank_id = match kind {
+            TransactionKind::Change => None,
+            _ if ids.earlier.is_empty() => ids.current,
+            _ => directories
+                .find_sender_id(header)
+                .filter(|id| ids.earlier.contains(id))
+                .or(ids.current),
+        };
+        let (round, id) = (header.round, header.compute_id());
+        directories.get_chain_path(
+            bank_id,
+            format!("{}/{round}/{id}.{extension}", kind.get_directory_name()),
+        )
     }
 }

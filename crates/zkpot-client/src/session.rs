@@ -5,7 +5,8 @@
 //! records.zkh              hashes of verified records, which all later reads must agree with
 //! benchmarks/DIGEST.zkb    the most recently downloaded benchmarks
 //! tables/DIGEST.KIND       the most recently obtained tables of benchmarks
-//! submissions/ROUND/       see `SendLog`; likewise registrations/ and changes/
+//! changes/ROUND/           see `SendLog`
+//! banks/ID/                one bank's submissions/, registrations/ and models/; see `BankDirectories`
 //! chain-ID/                the same for a restored chain, except the benchmarks and tables
 //! ```
 
@@ -27,6 +28,7 @@ use zkpot_proof::{BenchmarkTable, TableError, TableKind};
 use zkpot_secrets::{KeyError, KeyLocation, Keyring, MemberKey, TokenError};
 
 use self::history_files::{load_history, store_history};
+use crate::bank_directories::{BankDirectories, find_bank_id};
 use crate::connection::ProxyConnector;
 use crate::files::create_directory;
 use crate::records::RecordHashes;
@@ -85,6 +87,7 @@ pub struct Session {
     key: Option<MemberKey>,
     keyring: Keyring,
     submitter: Submitter,
+    bank_directories: BankDirectories,
     stored_revision: Mutex<HistoryRevision>,
 }
 
@@ -127,8 +130,14 @@ impl Session {
         let identity = key.as_ref().map(MemberKey::create_identity).transpose()?;
         let connections = ConnectionSet::with_identity(identity, Arc::new(connector));
         let submitter = Submitter::new(LedgerReader::new(Arc::clone(&genesis), connections));
+        let bank_directories = BankDirectories::new(
+            config.state_directory.clone(),
+            submitter.get_reader().clone(),
+            key.as_ref().map(Signer::get_public_key).zip(config.key.as_ref()),
+        );
         let (chain_id, stored_revision) = (genesis.chain_id, Mutex::default());
-        let session = Self { config, genesis, key, keyring, submitter, stored_revision };
+        let session =
+            Self { config, genesis, key, keyring, submitter, bank_directories, stored_revision };
         let is_foreign = |stored: RecordHashes| stored.chain_id != chain_id;
         let path = select_owned_path(session.get_chain_path("records.zkh"), chain_id, is_foreign);
         session.get_reader().records.attach_file(path);
@@ -179,15 +188,17 @@ impl Session {
 
     /// Returns the id of the bank that has, or has had, `key` in a known configuration.
     pub fn find_bank_id(&self, key: &PublicKey) -> Option<BankId> {
-        let chain = self.get_reader().get_chain();
-        let find_earlier =
-            || chain.iterate_configurations().find_map(|known| known.find_bank_id(key));
-        chain.get_newest().find_bank_id(key).or_else(find_earlier)
+        find_bank_id(&self.get_reader().get_chain(), key)
     }
 
     /// Returns the id of the bank that has, or has had, the participant's key.
     pub fn find_own_bank_id(&self) -> Option<BankId> {
-        self.find_bank_id(&self.key.as_ref()?.get_public_key())
+        self.bank_directories.get_ids().current
+    }
+
+    /// Returns the paths of the files that belong to the participant's bank.
+    pub fn get_bank_directories(&self) -> &BankDirectories {
+        &self.bank_directories
     }
 
     /// Returns the keyring, which decrypts the participant's files.
@@ -205,14 +216,9 @@ impl Session {
         self.config.state_directory.join(name)
     }
 
-    /// Returns the path of a file whose content depends on the chain. A restored chain repeats the
-    /// round numbers of its predecessor, so it has its own directory.
+    /// Returns the path of a file in the state directory whose content depends on the chain.
     pub fn get_chain_path(&self, name: impl AsRef<Path>) -> PathBuf {
-        let chain = self.get_reader().get_chain();
-        match chain.get_trusted() {
-            trusted if trusted.predecessor.is_none() => self.get_state_path(name),
-            trusted => self.get_state_path(format!("chain-{:.16}", trusted.chain_id)).join(name),
-        }
+        self.bank_directories.get_chain_path(None, name)
     }
 
     /// Returns the round with the next deadline: the open round, or round 1 before it opens.

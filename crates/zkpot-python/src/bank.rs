@@ -102,6 +102,12 @@ impl Bank {
 
     /// Returns `model` with the seed that `submit` and `register` use for it.
     fn reuse_model(&self, py: Python, model: &Model, timeout: Option<f64>) -> PyResult<Model> {
+        let bank = self.bank.clone();
+        run_async(
+            py,
+            timeout,
+            |_| async move { Ok(bank.learn_id(&SendOptions::default()).await?) },
+        )?;
         let (bank, model_file) = (self.bank.clone(), model.share_with(&self.bank)?);
         let (model, is_seed_new) = (model.clone(), model.is_seed_new());
         // Another process can hold a lock for any time.

@@ -40,6 +40,19 @@ impl SecretDirectory {
         }
     }
 
+    /// Describes another directory of the same owner.
+    pub fn with_path(&self, path: PathBuf) -> Self {
+        Self {
+            owner_passphrase: self.owner_passphrase.clone(),
+            ..Self::new(path, self.keyring.clone())
+        }
+    }
+
+    /// Returns the directory's path.
+    pub fn get_path(&self) -> &Path {
+        &self.path
+    }
+
     /// Runs any key derivation that later calls need. Once the keyring has a passphrase, it
     /// creates the identity and encrypts the existing files of type `T`.
     pub fn unlock<T: FileFormat>(&self) -> Result<(), FileError> {

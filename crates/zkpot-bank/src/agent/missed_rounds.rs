@@ -1,23 +1,30 @@
 //! Finds the rounds that had a benchmark, but no submission of this bank.
 
-use std::collections::BTreeSet;
+use std::collections::btree_map::Entry;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use zkpot_ledger::{Round, ScheduledBenchmark};
+use futures::{StreamExt, stream};
+use tokio::time::timeout;
+use zkpot_client::LedgerReader;
+use zkpot_client::tasks::spawn_blocking_task;
+use zkpot_ledger::{BankId, Ed25519, Round, ScheduledBenchmark};
 
 use super::steps::StepContext;
-use crate::next_step::{AdmittedModel, Goal};
+use crate::Bank;
 
 /// A clock that jumps far ahead reports only this many of the rounds that it skips.
 const MAX_SKIPPED_ROUND_COUNT: Round = 1_000;
 /// How long an outage may delay the report of a missed round.
 const LOOKUP_TIMEOUT: Duration = Duration::from_secs(5);
+const CONCURRENT_RECORD_COUNT: usize = 4;
 
 pub(super) struct BenchmarkLookup {
     pub round: Round,
     /// `None` if it is unknown, and `Some(None)` if the round had no benchmark.
     pub benchmark: Option<Option<ScheduledBenchmark>>,
-    /// The result of [`fetch_awaited_cutoff_round`], if the round may depend on it.
+    /// The cut-off round of its holdout, if that had opened at the agent's start, and the bank had no
+    /// registration at its end.
     pub awaited_cutoff_round: Option<Round>,
 }
 
@@ -30,7 +37,7 @@ pub(super) async fn fetch_benchmarks(
 ) -> Vec<BenchmarkLookup> {
     let reader = context.bank.get_reader();
     if rounds.iter().any(|round| *round > synchronized_round) {
-        let _ = tokio::time::timeout(LOOKUP_TIMEOUT, reader.synchronize()).await;
+        let _ = timeout(LOOKUP_TIMEOUT, reader.synchronize()).await;
     }
     let create_lookup =
         |round| BenchmarkLookup { round, benchmark: None, awaited_cutoff_round: None };
@@ -41,16 +48,22 @@ pub(super) async fn fetch_benchmarks(
                 lookup.benchmark = Some(benchmark.map(|benchmark| benchmark.scheduled));
             }
         }
-        // These rounds may have closed before any step had read the bank's registration.
-        if lookups
-            .iter()
-            .any(|lookup| has_started_after_cutoff(&context, lookup.benchmark.flatten()))
-        {
-            let cutoff_round = fetch_awaited_cutoff_round(&context).await;
-            lookups.iter_mut().for_each(|lookup| lookup.awaited_cutoff_round = cutoff_round);
-        }
     };
-    let _ = tokio::time::timeout(LOOKUP_TIMEOUT, reads).await;
+    let _ = timeout(LOOKUP_TIMEOUT, reads).await;
+    // These rounds may have closed before any step had read the bank's registration.
+    let mut answers = BTreeMap::new();
+    for lookup in &mut lookups {
+        let benchmark = lookup.benchmark.flatten();
+        if has_started_after_cutoff(&context, benchmark)
+            && let Some(cutoff_round) = benchmark.and_then(|benchmark| benchmark.get_cutoff_round())
+        {
+            if let Entry::Vacant(entry) = answers.entry(cutoff_round) {
+                entry.insert(was_registered(&context.bank, lookup.round, cutoff_round).await);
+            }
+            lookup.awaited_cutoff_round =
+                (answers[&cutoff_round] == Some(false)).then_some(cutoff_round);
+        }
+    }
     lookups
 }
 
@@ -63,18 +76,44 @@ pub(super) fn has_started_after_cutoff(
     cutoff_round.is_some_and(|cutoff_round| cutoff_round <= context.start_round)
 }
 
-/// Returns the cut-off round of the open round's holdout, if the agent started after it had opened, and
-/// the validators hold no registration of this bank for it.
-async fn fetch_awaited_cutoff_round(context: &StepContext) -> Option<Round> {
-    let (bank, model) = (&context.bank, context.model_file.get_private_model());
-    let round = bank.session.get_next_round();
-    let plan = bank.plan_round(Goal::EnterRound, round, model, context.refused_cutoff_round);
-    match plan.await.ok()?.inputs.admitted_model? {
-        AdmittedModel::Unregistered { cutoff_round } if cutoff_round <= context.start_round => {
-            Some(cutoff_round)
+/// Returns whether the holdout of the closed `round` admitted a model of `bank`, or `None` in an outage.
+async fn was_registered(bank: &Bank, round: Round, cutoff_round: Round) -> Option<bool> {
+    let reader = bank.get_reader();
+    let bank_id = bank.get_id(round).ok().or(bank.session.find_own_bank_id())?;
+    let read_answer = async {
+        if bank.find_registration(cutoff_round).await.ok()?.is_some() {
+            return Some(Some(true));
         }
-        _ => None,
+        // Validators answer only for a round that is not final. All rounds of a holdout have one answer.
+        for asked_round in [bank.session.get_next_round(), round] {
+            let benchmark = reader.fetch_round_benchmark(asked_round).await.ok()?;
+            if benchmark.and_then(|benchmark| benchmark.scheduled.get_cutoff_round())
+                == Some(cutoff_round)
+                && let Ok(commitment) = reader.fetch_admitted_commitment(asked_round, bank_id).await
+            {
+                return Some(Some(commitment.is_some()));
+            }
+        }
+        reader.fetch_header(round - 1).await.ok().map(|_| None)
+    };
+    match timeout(LOOKUP_TIMEOUT, read_answer).await.ok()?? {
+        // The validators are reachable, so this takes only as long as the records need.
+        None => replay_registration(reader, round, bank_id).await,
+        answer => answer,
     }
+}
+
+/// Returns whether `round` admitted a model of `bank_id`, by the records since the last period's state.
+async fn replay_registration(reader: &LedgerReader, round: Round, bank_id: BankId) -> Option<bool> {
+    let mut state = reader.fetch_period_state(round - 1).await.ok()?;
+    let mut records = stream::iter(state.get_round() + 1..round)
+        .map(|round| reader.fetch_record(round))
+        .buffered(CONCURRENT_RECORD_COUNT);
+    while let Some(record) = records.next().await {
+        let record = record.ok()?.into_inner().record;
+        state = spawn_blocking_task(move || state.apply_record(&record)).await.ok()?;
+    }
+    Some(state.get_round_context(round, &Ed25519)?.get_cutoff_commitment(bank_id).is_some())
 }
 
 #[derive(Debug, Default)]

@@ -52,6 +52,8 @@ struct Completion {
 #[derive(Default)]
 struct RoundActivity {
     round: Round,
+    /// Whether the round follows the last one that the agent takes part in.
+    is_after_last: bool,
     /// Whether a synchronization has ended, successfully or not.
     has_tried_synchronization: bool,
     /// The inputs with which each step was last completed.
@@ -84,8 +86,8 @@ pub struct Agent {
     benchmark_lookups: JoinSet<Vec<BenchmarkLookup>>,
     /// Known once any configuration has listed one of the agent's keys.
     bank_id: Option<BankId>,
-    /// That of the last [`Event::AwaitingHoldout`], or of a later [`BenchmarkLookup`].
-    awaited_cutoff_round: Option<Round>,
+    /// The cut-off rounds at which the bank is known to have had no registration, and could not have one.
+    awaited_cutoff_rounds: BTreeSet<Round>,
     running_steps: BTreeSet<(Step, Round)>,
     tasks: JoinSet<Completion>,
     unreported_events: Vec<Event>,
@@ -123,7 +125,7 @@ impl Agent {
             is_check_denied: false,
             benchmark_lookups: JoinSet::new(),
             bank_id,
-            awaited_cutoff_round: None,
+            awaited_cutoff_rounds: BTreeSet::new(),
             running_steps: BTreeSet::new(),
             tasks: JoinSet::new(),
             unreported_events: Vec::new(),
@@ -157,6 +159,7 @@ impl Agent {
         }
         while self.open_round.round <= last_round
             || self.is_check_pending(last_round)
+            || self.is_id_pending()
             || !self.benchmark_lookups.is_empty()
         {
             tokio::select! {
@@ -184,6 +187,11 @@ impl Agent {
 
     fn count_unwritten_events(&self) -> usize {
         self.unwritten_event_count.load(Ordering::Acquire)
+    }
+
+    /// Returns whether a synchronization may yet show that the bank has unreported results.
+    fn is_id_pending(&self) -> bool {
+        self.bank_id.is_none() && !self.open_round.has_tried_synchronization
     }
 
     fn is_check_pending(&self, last_round: Round) -> bool {
@@ -221,7 +229,7 @@ impl Agent {
     /// Reports each round as missed, unless the ledger shows that it admitted no model of this bank.
     fn finish_lookups(&mut self, lookups: Vec<BenchmarkLookup>) {
         for BenchmarkLookup { round, benchmark, awaited_cutoff_round } in lookups {
-            self.awaited_cutoff_round = self.awaited_cutoff_round.max(awaited_cutoff_round);
+            self.awaited_cutoff_rounds.extend(awaited_cutoff_round);
             if benchmark.is_none_or(|benchmark| self.may_admit_model(benchmark))
                 && self.bank_id.is_some_and(|bank_id| self.is_eligible(bank_id, round))
             {
@@ -234,7 +242,7 @@ impl Agent {
         benchmark.is_some_and(|benchmark| {
             benchmark
                 .get_cutoff_round()
-                .is_none_or(|cutoff| Some(cutoff) > self.awaited_cutoff_round)
+                .is_none_or(|cutoff| !self.awaited_cutoff_rounds.contains(&cutoff))
         })
     }
 
@@ -260,11 +268,13 @@ impl Agent {
 
     /// It advances only after a result is written, so a kill can repeat a result but not omit one.
     fn store_progress(&mut self) {
+        let session = &self.context.bank.session;
         if let Some(&round) = self.unchecked_rounds.first()
+            && let Some(bank_id) = self.bank_id
             && (self.count_unwritten_events() == 0
                 || self.stored_first_round.is_none_or(|stored_round| round < stored_round))
             && self.stored_first_round.replace(round) != Some(round)
-            && let Err(error) = store_first_unchecked_round(&self.context.bank.session, round)
+            && let Err(error) = store_first_unchecked_round(session, bank_id, round)
         {
             self.report_error(Step::CheckInclusion, round, error.into());
         }
@@ -274,13 +284,17 @@ impl Agent {
     fn start_steps(&mut self, inputs: Option<Inputs>, last_round: Round) -> Instant {
         let round = self.context.bank.session.get_next_round();
         if round != self.open_round.round {
-            self.open_round = RoundActivity { round, ..RoundActivity::default() };
+            self.open_round = RoundActivity {
+                round,
+                is_after_last: round > last_round,
+                ..RoundActivity::default()
+            };
             self.missed_rounds.open_round(round);
         }
         if let Some(inputs) = inputs {
             self.apply_inputs(inputs, round, last_round);
         }
-        if round <= last_round {
+        if round <= last_round || self.is_id_pending() {
             if !self.open_round.completed_steps.contains_key(&Step::Synchronize) {
                 self.start_step(
                     Step::Synchronize,
@@ -323,7 +337,7 @@ impl Agent {
 
     /// Starts the open round's registration and submission, unless they are complete.
     fn start_sending(&mut self) {
-        if self.context.bank.get_reader().get_open_round() == 0 {
+        if self.context.bank.get_reader().get_open_round() == 0 || self.open_round.is_after_last {
             return;
         }
         let RoundActivity { round, has_tried_synchronization, ref completed_steps, .. } =
@@ -385,9 +399,8 @@ impl Agent {
         let hash = self.context.bank.get_reader().get_chain().get_newest().get_hash();
         if std::mem::replace(&mut self.configuration_hash, hash) != hash {
             self.input_version += 1;
-            // A bank that is removed and added again has a new id.
-            self.bank_id = self.context.bank.session.find_own_bank_id().or(self.bank_id);
         }
+        self.update_bank_id();
 
         if is_complete && step == Step::Synchronize {
             self.synchronized_round = round;
@@ -406,6 +419,24 @@ impl Agent {
         }
     }
 
+    /// A bank that is removed and added again has a new id. The first id shows which stored submissions
+    /// are the bank's.
+    fn update_bank_id(&mut self) {
+        let session = &self.context.bank.session;
+        let Some(bank_id) = session.find_own_bank_id() else { return };
+        match self.bank_id.replace(bank_id) {
+            Some(previous_id) if previous_id == bank_id => {}
+            Some(_) => self.stored_first_round = None,
+            None => match load_unchecked_rounds(session) {
+                Ok(rounds) => self.unchecked_rounds.extend(rounds),
+                Err(error) => {
+                    self.bank_id = None;
+                    self.report_error(Step::CheckInclusion, self.open_round.round, error.into());
+                }
+            },
+        }
+    }
+
     fn report_error(&mut self, step: Step, round: Round, error: BankError) {
         self.report_event(round, Event::from_error(round, step, &error));
     }
@@ -421,7 +452,7 @@ impl Agent {
             self.missed_rounds.settle_round(round);
         }
         if let Event::AwaitingHoldout { cutoff_round, .. } = event {
-            self.awaited_cutoff_round = Some(cutoff_round);
+            self.awaited_cutoff_rounds.insert(cutoff_round);
         }
         if let Event::Submission(report) = &event
             && report.is_final()
@@ -445,7 +476,7 @@ impl Agent {
             Ok(None) => {}
             Ok(Some(session)) => {
                 self.context.bank.session = Arc::new(session);
-                self.bank_id = self.context.bank.session.find_own_bank_id().or(self.bank_id);
+                self.update_bank_id();
                 self.open_round.completed_steps.remove(&Step::Synchronize);
                 self.input_version += 1;
             }

@@ -53,7 +53,7 @@ impl Reloader {
                     (bank.session.reopen_if_key_changed(), read_file_version(&model_path));
                 let model_file = if version.is_some() && version == previous_version {
                     // A new key may have needed a passphrase.
-                    bank.models.unlock::<ModelFile>().map(|()| None).map_err(BankError::from)
+                    bank.models.unlock(&bank.session).map(|()| None).map_err(BankError::from)
                 } else {
                     read_model(&bank, &model_path).map(Some)
                 };
@@ -74,6 +74,6 @@ impl Reloader {
 /// Also unlocks the stored copies, so that no step needs a key derivation.
 pub(super) fn read_model(bank: &Bank, path: &Path) -> Result<ModelFile, BankError> {
     let model_file = read_model_file_with_keyring(path, bank.session.get_keyring())?;
-    bank.models.unlock::<ModelFile>()?;
+    bank.models.unlock(&bank.session)?;
     Ok(model_file)
 }

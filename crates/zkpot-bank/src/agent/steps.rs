@@ -12,18 +12,16 @@ use zkpot_api::ErrorCode;
 use zkpot_client::{ReadError, SessionError, TransactionKind, wait_for_start_time};
 use zkpot_files::list_directory;
 use zkpot_ledger::{
-    ACTIVATION_DELAY, BankId, Commitment, Digest, Header, Round, RoundBenchmark, Signer,
-    TransactionId,
+    ACTIVATION_DELAY, BankId, Digest, Round, RoundBenchmark, Signer, TransactionId,
 };
 use zkpot_model::{ModelShape, PrivateModel};
 use zkpot_train::ModelFile;
 
 use super::{Event, Step};
-use crate::bank::MODEL_DIRECTORY;
 use crate::explanation::explain_result;
+use crate::model_store::format_model_name;
 use crate::next_step::{AdmittedModel, Goal, NextStep};
 use crate::participation::Plan;
-use crate::registration::{UNSENT_PREFIX, format_model_name};
 use crate::{Bank, BankError, SendOptions, SendReport, Status};
 
 /// While the ledger is stalled, the agent synchronizes at this interval.
@@ -244,16 +242,11 @@ impl StepContext {
     ) -> Result<StepReport, BankError> {
         self.bank.session.link_round(round).await?;
         let (reader, send_log) = (self.bank.get_reader(), self.bank.session.get_send_log());
+        self.confirm_bank_id(round, known_id).await?;
         let (headers, mut events) =
             (send_log.list_headers(TransactionKind::Submission, round)?, Vec::new());
-        let mut has_own_submission = false;
         for header in &headers {
             let explanation = explain_result(reader, header).await?;
-            // That read has learned the round's configuration, which may have added either key.
-            if !self.is_own_submission(header, known_id).await? {
-                continue;
-            }
-            has_own_submission = true;
             // This also replaces a damaged receipt with an inclusion proof.
             if send_log.is_unanswered(header)? || send_log.find_receipt(header).is_err() {
                 send_log.settle_transaction(header).await?;
@@ -271,31 +264,33 @@ impl StepContext {
         // After a failure, the check of the next round tries again.
         let refused_cutoff_round = self.find_lost_registration(round).await.ok().flatten();
         reader.get_connections().close_idle_connections();
-        if has_own_submission && let Err(error) = self.bank.prune_state(round).await {
+        if !headers.is_empty()
+            && let Err(error) = self.bank.prune_state(round).await
+        {
             events.push(Event::from_error(round, Step::Prune, &error));
         }
         Ok(StepReport { refused_cutoff_round, ..StepReport::complete(events) })
     }
 
-    /// Returns whether this bank sent `header`. While no configuration has the configured key, another
-    /// sender may be the bank's earlier key or another bank, so this fails and the round stays unchecked.
-    async fn is_own_submission(
+    /// Learns the id of a key that no known configuration has, if the results of `round` can depend on it.
+    /// While that fails, the round stays unchecked.
+    async fn confirm_bank_id(
         &self,
-        header: &Header,
+        round: Round,
         known_id: Option<BankId>,
-    ) -> Result<bool, BankError> {
+    ) -> Result<(), BankError> {
         let session = &self.bank.session;
+        if session.find_own_bank_id().is_some() {
+            return Ok(());
+        }
         let key = session.get_key()?.get_public_key();
-        if header.sender == key {
-            return Ok(true);
+        let headers = session.get_send_log().list_headers(TransactionKind::Submission, round)?;
+        if known_id.is_none() && headers.iter().all(|header| header.sender == key) {
+            return Ok(());
         }
-        let find_own_id = || session.find_own_bank_id().or(known_id);
-        if find_own_id().is_none() {
-            session.synchronize().await?;
-        }
-        let round = session.get_next_round();
-        let own_id = find_own_id().ok_or(BankError::UnknownBank { key, round })?;
-        Ok(session.get_send_log().find_sender_id(header).is_none_or(|id| id == own_id))
+        session.synchronize().await?;
+        let error = BankError::UnknownBank { key, round: session.get_next_round() };
+        session.find_own_bank_id().map(drop).ok_or(error)
     }
 
     /// Returns the last round up to `final_round` with a saved registration, if its record lacks that.
@@ -432,41 +427,15 @@ impl StepContext {
         let registered = (bank.session.get_send_log().list_rounds(kind).ok()?.into_iter().rev())
             .flat_map(|round| bank.list_commitments(kind, round).unwrap_or_default())
             .map(format_model_name);
-        let mut paths = list_directory(&bank.session.get_state_path(MODEL_DIRECTORY)).ok()?;
+        let models = bank.open_models().ok()?;
+        let mut paths = list_directory(models.get_path()).ok()?;
         paths.sort_by_cached_key(|path| path.metadata().and_then(|file| file.modified()).ok());
         let others =
             paths.iter().rev().filter_map(|path| Some(path.file_name()?.to_str()?.to_owned()));
-        let [own_name, legacy_name] = bank.format_schema_model_names(schema_digest);
-        let is_from_other_bank = |name: &str, model: &PrivateModel| {
-            let round = bank.session.get_next_round();
-            let stem = name.trim_start_matches(UNSENT_PREFIX).split('.').next();
-            match stem.and_then(|stem| stem.parse::<Commitment>().ok()) {
-                Some(named) => bank.compute_commitment(round, model).is_ok_and(|own| own != named),
-                None if name.starts_with(&own_name) => false,
-                None if name.starts_with(&legacy_name) => !self.is_own_legacy_model(model),
-                None => name.contains("-bank-"),
-            }
-        };
-        let names = [own_name.clone(), legacy_name.clone()];
-        names.into_iter().chain(registered).chain(others).find_map(|name| {
-            let file = bank.models.read_file::<ModelFile>(&name).ok()?;
-            let model = file.get_private_model();
-            (model.schema_digest == schema_digest.0 && !is_from_other_bank(&name, model))
-                .then_some(file)
-        })
-    }
-
-    /// Returns whether `model`, from a `schema-DIGEST.zkm` without a bank id, is this bank's: it has
-    /// sent that model last, or no other bank uses the state directory.
-    fn is_own_legacy_model(&self, model: &PrivateModel) -> bool {
-        let (bank, session) = (&self.bank, &self.bank.session);
-        let was_sent = |commitment| {
-            [TransactionKind::Submission, TransactionKind::Registration].into_iter().any(|kind| {
-                bank.list_last_commitments(kind).is_ok_and(|sent| sent.contains(&commitment))
-            })
-        };
-        bank.compute_commitment(session.get_next_round(), model).is_ok_and(was_sent)
-            || session.get_send_log().has_other_bank().is_ok_and(|is_shared| !is_shared)
+        let names = bank.format_schema_model_names(schema_digest).into_iter();
+        (names.chain(registered).chain(others))
+            .filter_map(|name| models.read_file::<ModelFile>(&name).ok())
+            .find(|file| file.get_private_model().schema_digest == schema_digest.0)
     }
 
     /// Stores the model as the last one for its schema.
@@ -485,12 +454,9 @@ impl StepContext {
         {
             let names = self.bank.format_schema_model_names(schema_digest);
             // A holdout may admit the previous model, so only pruning may delete its last copy.
-            let read_model = |name: &str| self.bank.models.read_file::<ModelFile>(name).ok();
-            let read_legacy_model = || {
-                read_model(&names[1])
-                    .filter(|file| self.is_own_legacy_model(file.get_private_model()))
-            };
-            if let Some(previous) = read_model(&names[0]).or_else(read_legacy_model)
+            let copies = self.bank.open_models()?;
+            if let Some(previous) =
+                names.iter().find_map(|name| copies.read_file::<ModelFile>(name).ok())
                 && previous.get_private_model() != model
             {
                 let round = self.bank.session.get_next_round();
@@ -498,7 +464,7 @@ impl StepContext {
                     self.bank.compute_commitment(round, previous.get_private_model())?;
                 self.bank.store_model(commitment, &previous)?;
             }
-            self.bank.models.write_file(&names[0], &*self.model_file)?;
+            copies.write_file(&names[0], &*self.model_file)?;
             models.insert(schema_digest, Arc::clone(&self.model_file));
         }
         Ok(())

@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use borsh::{BorshDeserialize, BorshSerialize};
 use zkpot_client::{Session, SessionError, TransactionKind};
 use zkpot_files::{FileError, FileFormat, lock_path};
-use zkpot_ledger::{ChainId, PublicKey, Round, Signer};
+use zkpot_ledger::{BankId, ChainId, PublicKey, Round, Signer};
 
 const FILE_NAME: &str = "agents.zkp";
 /// It holds the [`FirstUncheckedRound`] of an earlier release, for any chain and bank.
@@ -21,7 +21,8 @@ impl FileFormat for FirstUncheckedRound {
     const MAX_LENGTH: u64 = 64;
 }
 
-/// The first unchecked round of each chain and key that uses the state directory.
+/// The first unchecked round of each chain and key that uses a bank's subdirectory. Earlier
+/// releases had one such file for all banks.
 #[derive(Default, BorshSerialize, BorshDeserialize)]
 struct FirstUncheckedRounds(BTreeMap<(ChainId, PublicKey), Round>);
 
@@ -31,27 +32,21 @@ impl FileFormat for FirstUncheckedRounds {
     const MAX_LENGTH: u64 = 1 << 22;
 }
 
-/// Returns the progress under the configured key, or else under an earlier key of its bank.
+/// Returns the progress under the bank's current id, or else under an earlier one, or else of an earlier
+/// release. In each file, the configured key's entry precedes those of the bank's other keys.
 fn load_first_unchecked_round(session: &Session) -> Option<Round> {
-    let path = session.get_chain_path(FILE_NAME);
-    let FirstUncheckedRounds(mut rounds) = FirstUncheckedRounds::read_file(&path).ok()?;
     let (chain_id, key) =
         (session.get_genesis().chain_id, session.get_key().ok()?.get_public_key());
-    rounds.retain(|(id, _), _| *id == chain_id);
-    rounds.get(&(chain_id, key)).copied().or_else(|| match session.find_own_bank_id() {
-        // The key may be newer than the known configuration, and so belong to any of the banks.
-        None => {
-            let mut bank_rounds = BTreeMap::new();
-            for ((_, key), round) in rounds {
-                let newest = bank_rounds.entry(session.find_bank_id(&key).ok_or(key)).or_default();
-                *newest = round.max(*newest);
-            }
-            bank_rounds.into_values().min()
-        }
-        own_id => {
-            rounds.retain(|(_, key), _| session.find_bank_id(key) == own_id);
+    let (directories, ids) =
+        (session.get_bank_directories(), session.get_bank_directories().get_ids());
+    ids.iterate_ids().map(Some).chain([None]).find_map(|bank_id| {
+        let path = directories.get_chain_path(bank_id, FILE_NAME);
+        let FirstUncheckedRounds(mut rounds) = FirstUncheckedRounds::read_file(&path).ok()?;
+        rounds.get(&(chain_id, key)).copied().or_else(|| {
+            let is_own = |key| ids.iterate_ids().any(|id| session.find_bank_id(&key) == Some(id));
+            rounds.retain(|(id, key), _| *id == chain_id && (bank_id.is_some() || is_own(*key)));
             rounds.into_values().max()
-        }
+        })
     })
 }
 
@@ -73,9 +68,11 @@ pub(super) fn load_unchecked_rounds(session: &Session) -> Result<BTreeSet<Round>
 
 pub(super) fn store_first_unchecked_round(
     session: &Session,
+    bank_id: BankId,
     round: Round,
 ) -> Result<(), SessionError> {
-    let (path, key) = (session.get_chain_path(FILE_NAME), session.get_key()?.get_public_key());
+    let path = session.get_bank_directories().get_chain_path(Some(bank_id), FILE_NAME);
+    let key = session.get_key()?.get_public_key();
     let _lock = lock_path(&path)?;
     let mut rounds = FirstUncheckedRounds::read_file(&path).unwrap_or_default();
     rounds.0.insert((session.get_genesis().chain_id, key), round);

@@ -209,6 +209,22 @@ impl LedgerReader {
             .await
     }
 
+    /// Returns a state at the end of a period up to `round`, normally the last one, or else the genesis.
+    pub async fn fetch_period_state(&self, round: Round) -> Result<LedgerState, ReadError> {
+        let genesis = Arc::clone(self.get_chain().get_trusted());
+        let periods = genesis.get_periods();
+        let (mut period_count, mut step) = (periods.count_complete(round), 1);
+        while let last_round @ 1.. = period_count * periods.get_round_count() {
+            match self.fetch_state(last_round).await {
+                // Validators derive these states in the background, oldest first.
+                Err(ReadError::Absent { .. } | ReadError::Unconfirmed { .. }) => {}
+                result => return result,
+            }
+            (period_count, step) = (period_count.saturating_sub(step), 2 * step);
+        }
+        Ok(LedgerState::from_genesis(genesis))
+    }
+
     /// Returns the state after `round`, which is the last of a period. Before rules version 3 its
     /// header omits the registrations, so f + 1 validators must give the same hash of the state.
     pub async fn fetch_state(&self, round: Round) -> Result<LedgerState, ReadError> {

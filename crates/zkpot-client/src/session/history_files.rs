@@ -1,6 +1,7 @@
 //! The files with the verified configuration changes. Each starts at one trusted configuration, so
 //! that the use of a checkpoint keeps the changes before it.
 
+use std::fs;
 use std::path::Path;
 
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -51,7 +52,14 @@ pub(super) fn load_history(path: &Path, mut chain: ConfigurationChain) -> Config
 /// Stores `history`, unless another process has stored all of it.
 pub(super) fn store_history(path: &Path, history: ConfigurationHistory) -> Result<(), FileError> {
     let Some(root_hash) = history.get_root_hash() else { return Ok(()) };
+    let history = StoredHistory(history);
+    let (bytes, StoredHistory(history)) = (history.encode_file(), history);
+    // All processes of a directory learn a change at once. Decoding a large configuration under the lock
+    // would take each of them half a second.
     let _lock = lock_path(path)?;
+    if fs::read(path).is_ok_and(|stored| stored == bytes) {
+        return Ok(());
+    }
     let path = select_owned_path(path.to_owned(), root_hash, |StoredHistory(stored)| {
         stored.get_root_hash().is_some_and(|hash| hash != root_hash)
     });

@@ -233,9 +233,8 @@ fn a_new_bank_does_not_miss_a_holdout_round_that_closes_before_its_first_read() 
     assert_eq!([0, 1].map(is_round_missed), [false, true]);
 }
 
-/// A known issue: validators tell a bank's registration only for a round that is not final.
+/// Validators tell a bank's registration only for a round that is not final.
 #[test]
-#[should_panic(expected = "a round of the ended holdout is reported as missed")]
 fn a_new_bank_does_not_miss_the_last_round_of_a_holdout() {
     // The longer holdout is for a start that outlasts the shorter one.
     for last_round in [3, 20] {

@@ -71,7 +71,7 @@ fn pruning_keeps_a_model_that_another_state_directory_has_registered() {
     let report = cluster.run_command("model register model-0 --config other.toml").unwrap();
     cluster.read_record(get_round(&report) + 2);
     // A process that stores a model again holds this lock.
-    let lock = zkpot_files::lock_path(&cluster.get_path("bank-0/state/models")).unwrap();
+    let lock = zkpot_files::lock_path(&cluster.get_path("bank-0/state/banks/0/models")).unwrap();
     cluster.run_command(format!("submit {bank} --model model-2")).unwrap();
     assert!(obsolete.exists());
     drop(lock);

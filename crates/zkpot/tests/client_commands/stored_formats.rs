@@ -3,15 +3,17 @@
 //! Each archive in `tests/fixtures` is the directory of a consortium that was stopped in an open
 //! round. Never replace one: `scripts/create_format_fixture.py` adds that of a new release.
 
+use std::collections::BTreeSet;
 use std::fs;
 use std::path::PathBuf;
 use std::process::Command;
 use std::time::Duration;
 
 use serde_json::{Map, Value};
+use zkpot_bank::Bank;
 use zkpot_client::{Endpoint, RoundSelector, Session, StoredReceipt, verify_admission};
 use zkpot_devnet::PortLease;
-use zkpot_files::FileFormat;
+use zkpot_files::{FileFormat, list_directory};
 use zkpot_ledger::{Configuration, ConfigurationChain, Transaction};
 use zkpot_secrets::{Keyring, SecretDirectory};
 use zkpot_train::ModelFile;
@@ -172,7 +174,9 @@ impl Fixture {
 
 /// Returns each transaction under `path` that has a receipt, after verifying that receipt.
 fn list_saved_transactions(path: PathBuf, chain: &ConfigurationChain) -> Vec<Transaction> {
-    if path.is_dir() {
+    if path.is_symlink() {
+        Vec::new()
+    } else if path.is_dir() {
         let entries = fs::read_dir(path).unwrap();
         entries.flat_map(|entry| list_saved_transactions(entry.unwrap().path(), chain)).collect()
     } else if path.extension().is_some_and(|extension| extension == "receipt") {
@@ -242,4 +246,62 @@ fn check_encrypted_model(fixture: &Fixture) {
     let name = names.find(|name| name != SecretDirectory::IDENTITY_FILE).unwrap();
     let actual = SecretDirectory::new(path, keyring).read_file::<ModelFile>(name.to_str().unwrap());
     assert_eq!(actual.unwrap().encode_file(), expected.encode_file());
+}
+
+#[test]
+fn banks_find_their_files_in_a_shared_state_directory_of_formats_2_to_4() {
+    [FORMAT_2, FORMAT_3, FORMAT_4].iter().for_each(check_shared_directory);
+}
+
+/// Merges the state directories of the three banks, and checks that their migration separates them again.
+fn check_shared_directory(fixture: &Fixture) {
+    let workspace = extract_archive(fixture.archive_name);
+    let keyring = Keyring::new(Some(workspace.get_path("passphrase")), false);
+    let mut merge = Command::new("cp");
+    merge.args(["--archive", "bank-0/.", "bank-1/.", "bank-2/.", "shared"]);
+    fs::create_dir(workspace.get_path("shared")).unwrap();
+    assert!(merge.current_dir(workspace.get_path("")).status().unwrap().success());
+    let read_transactions = |directory: &str| {
+        let rounds = ["submissions", "registrations"]
+            .map(|kind| list_directory(&workspace.get_path(directory).join(kind)).unwrap());
+        let paths = rounds.iter().flatten().flat_map(|round| list_directory(round).unwrap());
+        BTreeSet::from_iter(paths.map(|path| {
+            (
+                path.strip_prefix(workspace.get_path(directory)).unwrap().to_owned(),
+                fs::read(path).unwrap(),
+            )
+        }))
+    };
+    let read_models = |directory: &str| {
+        let models =
+            SecretDirectory::new(workspace.get_path(directory).join("models"), keyring.clone());
+        let mut paths = list_directory(models.get_path()).unwrap();
+        paths.retain(|path| !path.ends_with(SecretDirectory::IDENTITY_FILE));
+        let names = paths.iter().map(|path| path.file_name().unwrap().to_str().unwrap());
+        BTreeSet::from_iter(
+            names.map(|name| models.read_file::<ModelFile>(name).unwrap().encode_file()),
+        )
+    };
+    for bank_id in 0..3 {
+        let (old, new) = (format!("bank-{bank_id}"), format!("shared/banks/{bank_id}"));
+        let config = fs::read_to_string(workspace.get_path(&format!("{old}.toml"))).unwrap();
+        let lines = config.lines().filter(|line| !line.starts_with("state_directory"));
+        workspace.write_text(
+            "shared.toml",
+            format!("state_directory = 'shared'\n{}", Vec::from_iter(lines).join("\n")),
+        );
+        let bank =
+            Bank::open_with_keyring(&workspace.get_path("shared.toml"), keyring.clone()).unwrap();
+        bank.reuse_sent_model(
+            &keyring.read_file(&workspace.get_path(&format!("model-{bank_id}"))).unwrap(),
+        )
+        .unwrap();
+        assert!(
+            read_transactions(&new) == read_transactions(&old),
+            "{}: {old}",
+            fixture.archive_name
+        );
+        assert!(read_models(&new) == read_models(&old), "{}: {old}", fixture.archive_name);
+    }
+    assert!(read_transactions("shared").is_empty() && read_models("shared").is_empty());
 }
