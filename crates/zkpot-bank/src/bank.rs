@@ -17,6 +17,7 @@ use zkpot_train::ModelFile;
 
 use crate::commitment_cache::CommitmentCache;
 use crate::model_store::ModelStore;
+use crate::phases::PhaseLog;
 use crate::proving_time::ProverLock;
 use crate::{BankError, SendOptions};
 
@@ -54,6 +55,7 @@ pub struct Bank {
     pub(crate) commitments: Arc<CommitmentCache>,
     /// A submission that was proved before its round, and has not been stored.
     pub(crate) prepared_submission: Arc<Mutex<Option<Transaction>>>,
+    pub(crate) phases: Arc<PhaseLog>,
     /// The submissions up to this round have been pruned.
     pub(crate) pruned_round: Arc<AtomicU64>,
 }
@@ -80,6 +82,7 @@ impl Bank {
             last_model: Arc::default(),
             commitments: Arc::default(),
             prepared_submission: Arc::default(),
+            phases: Arc::default(),
             pruned_round: Arc::default(),
         })
     }

@@ -9,7 +9,7 @@ use zkpot_ledger::{
     RecordHeader, Round, TransactionId,
 };
 
-use crate::ScoreReport;
+use crate::{PhaseDurations, ScoreReport};
 
 /// Whether the final record contains a transaction.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
@@ -38,6 +38,9 @@ pub struct Explanation {
     rank: Option<u32>,
     reward: Option<u64>,
     explanation: String,
+    /// For an agent that ran at the round's deadline, the time of [`Phase::Result`](crate::Phase::Result).
+    #[serde(rename = "phases_ms", skip_serializing_if = "PhaseDurations::is_empty")]
+    pub phases: PhaseDurations,
 }
 
 impl Explanation {
@@ -109,6 +112,7 @@ fn describe_pending(reader: &LedgerReader, header: &Header) -> Explanation {
     Explanation {
         status: Status::Pending,
         round,
+        phases: PhaseDurations::default(),
         submission_id: header.compute_id(),
         score: describe_score(header, configuration.reward_rule.metric),
         record_hash: None,

@@ -19,7 +19,7 @@ use zkpot_proof::{CancellationGuard, Prover, TableKind};
 
 use crate::memory::check_prover_memory;
 use crate::round_choice::prove_before_deadline;
-use crate::{Bank, BankError, ProgressEvent};
+use crate::{Bank, BankError, Phase, ProgressEvent};
 
 /// The time that the default round of [`Bank::prove_model`] leaves for sending the submission.
 const SUBMIT_MARGIN_MS: u64 = 1_000;
@@ -118,7 +118,9 @@ impl Bank {
                 },
             );
         if opening_time <= Instant::now() {
-            sleep_until(release_time.min(last_time)).await;
+            self.phases
+                .measure_phase(round, Phase::Delay, sleep_until(release_time.min(last_time)))
+                .await;
         }
         Ok(transaction)
     }
@@ -159,7 +161,8 @@ impl Bank {
         };
         loop {
             let timing = self.get_reader().get_configuration(round).timing;
-            let result = self.session.load_benchmark(digest).await;
+            let download = self.session.load_benchmark(digest);
+            let result = self.phases.measure_phase(round, Phase::Download, download).await;
             let remaining_ms = timing.get_deadline_ms(round - 1).saturating_sub(get_time_ms());
             match result {
                 // The rows of a scheduled benchmark may be released as late as its first round.
@@ -189,7 +192,8 @@ impl Bank {
         RoundBenchmark { scheduled, cutoff_record_hash }: RoundBenchmark,
         model: &PrivateModel,
     ) -> Result<(Transaction, Instant), BankError> {
-        let benchmark = self.session.load_benchmark(scheduled.digest).await;
+        let download = self.session.load_benchmark(scheduled.digest);
+        let benchmark = self.phases.measure_phase(round, Phase::Download, download).await;
         let benchmark = benchmark.map_err(|error| match error {
             SessionError::Read(error @ ReadError::Absent { .. }) => {
                 BankError::BenchmarkAbsent(error)
@@ -198,7 +202,9 @@ impl Bank {
             error => error.into(),
         })?;
         let (shape, row_count) = (model.model.get_shape(), benchmark.get_row_count());
-        let prover = self.create_prover(round, benchmark, &shape).await;
+        let prover = self.create_prover(round, benchmark, &shape);
+        let prover = self.phases.measure_phase(round, Phase::Download, prover).await;
+        let start_time = Instant::now();
         let (guard, timer) = self.prover_lock.start_proof(shape, row_count).await;
         let (bank, model) = (self.clone(), model.clone());
         let cancellation = CancellationGuard::default();
@@ -212,7 +218,11 @@ impl Bank {
         let key = self.session.get_key()?;
         let transaction = transaction.bind_to_cutoff(key, cutoff_record_hash);
         key.check_signature(&transaction.signed_header.signature).map_err(SessionError::from)?;
-        Ok((transaction, timer.compute_release_time()))
+        let release_time = timer.compute_release_time();
+        self.phases.update_round(round, |phases| {
+            phases.add_proof(start_time.elapsed(), release_time - start_time)
+        });
+        Ok((transaction, release_time))
     }
 
     /// Returns a prover with the table that a proof about `shape` opens in `round`.

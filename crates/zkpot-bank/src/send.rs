@@ -4,9 +4,9 @@ use std::time::{Duration, Instant};
 
 use zkpot_api::{ApiError, ErrorCode};
 use zkpot_client::{ReadError, RequestError, Session, SessionError, SubmitOptions, get_time_ms};
-use zkpot_ledger::{Body, Round, Transaction};
+use zkpot_ledger::{Body, Round, Transaction, get_quorum_size};
 
-use crate::{Bank, BankError, SendReport};
+use crate::{Bank, BankError, PhaseDurations, SendReport};
 
 /// How long after `retry_timeout` the last retry's answer is awaited.
 const LAST_ANSWER_TIMEOUT: Duration = Duration::from_secs(1);
@@ -30,10 +30,25 @@ impl SendOptions {
         session: &Session,
         transaction: &Transaction,
     ) -> Result<SendReport, SessionError> {
-        let header = transaction.get_header();
-        let options = self.to_submit_options();
-        let outcome = session.get_send_log().send_transaction(transaction, &options).await?;
-        Ok(SendReport::new(session, header.clone(), outcome))
+        Ok(self.send_timed_transaction(session, transaction).await?.0)
+    }
+
+    /// Like [`SendOptions::send_transaction`], and also returns the phases of its requests.
+    pub(crate) async fn send_timed_transaction(
+        &self,
+        session: &Session,
+        transaction: &Transaction,
+    ) -> Result<(SendReport, PhaseDurations), SessionError> {
+        let (header, mut phases) = (transaction.get_header(), PhaseDurations::default());
+        let observe_report = |report: &_| {
+            let validator_count =
+                session.get_reader().get_configuration(header.round).validators.len();
+            phases = PhaseDurations::from_submit_report(report, get_quorum_size(validator_count));
+        };
+        let (send_log, options) = (session.get_send_log(), self.to_submit_options());
+        let outcome =
+            send_log.send_observed_transaction(transaction, &options, observe_report).await?;
+        Ok((SendReport::new(session, header.clone(), outcome), phases))
     }
 
     /// Signs and sends a transaction without a proof in the open round, or in the next one if the

@@ -9,7 +9,7 @@ use zkpot_api::{AdmissionProof, ApiError, ErrorCode};
 use zkpot_client::{ON_TIME_MARGIN, Session, SubmitOutcome, get_time_ms, is_invalid};
 use zkpot_ledger::{Header, Round, TransactionId};
 
-use crate::BankError;
+use crate::{BankError, PhaseDurations};
 
 /// What the sender knows about a transaction.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, strum::Display)]
@@ -52,6 +52,9 @@ pub struct SendReport {
     error_code: Option<FailureCode>,
     #[serde(skip_serializing_if = "Option::is_none")]
     message: Option<String>,
+    /// For an agent's submission, the phases since its last report of the round.
+    #[serde(rename = "phases_ms", skip_serializing_if = "PhaseDurations::is_empty")]
+    pub phases: PhaseDurations,
 }
 
 #[derive(Debug, Serialize)]
@@ -112,6 +115,7 @@ impl SendReport {
             error_code,
             message,
             header,
+            phases: PhaseDurations::default(),
         }
     }
 

@@ -9,10 +9,10 @@ use std::time::Duration;
 use tokio::sync::Mutex;
 use tokio::time::timeout;
 use zkpot_api::ErrorCode;
-use zkpot_client::{ReadError, SessionError, TransactionKind, wait_for_start_time};
+use zkpot_client::{ReadError, SessionError, TransactionKind, get_time_ms, wait_for_start_time};
 use zkpot_files::list_directory;
 use zkpot_ledger::{
-    ACTIVATION_DELAY, BankId, Digest, Round, RoundBenchmark, Signer, TransactionId,
+    ACTIVATION_DELAY, BankId, Digest, Round, RoundBenchmark, Signer, Transaction, TransactionId,
 };
 use zkpot_model::{ModelShape, PrivateModel};
 use zkpot_train::ModelFile;
@@ -22,7 +22,7 @@ use crate::explanation::explain_result;
 use crate::model_store::format_model_name;
 use crate::next_step::{AdmittedModel, Goal, NextStep};
 use crate::participation::Plan;
-use crate::{Bank, BankError, SendOptions, SendReport, Status};
+use crate::{Bank, BankError, Phase, SendOptions, SendReport, Status};
 
 /// While the ledger is stalled, the agent synchronizes at this interval.
 const RECORD_TIMEOUT: Duration = Duration::from_secs(10);
@@ -178,7 +178,7 @@ impl StepContext {
         round: Round,
         reported_ids: BTreeSet<TransactionId>,
     ) -> Result<StepReport, BankError> {
-        let (bank, options) = (&self.bank, SendOptions::default());
+        let bank = &self.bank;
         let preparation = self.preparation_lock.lock().await;
         if bank.get_reader().get_open_round() != round {
             return Ok(StepReport::default());
@@ -205,7 +205,7 @@ impl StepContext {
         if reported_ids.contains(&transaction.get_header().compute_id()) {
             return Ok(StepReport::complete([]));
         }
-        let report = options.send_transaction(&bank.session, &transaction).await?;
+        let report = self.send_submission(&transaction).await?;
         let is_unregistered = report.get_error_code() == Some(ErrorCode::UnregisteredCommitment);
         let cutoff_round = benchmark.scheduled.get_cutoff_round();
         Ok(StepReport {
@@ -217,18 +217,26 @@ impl StepContext {
         })
     }
 
+    /// Sends `transaction`, and adds the phases of its round to the report.
+    async fn send_submission(&self, transaction: &Transaction) -> Result<SendReport, BankError> {
+        let (bank, options) = (&self.bank, SendOptions::default());
+        let (mut report, phases) =
+            options.send_timed_transaction(&bank.session, transaction).await?;
+        report.phases = bank.phases.take_round(report.header.round);
+        report.phases.merge_durations(phases);
+        Ok(report)
+    }
+
     /// Sends the submissions of `round` that an earlier run left without an answer. The validators
     /// that got one in time still admit it after the deadline.
     pub async fn resend_submissions(self, round: Round) -> Result<StepReport, BankError> {
-        let (session, options) = (&self.bank.session, SendOptions::default());
+        let session = &self.bank.session;
         let (send_log, key) = (session.get_send_log(), session.get_key()?.get_public_key());
         let mut events = Vec::new();
         for transaction in send_log.list_transactions(TransactionKind::Submission, round)? {
             let header = transaction.get_header();
             if header.sender == key && send_log.is_unanswered(header)? {
-                events.push(Event::Submission(
-                    options.send_transaction(session, &transaction).await?,
-                ));
+                events.push(Event::Submission(self.send_submission(&transaction).await?));
             }
         }
         Ok(StepReport { events, ..StepReport::default() })
@@ -246,7 +254,12 @@ impl StepContext {
         let (headers, mut events) =
             (send_log.list_headers(TransactionKind::Submission, round)?, Vec::new());
         for header in &headers {
-            let explanation = explain_result(reader, header).await?;
+            let mut explanation = explain_result(reader, header).await?;
+            if round >= self.start_round {
+                let deadline_ms = reader.get_configuration(round).timing.get_deadline_ms(round);
+                let duration = Duration::from_millis(get_time_ms().saturating_sub(deadline_ms));
+                explanation.phases.add_duration(Phase::Result, duration);
+            }
             // This also replaces a damaged receipt with an inclusion proof.
             if send_log.is_unanswered(header)? || send_log.find_receipt(header).is_err() {
                 send_log.settle_transaction(header).await?;

@@ -49,7 +49,7 @@ fn wait_for_releases(curator: &Process, count: usize) -> Vec<Round> {
     rounds
 }
 
-fn fetch_metrics(port: u16) -> String {
+pub fn fetch_metrics(port: u16) -> String {
     let (mut stream, mut text) = (TcpStream::connect(("127.0.0.1", port)).unwrap(), String::new());
     stream.write_all(b"GET /metrics HTTP/1.0\r\n\r\n").unwrap();
     stream.read_to_string(&mut text).unwrap();

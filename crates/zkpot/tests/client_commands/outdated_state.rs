@@ -1,5 +1,6 @@
 //! Banks whose state directory is old, incomplete or one of several, and banks in an outage.
 
+use std::collections::BTreeSet;
 use std::fs;
 use std::io::Read;
 use std::net::TcpStream;
@@ -336,6 +337,37 @@ fn the_agent_reports_a_pruned_submission_beside_one_for_the_greatest_round() {
     let command =
         format!("agent {} --model model-0 --last-round {}", select_bank(0), report["round"]);
     assert_eq!(cluster.run_command(command).unwrap()["submission_id"], report["submission_id"]);
+}
+
+#[test]
+fn the_agent_reports_the_phases_of_its_round_in_events_and_metrics() {
+    let (cluster, lease) = (start_with_holdout(1002, 1000), PortLease::acquire_any().unwrap());
+    let address = format!("127.0.0.1:{}", lease.get_port());
+    let agent = spawn_agent(&cluster, &format!("model-0 --metrics-address {address}"));
+    let list_phases = |name| {
+        let events = list_events(&agent, name);
+        let event = events
+            .iter()
+            .find(|event| event["outcome"] == "saved" || event["status"] == "included")?;
+        Some(BTreeSet::from_iter(event["phases_ms"].as_object()?.keys().cloned()))
+    };
+    wait_until("a submission is included", || list_phases("result").is_some());
+    assert!(list_phases("result").unwrap().iter().eq(["result"]));
+    let phases = list_phases("submission").unwrap();
+    assert!(
+        ["votes", "verdicts", "receipt"].iter().all(|phase| phases.contains(*phase)),
+        "{phases:?}"
+    );
+    let first = &list_events(&agent, "submission")[0]["phases_ms"];
+    assert!(
+        ["download", "proving"].iter().all(|phase| first[phase].as_f64() > Some(0.0)),
+        "{first}"
+    );
+    let metrics = crate::curator::fetch_metrics(lease.get_port());
+    for phase in ["download", "proving", "delay", "votes", "verdicts", "receipt", "result"] {
+        let series = format!("zkpot_agent_phase_seconds_count{{phase=\"{phase}\"}}");
+        assert_eq!(metrics.contains(&series), phase != "delay", "{phase}: {metrics}");
+    }
 }
 
 #[test]

@@ -1,21 +1,50 @@
-//! The agent's Prometheus metrics, which count its events. They show no score, rank or reward.
+//! The agent's Prometheus metrics, which count its events. They show no score, rank or reward, and
+//! nothing of a forest's secret size.
 
 use std::net::SocketAddr;
 
 use prometheus_client::metrics::counter::Counter;
-use prometheus_client::metrics::family::Family;
+use prometheus_client::metrics::family::{Family, MetricConstructor};
 use prometheus_client::metrics::gauge::Gauge;
+use prometheus_client::metrics::histogram::{Histogram, exponential_buckets};
 use prometheus_client::registry::Registry;
 use strum::VariantArray;
-use zkpot_bank::{Event, OutcomeName, Step};
+use zkpot_bank::{Event, OutcomeName, PhaseDurations, Step};
 use zkpot_ledger::Round;
 
 use crate::metrics_server::start_metrics_server;
 
 type LabelledCounter = Family<[(&'static str, String); 1], Counter>;
 
+/// Creates the histogram of one phase, with buckets from 4 ms to 262 s.
+#[derive(Clone)]
+struct PhaseBuckets;
+
+impl MetricConstructor<Histogram> for PhaseBuckets {
+    fn new_metric(&self) -> Histogram {
+        Histogram::new(exponential_buckets(0.004, 2.0, 17))
+    }
+}
+
+struct PhaseHistograms(Family<[(&'static str, String); 1], Histogram, PhaseBuckets>);
+
+impl Default for PhaseHistograms {
+    fn default() -> Self {
+        Self(Family::new_with_constructor(PhaseBuckets))
+    }
+}
+
+impl PhaseHistograms {
+    fn observe_phases(&self, phases: &PhaseDurations) {
+        for (phase, duration) in phases.iterate_public_durations() {
+            self.0.get_or_create(&[("phase", phase.to_string())]).observe(duration.as_secs_f64());
+        }
+    }
+}
+
 #[derive(Default)]
 pub struct AgentMetrics {
+    phase_seconds: PhaseHistograms,
     submissions: LabelledCounter,
     registrations: LabelledCounter,
     errors: LabelledCounter,
@@ -40,6 +69,7 @@ impl AgentMetrics {
         };
         match event {
             Event::Submission(report) => {
+                self.phase_seconds.observe_phases(&report.phases);
                 count(&self.submissions, "outcome", &report.outcome);
                 if report.outcome == OutcomeName::Saved {
                     raise(&self.last_saved_round, report.header.round);
@@ -52,7 +82,8 @@ impl AgentMetrics {
                 raise(&self.last_missed_round, *round);
             }
             Event::BrokenPromise(_) => _ = self.broken_promises.inc(),
-            Event::Result(_) | Event::AwaitingHoldout { .. } => {}
+            Event::Result(explanation) => self.phase_seconds.observe_phases(&explanation.phases),
+            Event::AwaitingHoldout { .. } => {}
         }
     }
 
@@ -80,6 +111,8 @@ impl AgentMetrics {
         ] {
             registry.register(name, help, gauge.clone());
         }
+        let help = "The duration of each phase of a round; proving includes a forest's delay";
+        registry.register("phase_seconds", help, self.phase_seconds.0.clone());
         registry
     }
 }
