@@ -60,8 +60,9 @@ def test_negative_retry_seconds_is_an_input_error():
 
 def test_timeout_covers_the_lock_of_another_process(devnet, benchmark):
     config = devnet.allocate_config()
-    (config.parent / "state").mkdir(mode=0o700, exist_ok=True)
-    with ThreadPoolExecutor(1) as pool, (config.parent / "state/seeds.lock").open("w") as lock:
+    directory = config.parent / "state/banks" / config.parent.name.removeprefix("bank-")
+    directory.mkdir(mode=0o700, parents=True)
+    with ThreadPoolExecutor(1) as pool, (directory / "seeds.lock").open("w") as lock:
         fcntl.flock(lock, fcntl.LOCK_EX)
         call = pool.submit(Bank(config).submit, create_model(benchmark), timeout=0.1)
         with pytest.raises(WaitTimeoutError, match=r"timeout=0\.1 s"):

@@ -26,7 +26,7 @@ fn list_plain_secrets(directory: &Path) -> Vec<PathBuf> {
         true => list_plain_secrets(&path),
         false => Vec::from_iter(is_secret(&path).then_some(path)),
     };
-    paths.flat_map(list_secrets).collect()
+    paths.filter(|path| !path.is_symlink()).flat_map(list_secrets).collect()
 }
 
 #[test]

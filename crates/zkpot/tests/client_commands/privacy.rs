@@ -85,7 +85,9 @@ impl Secrets {
 }
 
 fn read_files(path: &Path) -> Vec<(PathBuf, Vec<u8>)> {
-    if !path.is_dir() {
+    if path.is_symlink() {
+        return Vec::new();
+    } else if !path.is_dir() {
         return vec![(path.to_owned(), fs::read(path).unwrap())];
     }
     fs::read_dir(path).unwrap().flat_map(|entry| read_files(&entry.unwrap().path())).collect()
@@ -135,7 +137,7 @@ fn submissions_disks_and_logs_contain_no_secret() {
     let layout = cluster.devnet.get_layout();
     let mut expected = BTreeSet::from([(cluster.get_path("rows.csv"), "training row as JSON")]);
     // `model register` keeps a copy of the model, because a registered model cannot be replaced.
-    let (model_copy, _) = read_files(&cluster.get_path("bank-0/state/models")).remove(0);
+    let (model_copy, _) = read_files(&cluster.get_path("bank-0/state/banks/0/models")).remove(0);
     for path in [cluster.get_path("model"), model_copy] {
         assert_eq!(fs::metadata(&path).unwrap().permissions().mode() & 0o077, 0, "{path:?}");
         let names = [
