@@ -27,7 +27,7 @@ pub use status::{Availability, GatewayStatus, HistoryMargin, HistoryStatus, Peer
 pub use stream::{ClientFrame, STREAM_PROTOCOL, ServerFrame};
 pub use timeline::{
     AckLatency, MAX_OPEN_VOTE_COUNT, MAX_TIMELINE_PAGE_LENGTH, MAX_VIEW_COUNT, OpenVote, PeerTimes,
-    PhaseTimes, ProposalState, RoundTimeline, ViewTimeline, Wait,
+    PhaseTimes, ProposalState, RoundTimeline, STORED_TIMELINE_COUNT, ViewTimeline, Wait,
 };
 
 /// The media type of Borsh bodies.

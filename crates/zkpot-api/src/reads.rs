@@ -23,7 +23,7 @@ pub const TRANSACTION_PAGE_LENGTH: usize = 1 << 20;
 pub struct PageQuery {
     /// The first round; by default 1.
     pub first_round: Option<Round>,
-    /// The number of rounds; by default and at most 256.
+    /// The number of rounds; by default and at most 256, or 32 for timelines.
     pub limit: Option<u32>,
 }
 

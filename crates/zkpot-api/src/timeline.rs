@@ -9,10 +9,12 @@ use std::collections::BTreeMap;
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 use zkpot_ledger::claims::View;
-use zkpot_ledger::{PublicKey, Round, SignedHeader, ValidatorIndex};
+use zkpot_ledger::{PublicKey, Round, ValidatorIndex};
 
 use crate::Conflict;
 
+/// The number of latest rounds whose timelines a validator keeps. It is 56 days of ten-minute rounds.
+pub const STORED_TIMELINE_COUNT: Round = 8_192;
 /// The most rounds in one page of timelines.
 pub const MAX_TIMELINE_PAGE_LENGTH: u32 = 32;
 /// The most entries in [`RoundTimeline::open_votes`].
@@ -38,10 +40,8 @@ pub struct RoundTimeline {
     pub admitted_count: u32,
     /// How long banks waited for its acks.
     pub ack_latency: AckLatency,
-    /// The last votes whose admissions it waited for, latest first.
+    /// The senders whose admissions it waited for last, latest first.
     pub open_votes: Vec<OpenVote>,
-    /// The number of such votes, including those that `open_votes` omits.
-    pub open_vote_count: u32,
     /// The views in which it waited, and the last one.
     pub views: Vec<ViewTimeline>,
     /// When the other validators' messages arrived.
@@ -102,7 +102,7 @@ pub enum Wait {
     Proposal,
     /// A quorum's ballots.
     Ballots,
-    /// A record or proofs that it requested from peers.
+    /// A record, proofs or a benchmark that it requested from peers.
     Fetch,
     /// A quorum's announcements that they have stored the record.
     Stored,
@@ -125,15 +125,12 @@ pub struct AckLatency {
 }
 
 /// A vote that kept a validator from closing the round.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct OpenVote {
     /// The sender of the transaction.
     pub sender: PublicKey,
     /// When the validator last waited for it.
     pub until_ms: u32,
-    /// The evidence that the sender made the request. Only the first entry has it, if it is a bank's.
-    #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub signed_header: Option<SignedHeader>,
 }
 
 /// One view of a round's agreement.
@@ -146,7 +143,7 @@ pub struct ViewTimeline {
     pub proposer: ValidatorIndex,
     /// When the validator entered it with a quorum's manifests.
     pub started_ms: u32,
-    /// From when a fresh proposal was due, because every unsuspected validator had sent its manifest.
+    /// From when a fresh proposal was due, because every unsuspected validator had sent the same manifest.
     pub due_ms: Option<u32>,
     /// When the proposal arrived.
     pub proposal_ms: Option<u32>,

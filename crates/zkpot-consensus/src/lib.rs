@@ -14,6 +14,7 @@
 //! | `reporting` | P: reporting, and V: changes of the validator set |
 //! | `effects` | D: nothing signed leaves before the writes that precede it are durable |
 //! | `peers`, `clock` | F: failure detection, and W: jumps of the wall clock |
+//! | `timeline` | no rule: it records where each round's time goes, and conflicting signatures |
 
 mod agreement;
 mod backfill;
@@ -42,6 +43,7 @@ mod sources;
 mod status;
 mod storage;
 mod sync;
+mod timeline;
 mod timer;
 mod timestamp;
 mod token_bucket;

@@ -67,6 +67,10 @@ impl Peer {
         self.heartbeat.is_some()
     }
 
+    pub fn get_round_trip(&self) -> Option<Duration> {
+        self.round_trip.get()
+    }
+
     pub fn get_final_round(&self) -> Round {
         self.heartbeat.map_or(0, |(last, _)| last.final_round)
     }

@@ -3,6 +3,7 @@
 mod deferred_requests;
 mod records;
 mod synchronization;
+mod timelines;
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -28,6 +29,7 @@ use crate::requests::{RequestHeader, RequestRouter};
 use crate::rollback::{RollbackGuard, is_resumption_suspected};
 use crate::round::OpenRounds;
 use crate::sync::{HistoryFetcher, StateFetcher};
+use crate::timeline::TimelineRecorder;
 use crate::verification::Job;
 use crate::{
     CheckedEvent, Checker, DurableState, Effect, Event, Identity, MAX_RECENT_HASH_COUNT,
@@ -55,6 +57,7 @@ pub struct Replica {
     readiness: Readiness,
     reporter: Reporter,
     requests: RequestRouter,
+    timeline_recorder: TimelineRecorder,
     deferred_requests: Vec<DeferredRequest>,
     /// The arrival time of the oldest client request that the host has yet to pass.
     host_backlog: Option<Timestamp>,
@@ -88,6 +91,7 @@ impl Replica {
             readiness: Readiness::default(),
             reporter: Reporter::new(reporting_state, final_round, &journal),
             requests,
+            timeline_recorder: TimelineRecorder::new(now),
             deferred_requests: Vec::new(),
             host_backlog: None,
             conflicting_header: None,
@@ -169,7 +173,8 @@ impl Replica {
 
     /// Returns the next effect that the host must perform.
     pub fn poll_effect(&mut self) -> Option<Effect> {
-        self.context.effects.poll_effect(self.context.clock.get_time())
+        let effect = self.context.effects.poll_effect(self.context.clock.get_time());
+        effect.inspect(|effect| self.timeline_recorder.record_effect(effect))
     }
 
     /// Returns the monotonic time at which to call [`handle_timeout`](Self::handle_timeout).
@@ -263,17 +268,19 @@ impl Replica {
 
     fn route_input(&mut self, input: Input, arrival: Timestamp) -> Result<(), InvalidMessage> {
         let context = &mut self.context;
+        self.timeline_recorder.record_input(&input, arrival, context);
         match input {
             Input::Request(requester, round, transaction_id, request) => {
                 let header = RequestHeader { requester, round, transaction_id, arrival };
                 self.handle_request(header, request);
             }
-            // Rule S5 [M]: a message for any other round is dropped, and resent when it opens.
             Input::Round(peer, round, input) => {
-                if let Some((round, input)) = self.rounds.get_mut(round).zip(input) {
+                if let Some(round) = self.rounds.get_mut(round) {
                     round.handle_input(peer, input?, context)?;
                 }
             }
+            // Rule S5 [M]: a message for any other round is dropped, and resent when it opens.
+            Input::InactiveRound(..) => {}
             Input::Transactions(peer, round, transactions) => {
                 self.backfill.handle_transactions(peer, round, transactions, context);
             }
@@ -443,6 +450,7 @@ impl Replica {
             Verdict::Failed => self.backfill.retry_transaction(round, id, &self.context),
             _ => {}
         }
+        self.timeline_recorder.record_verdict(round, &self.context);
         if let Some(open_round) = self.rounds.get_mut(round) {
             open_round.handle_verdict(id, verdict, &mut self.context);
         }

@@ -167,6 +167,11 @@ impl Reporter {
         invalid.into_iter().chain(self.disputed_proof).min()
     }
 
+    /// Returns the last round that is reported once the reporting state is durable.
+    pub fn get_reportable_round(&self) -> Round {
+        self.current.reported_round
+    }
+
     pub fn handle_recovery_started(&mut self) {
         self.recovered_round = None;
     }

@@ -85,6 +85,11 @@ impl Verifications {
         self.running_backfill_ids.len()
     }
 
+    /// Returns whether the host is working on any job.
+    pub fn has_running_job(&self) -> bool {
+        self.jobs.values().any(|(_, state)| *state != JobState::AwaitingBenchmark)
+    }
+
     pub fn is_pending(&self, id: &TransactionId) -> bool {
         self.jobs.contains_key(id)
     }

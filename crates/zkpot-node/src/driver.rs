@@ -25,6 +25,7 @@ use crate::peers::discovery::PeerSelector;
 use crate::process::supervisor::Supervisor;
 use crate::process::threads::measure_cpu_time;
 use crate::storage_service::StorageService;
+use crate::timelines::TimelinePublisher;
 use crate::verification::{Candidate, TableService, WorkerPool};
 use crate::view::ReplicaView;
 
@@ -46,6 +47,7 @@ pub(crate) struct Services {
     pub lookups: mpsc::Sender<Lookup>,
     pub requests: RequestBacklog,
     pub watermark: ArrivalWatermark,
+    pub timelines: TimelinePublisher,
     pub view: Arc<ReplicaView>,
     pub metrics: Arc<Metrics>,
     pub message_decorator: Option<Arc<dyn MessageDecorator>>,
@@ -131,6 +133,11 @@ impl Driver {
     fn perform_effects(&mut self) {
         while let Some(effect) = self.replica.poll_effect() {
             self.perform_effect(effect);
+        }
+        for (committee, timeline) in
+            self.replica.poll_timelines(self.inbox.get_clock().get_timestamp())
+        {
+            self.services.timelines.publish_timeline(&committee, timeline);
         }
         self.batch_start_time = Instant::now();
     }

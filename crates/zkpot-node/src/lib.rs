@@ -10,6 +10,7 @@
 //! | `peers` | connects `zkpot-transport` to the ledger and to the consumers of messages |
 //! | `storage_service` | the threads that write and read `zkpot-storage` for the replica |
 //! | `maintenance` | repairs damage, archives old proofs and derives the states of periods |
+//! | `timelines` | stores where each round's time went, for the API and the metrics |
 //! | `process` | the allocator, the log, signals and threads |
 //!
 //! Results come back to the driver as events in its inbox. A failed write or a panic in any thread
@@ -32,6 +33,7 @@ mod signatures;
 mod storage_service;
 #[cfg(test)]
 mod tests;
+mod timelines;
 mod verification;
 mod view;
 

@@ -11,6 +11,12 @@ use prometheus_client::registry::Registry;
 use zkpot_transport::TransportMetrics;
 
 type FloatGauge = Gauge<f64, AtomicU64>;
+/// The label `peer`, with a validator's name.
+type PeerLabel = [(&'static str, String); 1];
+
+pub(crate) fn create_peer_label(name: &str) -> PeerLabel {
+    [("peer", name.to_owned())]
+}
 
 /// Declares the metrics. A field's name and documentation become the metric's name and help text.
 macro_rules! define_metrics {
@@ -83,6 +89,20 @@ define_metrics! {
     pending_verifications: Gauge = Gauge::default(),
     /// The other validators that are not suspected.
     reachable_peers: Gauge = Gauge::default(),
+    /// 1 while the peer is not suspected.
+    peer_reachable: Family<PeerLabel, Gauge> = Family::default(),
+    /// The smoothed round trip to the peer.
+    peer_round_trip_seconds: Family<PeerLabel, FloatGauge> = Family::default(),
+    /// 1 if the peer was late or absent in the last round, by this validator's timeline.
+    peer_late: Family<PeerLabel, Gauge> = Family::default(),
+    /// The peer's longest delay in the last round, by this validator's timeline.
+    peer_delay_seconds: Family<PeerLabel, FloatGauge> = Family::default(),
+    /// The rounds in which the peer made conflicting signatures.
+    peer_conflicts: Family<PeerLabel, Counter> = Family::default(),
+    /// The time from the last round's deadline to the end of each phase.
+    round_phase_seconds: Family<[(&'static str, &'static str); 1], FloatGauge> = Family::default(),
+    /// The time from the last round's deadline to its report, by what the validator waited for.
+    round_wait_seconds: Family<[(&'static str, &'static str); 1], FloatGauge> = Family::default(),
     /// The bytes in the send queues of all peers.
     peer_queued_bytes: Gauge = Gauge::default(),
     /// The open connections of the API.

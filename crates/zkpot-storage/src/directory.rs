@@ -118,6 +118,11 @@ impl DataDirectory {
         self.path.join(STATE_DIRECTORY)
     }
 
+    /// Returns the directory of the rounds' timelines, which may not exist.
+    pub fn get_timeline_directory(&self) -> PathBuf {
+        self.path.join("timelines")
+    }
+
     /// Returns the directory of the benchmark files.
     pub fn get_benchmark_directory(&self) -> PathBuf {
         self.path.join(BENCHMARK_DIRECTORY)

@@ -19,6 +19,7 @@ use zkpot_ledger::{
 
 use crate::format::format_table;
 use crate::history_health::{HistoryHealth, are_rounds_missing};
+use crate::latency_health::{LatencyHealth, LatencySample};
 
 /// It includes the name look-up, which takes 5 s if the first name server is down.
 const STATUS_TIMEOUT: Duration = Duration::from_secs(8);
@@ -75,7 +76,10 @@ pub async fn collect_report(reader: &LedgerReader) -> Report {
         .filter(|row| row.availability.is_some_and(|state| state != Availability::Recovering));
     let lacks_rounds =
         are_rounds_missing(recovered_rows.map(|row| row.history.as_ref()), validators.len());
+    let samples = validators.iter().filter_map(|row| row.latency_sample.as_ref());
+    let latency = LatencyHealth::from_samples(reader, final_round, samples);
     Report {
+        latency,
         is_healthy: ready_count >= quorum_size
             && final_round.is_some()
             && stalled_round.is_none()
@@ -202,6 +206,8 @@ pub struct Report {
     history: Option<HistoryHealth>,
     /// Whether at most f validators hold every final round.
     lacks_rounds: bool,
+    #[serde(flatten)]
+    latency: LatencyHealth,
     validators: Vec<ValidatorRow>,
 }
 
@@ -224,6 +230,10 @@ struct ValidatorRow {
     reported_round: Option<Round>,
     /// Its clock minus the local one, without the part that the round trip can explain.
     clock_offset_ms: Option<i128>,
+    /// The shorter of two requests' times, in milliseconds.
+    response_time_ms: Option<u128>,
+    #[serde(skip)]
+    latency_sample: Option<LatencySample>,
     unreachable_peers: Vec<String>,
     /// The peers whose key two processes use.
     duplicated_peers: Vec<String>,
@@ -250,6 +260,11 @@ async fn query_validator(endpoint: Arc<Endpoint>) -> ValidatorRow {
     let timeout = || Err(RequestError::Unanswered(format!("timeout of {STATUS_TIMEOUT:?}")));
     match result.unwrap_or_else(|_| timeout()) {
         Ok((status, request_time_ms, latest)) => {
+            let status_time = Duration::from_millis(
+                request_time_ms.end().saturating_sub(*request_time_ms.start()),
+            );
+            let sample =
+                LatencySample::fetch(&endpoint, status.gateway.reported_round, status_time).await;
             let local_time_ms =
                 status.time_ms.max(*request_time_ms.start()).min(*request_time_ms.end());
             let duplicated_peers = status.peers.iter().filter(|peer| peer.is_duplicated);
@@ -263,6 +278,8 @@ async fn query_validator(endpoint: Arc<Endpoint>) -> ValidatorRow {
                 version: Some(status.version),
                 reported_round: Some(status.gateway.reported_round),
                 clock_offset_ms: Some(i128::from(status.time_ms) - i128::from(local_time_ms)),
+                response_time_ms: Some(sample.response_time.as_millis()),
+                latency_sample: Some(sample),
                 unreachable_peers: unreachable_peers.map(|peer| peer.name).collect(),
                 duplicated_peers,
                 stall_reason: status.stall_reason,
@@ -318,11 +335,12 @@ impl fmt::Display for Report {
                 row.name.clone(),
                 row.reported_round.map(|round| round.to_string()).unwrap_or_default(),
                 row.clock_offset_ms.map(|offset| format!("{offset:+} ms")).unwrap_or_default(),
+                row.response_time_ms.map(|time_ms| format!("{time_ms} ms")).unwrap_or_default(),
                 row.version.clone().unwrap_or_default(),
                 row.error.clone().or(state).unwrap_or_default(),
             ]
         });
-        let header = ["Index", "Validator", "Final round", "Clock", "Version", "State"];
+        let header = ["Index", "Validator", "Final round", "Clock", "Response", "Version", "State"];
         writeln!(formatter, "{}\n", format_table(header, rows))?;
         writeln!(formatter, "Open round:  {}, until {}", self.open_round, self.deadline)?;
         let final_round = self.final_round.map_or("unknown".to_owned(), |round| round.to_string());
@@ -333,6 +351,7 @@ impl fmt::Display for Report {
             "Ready:       {ready_count} of {validator_count}; a quorum is {}",
             self.quorum_size
         )?;
+        write!(formatter, "{}", self.latency)?;
         self.history
             .iter()
             .try_for_each(|history| writeln!(formatter, "History:     {history}"))?;
@@ -369,6 +388,13 @@ impl fmt::Display for Report {
             }
             _ if self.is_healthy && self.lacks_benchmark_source => {
                 writeln!(formatter, "Healthy, but a recorded change ends the last benchmark")
+            }
+            _ if self.is_healthy && !self.latency.slow_validators.is_empty() => {
+                writeln!(
+                    formatter,
+                    "Healthy, but slow: {}",
+                    self.latency.slow_validators.join(", ")
+                )
             }
             _ if self.is_healthy => writeln!(formatter, "Healthy"),
             _ if let Some(round) = self.conflicting_round => writeln!(

@@ -16,10 +16,12 @@ mod event_queue;
 mod format;
 mod health;
 mod history_health;
+mod latency_health;
 mod metrics_server;
 mod record_report;
 mod runtime;
 mod terminal;
+mod timelines;
 
 use std::ffi::OsString;
 use std::path::PathBuf;

@@ -1,5 +1,7 @@
 //! Events after their signatures have been checked, grouped by the state machine that takes them.
 
+use std::ops::Deref;
+
 use zkpot_ledger::claims::{Closed, Finalize, Manifest, Notarize, Nullify, View, Vote};
 use zkpot_ledger::{
     AdmissionCertificate, Certificate, Digest, Header, HeaderError, PublicKey, RecordHash, Round,
@@ -8,15 +10,17 @@ use zkpot_ledger::{
 
 use crate::context::InvalidMessage;
 use crate::event::Requester;
-use crate::message::Announcement;
+use crate::message::{Announcement, RoundMessage};
 use crate::{BallotCertificate, Event, IdSet, Refusal, SignedBallot};
 
 #[derive(Debug)]
 #[allow(clippy::large_enum_variant, reason = "the large variants are the frequent ones")]
 pub(crate) enum Input {
     Request(Requester, Round, TransactionId, Request),
-    /// A peer's message, or `None` if its round is not open.
-    Round(PublicKey, Round, Option<Result<RoundInput, InvalidMessage>>),
+    /// A peer's message about an active round.
+    Round(PublicKey, Round, Result<RoundInput, InvalidMessage>),
+    /// A peer's message about another round. It is not checked, and only the timeline uses it.
+    InactiveRound(PublicKey, Round, Option<PeerStep>),
     /// Fetched transactions, each with its sender's signature and the proof that its header names.
     Transactions(PublicKey, Round, Vec<(TransactionId, Transaction)>),
     /// An event of a round that had not opened yet. The replica has it checked again.
@@ -38,7 +42,7 @@ impl Input {
                 Refusal::InvalidCertificate(_)
                     | Refusal::InvalidHeader(HeaderError::InvalidSignature)
             ),
-            input => matches!(input, Self::Round(.., Some(Err(_)))),
+            input => matches!(input, Self::Round(.., Err(_))),
         }
     }
 
@@ -46,6 +50,7 @@ impl Input {
     pub fn get_sender(&self) -> Option<PublicKey> {
         match self {
             Self::Round(peer, ..)
+            | Self::InactiveRound(peer, ..)
             | Self::Transactions(peer, ..)
             | Self::Premature(Event::Message(peer, _))
             | Self::Other(Event::Message(peer, _)) => Some(*peer),
@@ -144,5 +149,58 @@ pub(crate) struct VerifiedBallotCertificate(pub(super) BallotCertificate);
 impl VerifiedBallotCertificate {
     pub fn into_inner(self) -> BallotCertificate {
         self.0
+    }
+}
+
+impl Deref for VerifiedBallotCertificate {
+    type Target = BallotCertificate;
+
+    fn deref(&self) -> &BallotCertificate {
+        &self.0
+    }
+}
+
+/// How far a message shows its sender to have come in a round.
+#[derive(Clone, Copy, Debug)]
+pub(crate) enum PeerStep {
+    Closed,
+    Reopened,
+    Sealed,
+    Finalized(View),
+    Decided,
+    Stored,
+}
+
+impl PeerStep {
+    pub fn from_input(input: &RoundInput) -> Option<Self> {
+        use RoundInput::{Decision, Sealing};
+        match input {
+            Sealing(SealingInput::Closed(_)) => Some(Self::Closed),
+            Sealing(SealingInput::Reopened) => Some(Self::Reopened),
+            Sealing(SealingInput::Manifest(_)) => Some(Self::Sealed),
+            Decision(DecisionInput::Ballot(VerifiedBallot::Finalize(signed))) => {
+                Some(Self::Finalized(signed.claim.view))
+            }
+            Decision(DecisionInput::Certificate(certificate)) => {
+                Self::from_certificate(certificate)
+            }
+            _ => None,
+        }
+    }
+
+    pub(super) fn from_message(message: &RoundMessage) -> Option<Self> {
+        match message {
+            RoundMessage::Closed(_) => Some(Self::Closed),
+            RoundMessage::Manifest(_) => Some(Self::Sealed),
+            RoundMessage::Ballot(SignedBallot::Finalize(signed)) => {
+                Some(Self::Finalized(signed.claim.view))
+            }
+            RoundMessage::BallotCertificate(certificate) => Self::from_certificate(certificate),
+            _ => None,
+        }
+    }
+
+    fn from_certificate(certificate: &BallotCertificate) -> Option<Self> {
+        matches!(certificate, BallotCertificate::Finalize(_)).then_some(Self::Decided)
     }
 }

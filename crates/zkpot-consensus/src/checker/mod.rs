@@ -22,7 +22,7 @@ use zkpot_ledger::{
 
 use self::cache::CachingScheme;
 pub(crate) use self::input::{
-    CheckedAdmission, CheckedProposal, CheckedVoteRequest, DecisionInput, Input, Request,
+    CheckedAdmission, CheckedProposal, CheckedVoteRequest, DecisionInput, Input, PeerStep, Request,
     RoundInput, SealingInput, StoreInput, VerifiedBallot,
 };
 pub(crate) use self::round::RoundChecker;
@@ -140,11 +140,10 @@ impl Checker {
                 };
                 Input::Request(Requester { request_id, stream_id }, round, id, request)
             }
-            Event::Message(peer, Message::Round(_, message)) => Input::Round(
-                peer,
-                round,
-                open_round.map(|checker| checker.check_message(peer, message)),
-            ),
+            Event::Message(peer, Message::Round(_, message)) => match open_round {
+                Some(checker) => Input::Round(peer, round, checker.check_message(peer, message)),
+                None => Input::InactiveRound(peer, round, PeerStep::from_message(&message)),
+            },
             Event::Message(peer, Message::Transactions(round, transactions)) => {
                 let check = |transaction: Transaction| {
                     let id = transaction.get_header().compute_id();

@@ -89,6 +89,7 @@ impl Replica {
 
     /// Makes `record`, which leads to `state`, the last final one.
     pub(super) fn apply_record(&mut self, record: FinalRecord, state: LedgerState) {
+        self.record_state(self.context.clock.get_timestamp());
         let get_configuration_hashes = |state: &LedgerState| {
             [state.get_configuration(), state.get_newest_configuration()].map(|c| c.get_hash())
         };

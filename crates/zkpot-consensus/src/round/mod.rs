@@ -12,6 +12,7 @@
 mod admission;
 mod decision;
 mod id_sets;
+mod progress;
 mod scope;
 mod sealing;
 mod store;
@@ -30,6 +31,7 @@ use zkpot_ledger::{
 
 use self::admission::{AdmissionContext, Admitter};
 use self::decision::Decider;
+pub(crate) use self::progress::{RoundProgress, ViewProgress};
 pub(crate) use self::scope::RoundScope;
 use self::sealing::{ClosingLimit, Sealer};
 use self::store::RoundStore;

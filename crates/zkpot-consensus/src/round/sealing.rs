@@ -105,6 +105,22 @@ impl Sealer {
         matches!(self.state, State::Sealed { .. })
     }
 
+    /// Returns whether the manifest waits for transactions (rule S6).
+    pub fn has_draft(&self) -> bool {
+        self.draft.is_some()
+    }
+
+    /// Returns whether the manifest of `signer` has arrived. The own one arrives once it is durable.
+    pub fn has_manifest(&self, signer: ValidatorIndex) -> bool {
+        self.manifests.contains_key(&signer)
+    }
+
+    /// Returns whether all manifests that have arrived list the same ids.
+    pub fn has_equal_manifests(&self) -> bool {
+        let mut hashes = self.manifests.values().map(|manifest| manifest.claim.content_hash);
+        hashes.next().is_none_or(|first| hashes.all(|hash| hash == first))
+    }
+
     pub fn has_begun(&self) -> bool {
         !self.is_admitting() || self.certificate.is_some()
     }

@@ -18,6 +18,7 @@ mod short_reads;
 mod statements;
 mod states;
 mod stream;
+mod timelines;
 mod transactions;
 mod upload;
 
@@ -59,6 +60,7 @@ use crate::maintenance::archive::ArchiveReader;
 use crate::maintenance::states::PeriodStates;
 use crate::metrics::Metrics;
 use crate::storage_service::report_damage;
+use crate::timelines::TimelineStore;
 use crate::verification::WorkerPool;
 use crate::view::ReplicaView;
 use crate::{ApiAccess, ClientStreamDecorator, StorageError, TrustedProxies};
@@ -93,6 +95,7 @@ pub(crate) struct ApiSettings {
     pub states: Arc<PeriodStates>,
     pub benchmarks: Arc<BenchmarkStore>,
     pub archive: Arc<ArchiveReader>,
+    pub timelines: Arc<TimelineStore>,
     pub transport: Transport,
     pub metrics: Arc<Metrics>,
 }
@@ -164,6 +167,7 @@ pub(crate) async fn serve_api(settings: ApiSettings, listener: ApiListener) {
 fn build_router(api: &Arc<Api>) -> Router {
     let member_routes = OpenApiRouter::new()
         .routes(routes!(operations::get_status))
+        .routes(routes!(timelines::list_timelines))
         .routes(routes!(ledger::get_inclusion_proof))
         .routes(routes!(ledger::get_adjacent_entries))
         .routes(routes!(ledger::get_record_manifest))

@@ -17,6 +17,7 @@ use zkpot_ledger::{Round, get_quorum_size};
 use super::response::{Failure, Responder};
 use super::{Api, ApiState};
 use crate::benchmarks::BenchmarkStore;
+use crate::metrics::create_peer_label;
 
 /// Random arrivals below the capacity rarely queue this many proofs.
 const MIN_BACKLOG_COUNT: usize = 16;
@@ -231,6 +232,7 @@ pub(super) async fn get_metrics(State(api): ApiState) -> Response {
     );
     api.update_alert_gauges(&status, gateway.open_round);
     api.update_history_gauges();
+    api.update_peer_gauges(&status);
     ([(header::CONTENT_TYPE, OPENMETRICS_MEDIA_TYPE)], metrics.encode_text()).into_response()
 }
 
@@ -245,6 +247,20 @@ impl Api {
             }
         };
         self.benchmarks.run_blocking(update_gauge).await;
+    }
+
+    fn update_peer_gauges(&self, status: &zkpot_consensus::Status) {
+        let (metrics, view) = (&self.metrics, self.view.get_ledger_view());
+        metrics.peer_reachable.clear();
+        metrics.peer_round_trip_seconds.clear();
+        for peer in &status.peers {
+            let Some(validator) = view.find_validator(&peer.public_key) else { continue };
+            let label = create_peer_label(&validator.name);
+            set_gauge(&metrics.peer_reachable.get_or_create(&label), !peer.is_suspected);
+            if let Some(round_trip) = peer.round_trip.filter(|_| !peer.is_suspected) {
+                metrics.peer_round_trip_seconds.get_or_create(&label).set(round_trip.as_secs_f64());
+            }
+        }
     }
 
     fn update_history_gauges(&self) {

@@ -28,6 +28,7 @@ use crate::peers::fork_detection::LedgerForkDetector;
 use crate::process::descriptors::raise_file_descriptor_limit;
 use crate::signatures::ValidatorScheme;
 use crate::storage_service::StorageService;
+use crate::timelines::{TimelinePublisher, TimelineStore};
 use crate::verification::{TableService, WorkerContext};
 use crate::view::ReplicaView;
 use crate::{ApiAccess, Environment, NodeError, StorageError, ValidatorConfig};
@@ -44,6 +45,7 @@ struct Assembly<'a> {
     store: Arc<Store>,
     benchmarks: Arc<BenchmarkStore>,
     view: Arc<ReplicaView>,
+    timelines: Arc<TimelineStore>,
 }
 
 /// What the API reads of the maintenance jobs.
@@ -86,6 +88,10 @@ pub(super) fn assemble_driver(
         store,
         benchmarks,
         view: Arc::new(ReplicaView::new(replica.get_ledger(), replica.get_status())),
+        timelines: Arc::new(TimelineStore::open(
+            node.directory.get_timeline_directory(),
+            replica.get_ledger().get_round(),
+        )),
     };
     let services = assembly.start_services(writer, origin_tracker)?;
     Ok(Driver::new(replica, node.inbox.clone(), services))
@@ -143,6 +149,12 @@ impl Assembly<'_> {
             benchmarks: self.benchmarks,
             requests: node.requests.clone(),
             watermark,
+            timelines: TimelinePublisher::start(
+                self.timelines,
+                public_key,
+                Arc::clone(&node.metrics),
+                &node.supervisor,
+            )?,
             view: self.view,
             metrics: Arc::clone(&node.metrics),
         })
@@ -274,6 +286,7 @@ impl Assembly<'_> {
             genesis: Arc::clone(self.store.get_genesis()),
             store: Arc::clone(&self.store),
             benchmarks: Arc::clone(&self.benchmarks),
+            timelines: Arc::clone(&self.timelines),
             transport: transport.clone(),
             metrics: Arc::clone(&node.metrics),
         };

@@ -6,6 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use rand::RngExt;
+use zkpot_api::RoundTimeline;
 use zkpot_consensus::{
     CheckedEvent, DataOrigin, DurableState, Effect, Event, History, Identity, JournalEntry,
     MemoryStorage, Message, Replica, RequestId, Timestamp, Write,
@@ -57,6 +58,8 @@ pub(super) struct Host {
     pub api_busy_until_ms: u64,
     /// When it last stored each record.
     pub record_times_ms: BTreeMap<Round, u64>,
+    /// Its latest timeline of each round.
+    pub timelines: BTreeMap<Round, RoundTimeline>,
     pub clock_offset_ms: i64,
     /// The lowest and the highest `clock_offset_ms` so far.
     pub clock_offset_range_ms: (i64, i64),
@@ -119,6 +122,7 @@ impl Host {
             api_cost_ms: 0,
             api_busy_until_ms: 0,
             record_times_ms: BTreeMap::from([(0, 0)]),
+            timelines: BTreeMap::new(),
             clock_offset_ms: 0,
             clock_offset_range_ms: (0, 0),
             has_unstable_bank_links: false,
@@ -393,6 +397,7 @@ impl Cluster {
         // An effect can trigger a crash, which discards the remaining ones.
         while let Some(process) = &mut self.hosts[index].process {
             let Some(effect) = process.replica.poll_effect() else {
+                self.store_timelines(index);
                 return self.set_timer(index);
             };
             match effect {
@@ -425,6 +430,13 @@ impl Cluster {
             }
         }
         Ok(())
+    }
+
+    fn store_timelines(&mut self, index: HostIndex) {
+        let now = self.hosts[index].read_clocks(self.get_time_ms());
+        let Host { process: Some(process), timelines, .. } = &mut self.hosts[index] else { return };
+        let published = process.replica.poll_timelines(now).into_iter();
+        timelines.extend(published.map(|(_, timeline)| (timeline.round, timeline)));
     }
 
     fn set_timer(&mut self, index: HostIndex) -> Result<(), Violation> {

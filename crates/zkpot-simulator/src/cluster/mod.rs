@@ -21,6 +21,7 @@ use std::sync::Arc;
 
 use enumset::EnumSet;
 use rand::SeedableRng;
+use zkpot_api::RoundTimeline;
 use zkpot_consensus::{
     Event, History, Message, Parameters, Read, Replica, RequestId, Status, VerificationJob,
 };
@@ -294,6 +295,11 @@ impl Cluster {
     /// Returns the status of `host`, unless it is down.
     pub fn get_status(&self, host: HostIndex) -> Option<Status> {
         self.get_replica(host).map(Replica::get_status)
+    }
+
+    /// Returns what `host` has last published of `round`.
+    pub fn get_timeline(&self, host: HostIndex, round: Round) -> Option<&RoundTimeline> {
+        self.hosts[host].timelines.get(&round)
     }
 
     /// Returns a record from the disk of `host`.

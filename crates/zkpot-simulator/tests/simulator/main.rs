@@ -17,3 +17,4 @@ mod sealing;
 mod slow_disks;
 mod state_sync;
 mod support;
+mod timelines;

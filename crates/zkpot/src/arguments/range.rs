@@ -39,6 +39,12 @@ fn parse_date(text: &str) -> Result<Date, String> {
 }
 
 impl RangeArguments {
+    /// Returns whether an option selects the first or the last round.
+    pub fn has_bound(&self) -> bool {
+        self.first_round.or(self.last_round).is_some()
+            || self.first_date.or(self.last_date).is_some()
+    }
+
     /// Returns the range. It is empty only if it is the whole ledger and no round is final.
     pub async fn resolve_range(&self, session: &Session) -> anyhow::Result<RangeInclusive<Round>> {
         let reader = session.get_reader();

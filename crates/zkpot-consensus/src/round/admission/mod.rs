@@ -11,7 +11,7 @@ use std::time::Duration;
 
 use zkpot_ledger::claims::{Ack, UnverifiedVote, Vote};
 use zkpot_ledger::{
-    Admission, BodyKind, Header, Intent, Progress, SignedIntent, Threshold, Transaction,
+    Admission, BodyKind, Header, Intent, Progress, PublicKey, SignedIntent, Threshold, Transaction,
     TransactionId,
 };
 
@@ -100,6 +100,11 @@ impl Admitter {
             has_waiting_request: !self.waiting_requests.is_empty(),
             last_vote_expiry: self.open_votes.get_last_expiry(),
         }
+    }
+
+    /// Returns the sender whose vote keeps the round open for longest.
+    pub fn find_awaited_sender(&self) -> Option<PublicKey> {
+        Some(self.transactions.get(&self.open_votes.get_last_id()?)?.sender.key)
     }
 
     /// Returns whether each transaction that was on time here and within its sender's `limit`, or has a

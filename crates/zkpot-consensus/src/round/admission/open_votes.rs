@@ -33,6 +33,11 @@ impl OpenVotes {
         self.expiries.last().map_or(Duration::ZERO, |(expiry, _)| *expiry)
     }
 
+    /// Returns the transaction whose vote expires last.
+    pub fn get_last_id(&self) -> Option<TransactionId> {
+        self.expiries.last().map(|(_, id)| *id)
+    }
+
     /// Adds a vote that is about to be sent. Returns false if an earlier one is, too.
     pub fn insert_vote(&mut self, Vote { transaction_id, attempt_id }: Vote) -> bool {
         self.update_votes(transaction_id, |votes| {

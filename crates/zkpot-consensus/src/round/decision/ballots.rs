@@ -8,7 +8,9 @@ use zkpot_ledger::{Certificate, QuorumCollector, RecordHash, ValidatorIndex};
 use crate::checker::VerifiedBallot;
 use crate::context::Context;
 use crate::round::scope::RoundScope;
-use crate::{Agreement, Ballot, BallotCertificate, JournalEntry, RoundMessage, SignedBallot};
+use crate::{
+    Agreement, Ballot, BallotCertificate, JournalEntry, Justification, RoundMessage, SignedBallot,
+};
 
 type RecordBallot = Ballot<RecordHash>;
 
@@ -56,6 +58,31 @@ impl Ballots {
 
     pub fn has_begun(&self) -> bool {
         !self.certificates.is_empty() || !self.own_ballots.is_empty()
+    }
+
+    pub fn get_justification(&self) -> Justification<RecordHash> {
+        self.agreement.get_justification()
+    }
+
+    /// Returns the highest view with a notarization.
+    pub fn find_notarized_view(&self) -> Option<View> {
+        let notarizations =
+            self.certificates.keys().filter(|key| matches!(key, Ballot::Notarize(..)));
+        notarizations.map(Ballot::get_view).max()
+    }
+
+    /// Returns whether a ballot of this validator, `own_index`, waits for the disk and is still needed.
+    pub fn has_unsent_ballot(&self, own_index: ValidatorIndex) -> bool {
+        let is_collected = |ballot: &RecordBallot| {
+            self.collectors.get(&ballot.get_view()).is_some_and(|view| match ballot {
+                Ballot::Notarize(..) => view.notarize.get_claim(own_index).is_some(),
+                Ballot::Nullify(_) => view.nullify.get_claim(own_index).is_some(),
+                Ballot::Finalize(..) => view.finalize.get_claim(own_index).is_some(),
+            })
+        };
+        self.own_ballots
+            .keys()
+            .any(|key| !self.certificates.contains_key(key) && !is_collected(key))
     }
 
     pub fn count_buffered_items(&self) -> usize {

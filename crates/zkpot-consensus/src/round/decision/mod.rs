@@ -9,13 +9,14 @@ mod timer;
 use std::collections::BTreeSet;
 use std::time::Duration;
 
+use zkpot_api::ProposalState;
 use zkpot_ledger::claims::View;
 use zkpot_ledger::{FinalRecord, LedgerState, PublicKey};
 
 use self::ballots::Ballots;
 use self::candidates::Candidates;
-pub(super) use self::proposals::get_proposer;
 use self::proposals::{Proposals, Review};
+pub(super) use self::proposals::{get_proposer, get_proposer_index};
 use self::timer::ViewTimer;
 use super::id_sets::Purpose;
 use super::scope::RoundScope;
@@ -44,6 +45,28 @@ impl Decider {
         (self.ballots.list_messages())
             .chain(proposal.map(|(view, proposal)| RoundMessage::Proposal(view, proposal)))
             .chain(self.candidates.select_candidate(&self.ballots).map(RoundMessage::Candidate))
+    }
+
+    /// Returns the current view if its timer runs.
+    pub fn get_timed_view(&self) -> Option<View> {
+        let view = self.timer.as_ref().map(|timer| timer.view);
+        view.filter(|view| *view == self.ballots.get_current_view() && !self.ballots.is_decided())
+    }
+
+    pub fn has_timed_out(&self, view: View) -> bool {
+        self.timed_out_views.contains(&view)
+    }
+
+    pub fn get_proposal_state(&self, view: View) -> ProposalState {
+        match self.proposals.get_review(view) {
+            None => ProposalState::Missing,
+            Some(Review::AwaitingIdSets(_)) => ProposalState::Incomplete,
+            Some(Review::Reproposed(hash)) if !self.ballots.agreement.is_notarized(*hash) => {
+                ProposalState::Incomplete
+            }
+            Some(Review::Recomputed(..) | Review::Reproposed(_)) => ProposalState::Valid,
+            Some(Review::Invalid) => ProposalState::Invalid,
+        }
     }
 
     /// Takes back a ballot from the journal. A `Nullify` counts as a timeout, or else repeated

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use zkpot_ledger::claims::View;
-use zkpot_ledger::{Digest, LedgerState, PublicKey, RecordHash};
+use zkpot_ledger::{Digest, LedgerState, PublicKey, RecordHash, ValidatorIndex};
 
 use super::candidates::Candidates;
 use crate::IdSet;
@@ -36,6 +36,14 @@ impl Proposals {
         if self.received.get(&peer).is_none_or(|(held_view, _)| *held_view <= view) {
             self.received.insert(peer, (view, proposal));
         }
+    }
+
+    /// Returns how far the check of the proposal of `view` has come.
+    pub fn get_review(&self, view: View) -> Option<&Review> {
+        self.review
+            .as_ref()
+            .filter(|(reviewed_view, _)| *reviewed_view == view)
+            .map(|entry| &entry.1)
     }
 
     /// Continues the check of the proposal of `view`, or returns `None` if that has not arrived.
@@ -91,6 +99,10 @@ pub(in crate::round) fn get_proposer(
     ledger: &LedgerState,
     scope: &RoundScope,
 ) -> PublicKey {
+    scope.validators[usize::from(get_proposer_index(view, ledger))]
+}
+
+pub(in crate::round) fn get_proposer_index(view: View, ledger: &LedgerState) -> ValidatorIndex {
     let order = ledger.get_proposer_order();
-    scope.validators[usize::from(order[view as usize % order.len()])]
+    order[view as usize % order.len()]
 }

@@ -3,8 +3,10 @@
 mod accounts;
 mod balances;
 mod configuration;
+mod evidence;
 mod export;
 mod show;
+mod timeline;
 
 use std::process::ExitCode;
 
@@ -18,6 +20,11 @@ use crate::runtime::block_on;
 pub enum Arguments {
     /// Show the ranks and rewards of a final round.
     Show(show::Arguments),
+    /// Show where a round's time went and who was late, or the service levels of a range of rounds.
+    Timeline(timeline::Arguments),
+    /// Export or verify the evidence that a validator has made conflicting signatures.
+    #[command(subcommand)]
+    Evidence(evidence::Arguments),
     /// Show every bank's cumulative rewards.
     Balances(balances::Arguments),
     /// Show the current members, rules and benchmark schedule.
@@ -37,6 +44,8 @@ impl Arguments {
         block_on(async {
             match self {
                 Self::Show(arguments) => arguments.run(output).await,
+                Self::Timeline(arguments) => arguments.run(output).await,
+                Self::Evidence(arguments) => arguments.run(output).await,
                 Self::Balances(arguments) => arguments.run(output).await,
                 Self::Configuration(arguments) => arguments.run(output).await,
                 Self::Statement(arguments) => arguments.run(ReportKind::Statement, output).await,
