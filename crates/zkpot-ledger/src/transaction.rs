@@ -4,7 +4,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
-use zkpot_files::FileFormat;
+use zkpot_files::{Access, FileFormat};
 use zkpot_model::{MAX_PROOF_LENGTH, ProofContext, Statement};
 
 use crate::{
@@ -161,4 +161,6 @@ impl FileFormat for Transaction {
     const NAME: &'static str = "submission";
     const MAGIC: [u8; 8] = *b"ZKPOTTXN";
     const MAX_LENGTH: u64 = Self::MAX_ENCODED_LENGTH as u64 + 1024;
+    /// A proof discloses linear combinations of the benchmark's rows.
+    const ACCESS: Access = Access::OwnerOnly;
 }

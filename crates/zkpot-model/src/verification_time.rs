@@ -47,7 +47,7 @@ fn estimate_forest_time(shape: &ForestShape, row_count: u64, version: ProofVersi
         + 100 * shape.get_depth() as u64
         + row_count / 512
         + u64::from(shape.estimate_digit_count()) / 8192;
-    proof_time + if version.has_tables() { cell_count.isqrt() / 8 } else { cell_count / 384 }
+    proof_time + if version.has_tables() { cell_count.isqrt() / 3 } else { cell_count / 384 }
 }
 
 #[cfg(test)]
@@ -65,7 +65,7 @@ mod tests {
         let network = Architecture::new(30, &[16]).unwrap().into();
         let actual =
             [&forest, &network].map(|shape| [50_000, 500_000].map(|n| estimate_time(shape, n)));
-        assert_eq!(actual, [[6415, 7625], [6663, 14_319]]);
+        assert_eq!(actual, [[6670, 8431], [6663, 14_319]]);
     }
 
     /// Within a group of 16 units or inputs, the last one has the largest estimate and the same planes.

@@ -18,7 +18,7 @@ selected_names=" $* "
 failure_count=0
 
 # Arguments: a name, a test, a pattern for the test's failure, then triples of a file, a text in it
-# and the replacement of that text.
+# and the replacement of that text. The test is in `test_target`, by default the library.
 run_case() {
   local name=$1 test_name=$2 pattern=$3 edited_files=() text output
   [[ $selected_names == "  " || $selected_names == *" $name "* ]] || return 0
@@ -29,7 +29,7 @@ run_case() {
     printf '%s\n' "${text/"$original"/"$replacement"}" >"$file"
     edited_files+=("$file")
   done
-  $is_dry_run || output=$(cargo test -p zkpot-proof --lib "$test_name" 2>&1) || true
+  $is_dry_run || output=$(cargo test -p zkpot-proof "${test_target:---lib}" "$test_name" 2>&1) || true
   # The test must fail for each proof version that has it.
   if $is_dry_run; then
     echo "$name: applies"
@@ -99,7 +99,8 @@ run_case rho rejects_message_that_changes "$accepted" \
   "$sumcheck" 'let [message_weights' 'let rho = ONE; let [message_weights'
 run_case xi rejects_cross_term_that_changes "$accepted" \
   verifier/opening.rs 'let mut inverses' 'let xi = ONE; let mut inverses' \
-  prover/opening.rs 'let x_inverse' 'let xi = crate::field::ONE; let x_inverse'
+  prover/opening.rs 'let x_inverse' 'let xi = crate::field::ONE; let x_inverse' \
+  prover/table_opening.rs 'let x_inverse' 'let xi = crate::field::ONE; let x_inverse'
 run_case absorbed-elements rejects_each_point_solved "$accepted" transcript.rs 'self.0.update(elements.as_flattened());' ''
 run_case absorbed-statement each_field_of_the_statement "$failed" \
   transcript.rs 'chain_update(encoding)' 'chain_update(encode_value(context))'
@@ -117,12 +118,14 @@ run_case hashed-rows rejects_change_to_each_model_row "$accepted" statement.rs '
 draw_seeds='fill_secret(&mut seeds);'
 run_case last-hint-point rejects_false_hint_at_each_index "$accepted_by_dalek" verifier/backend/dalek.rs \
   'multiscalar_mul(&secret, points)' 'multiscalar_mul(&secret[..63], &points[..63])' verifier/backend/dalek.rs \
-  '(&secret, (0..secret.len())' '(&secret[..63], (0..63)'
+  '(&secret, (0..secret.len())' '(&secret[..63], (0..63)' verifier/backend/dalek.rs \
+  'multiscalar_mul(secret, points)' 'multiscalar_mul(&secret[..63], &points[..63])'
 run_case last-hint-chunk rejects_false_hint_at_each_index "$accepted" "${no_self_test[@]}" "$simd/curve/secret.rs" \
-  'self.seeds.iter()' 'self.seeds[..56].iter()' "$simd/curve/secret.rs" 'self.seeds.chunks' 'self.seeds[..56].chunks'
+  'self.seeds.iter()' 'self.seeds[..56].iter()' "$simd/curve/secret.rs" 'self.seeds.chunks' 'self.seeds[..56].chunks' \
+  "$simd/curve/secret.rs" '.zip(self.seeds);' '.zip(&self.seeds[..56]);'
 run_case independent-seeds rejects_false_hint_whose_changes_cancel "$accepted" \
   verifier/hint.rs "$draw_seeds" "$draw_seeds seeds = [seeds[0]; HINT_BLOCK_LENGTH];"
-passed_count=1 run_case block-factors rejects_false_hint_whose_changes_cancel "$accepted" \
+passed_count=2 run_case block-factors rejects_false_hint_whose_changes_cancel "$accepted" \
   verifier/factor.rs 'once(Factor::create_one())' 'repeat_with(Factor::create_one).take(2)'
 run_case constant-secret secret_of_one_process 'left != right' \
   verifier/secret.rs 'getrandom::fill(bytes)' 'Some(bytes.iter_mut().zip(0..).for_each(|(b, i)| *b = (i % 251) as u8))'
@@ -192,15 +195,16 @@ run_case model-blinding seed_shared_by_two_models "$failed" \
 
 # Forests: the recorded equations.
 forest=verifier/forest_reduction.rs
+shared=verifier/shared_factor_reduction.rs
 forms=forest/digit_forms.rs
 digit_rounds=prover/forest/digit_rounds.rs
 for case in 'level middle' 'sample product * sample' 'bit cell_weight' 'leaf product * tree' 'slot value' 'digit Affine'; do
-  run_case "forest-${case%% *}-equation" rejects_error_in_each_recorded "$accepted" \
+  run_case "forest-${case%% *}-equation" forest::false_sumchecks::rejects_error_in_each_recorded "$accepted" \
     "$forest" "sumcheck.require_summand(${case#* }" "drop(${case#* }"
 done
 run_case forest-result-equation rejects_error_in_each_recorded "$accepted" \
   "$sumcheck" 'self.relation.require_equal(value' '(|_, _| ())(value'
-run_case forest-code-bits rejects_forest_inference_on_another_code "$accepted" \
+run_case forest-code-bits forest::false_tables::rejects_forest_inference_on_another_code "$accepted" \
   "$forest" 'sumcheck.require_summand(cell_weight' 'drop(cell_weight'
 run_case forest-table-opening rejects_digit_sumcheck_on_another "$accepted" \
   "$sumcheck" 'digit * -ONE' "digit * $zero" \
@@ -208,6 +212,7 @@ run_case forest-table-opening rejects_digit_sumcheck_on_another "$accepted" \
 
 # Forests: the constraints.
 no_forest_range_check=(
+  "$shared" '[evaluate_eq(&sigma' "[$zero * evaluate_eq(&sigma"
   "$forest" '[evaluate_eq(&sigma' "[$zero * evaluate_eq(&sigma"
   "$digit_rounds" '* evaluate_eq(&sigma' "* $zero * evaluate_eq(&sigma"
 )
@@ -218,7 +223,7 @@ run_case forest-tripled-sign twice_by_a_sign_of_two "$accepted" \
   "$forms" 'let mut margin_weights' 'let triple_weight = ZERO; let mut margin_weights'
 run_case forest-margins rejects_false_margin_of "$accepted" \
   "$forms" 'let mut margin_weights' 'let margin_weight = ZERO; let mut margin_weights'
-run_case forest-levels rejects_change_to_each_array "$accepted" \
+run_case forest-levels forest::false_tables::rejects_change_to_each_array "$accepted" \
   "$forms" 'let levels = ' 'let scale = ZERO * scale; let levels = '
 run_case forest-padding-rows rejects_padding_row_that "$accepted" \
   "$forms" 'sum_eq_prefix(row_point, layout.sample_count)' ONE \
@@ -227,9 +232,13 @@ run_case forest-padding-rows rejects_padding_row_that "$accepted" \
 # Forests: the challenges.
 one_half='ONE / (ONE + ONE)'
 run_case forest-tau margins_whose_errors_cancel_across "$accepted" \
+  "$shared" 'let margin_sum = sumcheck' "challenges.tau.fill($one_half); let margin_sum = sumcheck" \
+  prover/forest/v3/mod.rs 'let row_weights' "use crate::field::ONE; let tau = vec![$one_half; tau.len()]; let row_weights" \
   "$forest" 'let mut margin_sum' "challenges.tau.fill($one_half); let mut margin_sum" \
   prover/forest/mod.rs 'let row_weights' "use crate::field::ONE; let tau = vec![$one_half; tau.len()]; let row_weights"
 run_case forest-gamma rejects_false_factors_whose "$accepted" \
+  "$shared" 'let constant = ' 'challenges.gamma = ONE; let constant = ' \
+  prover/forest/v3/code_rounds.rs 'let level_weights' 'challenges.gamma = crate::field::ONE; let level_weights' \
   "$forest" 'let weights = iter_powers' 'challenges.gamma = ONE; let weights = iter_powers' \
   prover/forest/code_rounds.rs 'let build_tables' 'challenges.gamma = ONE; let build_tables'
 no_beta=("$forms" 'iter_powers(beta)' 'iter_powers(ONE + ZERO * beta)')
@@ -244,5 +253,56 @@ run_case forest-hashed-schema forest_rows_under_another_schema "$accepted" state
 run_case forest-hashed-rows the_last_forest_row "$accepted" statement.rs 'model_rows.iter()' 'model_rows.iter().take(3)'
 run_case forest-input-masks of_a_forest_has_its_own_mask "$failed" \
   prover/forest/rounds.rs '|_| channel.sample_mask()' '|_| ZERO * channel.sample_mask()'
+
+# Version 3: the forests' equations and claims.
+for case in 'middle middle' 'leading merged'; do
+  run_case "v3-level-${case%% *}" v3::false_levels "$accepted" \
+    "$shared" "sumcheck.require_summand(${case#* }" "drop(${case#* }"
+done
+run_case v3-level-constant v3::false_levels "$accepted" \
+  "$shared" 'sumcheck.relation.require_equal(constant_part' '(|_, _| ())(constant_part'
+for case in 'sample multiply_inputs' 'code histogram_value' 'indicator cell_weight' 'leaf product' 'slot value' 'digit Affine'; do
+  run_case "v3-${case%% *}-equation" v3::false_sumchecks::rejects_error_in_each_recorded "$accepted" \
+    "$shared" "sumcheck.require_summand(${case#* }" "drop(${case#* }"
+done
+run_case v3-zero-norm rejects_each_challenge_with_a_zero_norm '^ +left: Ok' "$shared" '(product != ZERO)' true
+run_case v3-delta rejects_leaf_factors_whose "$accepted" \
+  "$shared" 'let constant_sum = sumcheck' 'challenges.delta = ONE; let constant_sum = sumcheck' \
+  prover/forest/v3/model_rounds.rs 'delta = channel.draw_challenge();' \
+  'delta = channel.draw_challenge(); challenges.delta = crate::field::ONE;'
+run_case v3-constant-form rejects_false_constant_sum "$accepted" forest/shared_factors.rs \
+  '&self.leaf_point, &mut powers)' "&self.leaf_point, powers.by_ref().zip([ONE, $zero]).map(|(a, b)| a * b))"
+run_case v3-path-form v3::false_sumchecks::rejects_each_false_input "$accepted" forest/shared_factors.rs \
+  '&path_point.concat(), &mut powers)' "&path_point.concat(), powers.by_ref().map(|a| $zero * a))"
+
+# Version 3: the stated values.
+run_case v3-digit-factors rejects_each_false_digit_factor "$accepted" "$shared" '(kappa, ZERO)' '(ZERO, ZERO)'
+run_case v3-label-sum label_sum "$accepted" \
+  "$sumcheck" 'let mut series_weights' 'let label_weight = ZERO; let mut series_weights'
+run_case v3-input-total rejects_false_input_total "$accepted" \
+  "$reduction" '|weight| kappa + ' '|weight| ' "$reduction" 'kappa * input_total + ' ''
+run_case v3-input-terms rejects_false_input_terms "$accepted" \
+  "$reduction" 'kappa + square * weight' 'kappa + ZERO * weight' "$reduction" ' + square * input_sum' ''
+run_case v3-kappa whose_errors_cancel_without_kappa "$accepted" \
+  "$reduction" 'let square' 'let kappa = crate::field::ONE; let square' \
+  "$shared" 'let (mut power' 'let kappa = ONE; let (mut power'
+run_case v3-kappa-order rejects_stated_values_chosen_for "$accepted" \
+  verifier/reader.rs '    transcript: Transcript,' '    pub transcript: Transcript,' \
+  "$reduction" 'let (mut input_sum' 'let early = sumcheck.reader.transcript.clone().draw_challenge(); let (mut input_sum' \
+  "$reduction" 'let square' 'let kappa = early; let square'
+
+# Version 3: the benchmark's table.
+table_check=benchmark_table/check.rs
+decoded='unwrap_err\(\)` on an `Ok`'
+run_case v3-table-hint rejects_opening_of_the_table_of_other_rows "$accepted" \
+  verifier/batch.rs '-factor.get_value()' "$zero * factor.get_value()" verifier/batch.rs '&key.seeds, &blocks' '&key.seeds, &blocks[..0]'
+run_case v3-dalek-table dalek_refuses_a_false_table "$accepted" verifier/mod.rs \
+  'check_table(&hint.table).map_err(VerifyError::Table)?;' ''
+test_target=--test=benchmark_tables
+run_case v3-table-digest table_of_another_benchmark_is_refused "$accepted" \
+  benchmark_table/mod.rs '(actual == expected)' true
+run_case v3-table-rows decoding_accepts_a_table_only_if "$decoded" "$table_check" '!holds(' 'false && !holds('
+run_case v3-equal-series decoding_of_several_tables "$accepted" "$table_check" ' == Some(rows)' '.is_some()'
+run_case v3-wide-series decoding_of_several_tables "$accepted" "$table_check" '.is_some_and(is_multiple)' '.is_some()'
 
 ((failure_count == 0))

@@ -87,15 +87,59 @@ pub fn compare_secret_sum(
     compare_element(secret.multiply_lists(&lists), expected, "secret sums")
 }
 
-/// Compares [`SecretScalars::project_rows`].
+/// Compares [`SecretScalars::project_rows`] and [`SecretScalars::project_encodings`].
 pub fn compare_row_projections(
     secret: SecretScalars,
     rows: &[[[u8; 64]; SECRET_SCALAR_COUNT]],
 ) -> Comparison {
     let actual = secret.project_rows(rows.len(), &|row, column| rows[row][column]).compress();
     let rows = rows.iter().map(|row| row.each_ref().map(RistrettoPoint::from_uniform_bytes));
-    let expected = rows.map(|points| multiply_points(secret, &points).compress());
-    require_match(expected.eq(actual), "row projections")
+    let rows: Vec<_> = rows.collect();
+    let expected = rows.iter().map(|points| multiply_points(secret, points).compress());
+    require_match(expected.eq(actual), "row projections")?;
+    compare_encoding_projections(secret, &rows)
+}
+
+/// Compares [`SecretScalars::project_encodings`].
+pub fn compare_encoding_projections(
+    secret: SecretScalars,
+    rows: &[[RistrettoPoint; SECRET_SCALAR_COUNT]],
+) -> Comparison {
+    let encodings: Vec<_> = rows.iter().map(|row| row.map(|point| point.compress())).collect();
+    let actual = secret.project_encodings(&encodings).map(|points| points.compress());
+    let expected = rows.iter().map(|points| multiply_points(secret, points).compress());
+    require_match(actual == Some(expected.collect()), "projections of encodings")
+}
+
+/// Compares [`PointList::commit_byte_rows`] and [`PointList::commit_indicators`] on `rows`, whose
+/// entries have digits of `digit_widths` bits.
+pub fn compare_byte_commitments(
+    backend: Backend,
+    points: &[RistrettoPoint],
+    rows: &[Vec<u8>],
+    digit_widths: &[usize],
+) -> Comparison {
+    let list = convert_points(backend, points)?;
+    let commit_row = |row: &Vec<u8>| {
+        let scalars = row.iter().copied().map(Scalar::from);
+        RistrettoPoint::vartime_multiscalar_mul(scalars, &points[..row.len()]).compress()
+    };
+    let actual = list.commit_byte_rows(rows, digit_widths.iter().sum());
+    require_match(rows.iter().map(commit_row).eq(actual), "commitments to bytes")?;
+    let commit_indicators = |row: &Vec<u8>| {
+        let (mut commitments, mut shift) = (Vec::new(), 0);
+        for width in digit_widths {
+            let mut sums = vec![RistrettoPoint::default(); 1 << width];
+            for (&entry, point) in row.iter().zip(points) {
+                sums[(usize::from(entry) >> shift) % (1 << width)] += point;
+            }
+            commitments.extend(sums[1..].iter().map(RistrettoPoint::compress));
+            shift += width;
+        }
+        commitments
+    };
+    let actual = list.commit_indicators(rows, digit_widths);
+    require_match(rows.iter().map(commit_indicators).eq(actual), "commitments to indicators")
 }
 
 /// Compares [`IntegerColumns`] and [`ColumnProjection`] on the row-major matrix `entries`, which

@@ -12,9 +12,10 @@ use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
 
 use crate::differential::{
-    Comparison, MAX_COORDINATE_LIMB, compare_bit_extensions, compare_column_extensions,
-    compare_coordinate_arithmetic, compare_decoding, compare_edwards_sum, compare_outer_products,
-    compare_public_sum, compare_row_projections, compare_secret_sum,
+    Comparison, MAX_COORDINATE_LIMB, compare_bit_extensions, compare_byte_commitments,
+    compare_column_extensions, compare_coordinate_arithmetic, compare_decoding,
+    compare_edwards_sum, compare_outer_products, compare_public_sum, compare_row_projections,
+    compare_secret_sum,
 };
 use crate::{Backend, Field, SecretScalars, SignedBit};
 
@@ -42,6 +43,9 @@ impl Backend {
         let terms: Vec<_> = (0..8).map(|_| (points, vec![sample_bit(), sample_bit()])).collect();
         compare_secret_sum(secret, &terms[..1])?;
         compare_secret_sum(secret, &terms)?;
+
+        let sample_row = |_| (0..points.len()).map(|_| rng.random_range(0..8)).collect();
+        compare_byte_commitments(self, &points, &Vec::from_iter((0..2).map(sample_row)), &[1, 2])?;
 
         let values = array::from_fn(|_| Field::from_le_bytes_mod_order(&rng.random::<[u8; 32]>()));
         compare_outer_products(self, &[(&values, &values[..2]), (&values, &values[2..5])])?;

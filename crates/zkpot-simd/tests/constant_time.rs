@@ -60,6 +60,17 @@ fn time_of_secret_sums_is_independent_of_the_secret() {
 
 #[test]
 #[ignore = "measures time"]
+fn time_of_table_projections_is_independent_of_the_secret() {
+    let rows = [sample_points().compress().try_into().unwrap()];
+    let project_rows = |seeds: &Secret| {
+        black_box(SecretScalars { backend: Backend::select(), seeds }.project_encodings(&rows))
+            .is_some()
+    };
+    assert!(measure_leakage(project_rows) < MAX_STATISTIC);
+}
+
+#[test]
+#[ignore = "measures time"]
 fn time_of_column_projections_is_independent_of_the_secret() {
     let entries: Vec<i16> = (0..512 * 30).map(|_| rand::random_range(-8191..=8191)).collect();
     let values = [(); 30].map(|()| Field::from(rand::random::<u128>()));

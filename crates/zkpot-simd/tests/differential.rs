@@ -10,9 +10,10 @@ use curve25519_dalek::{RistrettoPoint, Scalar};
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use zkpot_simd::differential::{
-    Comparison, MAX_COORDINATE_LIMB, compare_bit_extensions, compare_column_extensions,
-    compare_coordinate_arithmetic, compare_decoding, compare_edwards_sum, compare_outer_products,
-    compare_public_sum, compare_row_projections, compare_secret_sum, list_boundary_encodings,
+    Comparison, MAX_COORDINATE_LIMB, compare_bit_extensions, compare_byte_commitments,
+    compare_column_extensions, compare_coordinate_arithmetic, compare_decoding,
+    compare_edwards_sum, compare_encoding_projections, compare_outer_products, compare_public_sum,
+    compare_row_projections, compare_secret_sum, list_boundary_encodings,
 };
 use zkpot_simd::{Backend, Field, SECRET_SCALAR_COUNT, SecretScalars, SignedBit};
 
@@ -146,6 +147,40 @@ fn row_projections_match() {
         let rows: Vec<_> = (0..row_count).map(|_| rng.random()).collect();
         assert_backends_match(|backend| {
             compare_row_projections(SecretScalars { backend, seeds }, &rows)
+        });
+    }
+}
+
+/// A benchmark's table has zero rows and equal rows, and ends with padding.
+#[test]
+fn projections_of_encodings_match_with_identities_and_repetitions() {
+    let mut rng = ChaCha8Rng::seed_from_u64(10);
+    for row_count in [1, 8, 19] {
+        let seeds = &sample_seeds(&mut rng);
+        let mut points = sample_points(&mut rng, SECRET_SCALAR_COUNT * row_count);
+        points.extend([RistrettoPoint::default(); SECRET_SCALAR_COUNT]);
+        assert_backends_match(|backend| {
+            compare_encoding_projections(SecretScalars { backend, seeds }, points.as_chunks().0)
+        });
+    }
+}
+
+/// A row of equal entries adds every point to one bucket.
+#[test]
+fn byte_commitments_match() {
+    let mut rng = ChaCha8Rng::seed_from_u64(11);
+    let cases: [(usize, usize, &[usize]); 5] =
+        [(1, 1, &[1]), (9, 700, &[3, 3, 2]), (8, 4097, &[7]), (17, 513, &[8]), (3, 64, &[2])];
+    for (row_count, column_count, digit_widths) in cases {
+        let points = sample_points(&mut rng, column_count + 5);
+        let max_entry = u8::MAX >> (8 - digit_widths.iter().sum::<usize>());
+        let mut sample_entry =
+            |row: usize| [max_entry, 0, rng.random_range(0..=max_entry)][row.min(2)];
+        let rows: Vec<Vec<_>> = (0..row_count)
+            .map(|row| (0..column_count).map(|_| sample_entry(row)).collect())
+            .collect();
+        assert_backends_match(|backend| {
+            compare_byte_commitments(backend, &points, &rows, digit_widths)
         });
     }
 }

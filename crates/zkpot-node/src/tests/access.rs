@@ -194,6 +194,29 @@ fn a_removed_banks_long_polls_return_no_record_after_its_last_round() {
     assert_eq!(later_header.unwrap().header.round, 3);
 }
 
+/// Proofs and tables disclose the rows, so whoever cannot read the rows cannot read them either.
+#[test]
+fn serves_rows_proofs_and_tables_to_no_former_member() {
+    let cluster = start_with_access(ApiAccess::Members);
+    let transaction = cluster.prove_score(0, 1);
+    let (id, digest) = (transaction.get_header().compute_id(), cluster.benchmark.get_digest());
+    cluster.submit_to(0, &transaction).unwrap();
+    let edit = Edit::RemoveBank { name: "bank-1".into() };
+    cluster.submit_to(0, &cluster.sign_change(1, vec![edit])).unwrap();
+    cluster.pass_deadline(3);
+    let member = cluster.connect_as(0, Some(&cluster.consortium.bank_keys[0]));
+    cluster.runtime.block_on(member.fetch_header(RoundSelector::Number(3), TIMEOUT)).unwrap();
+    let endpoint = cluster.connect_as(0, Some(&cluster.consortium.bank_keys[1]));
+    cluster.runtime.block_on(endpoint.fetch_record(RoundSelector::Number(1), TIMEOUT)).unwrap();
+    let codes = [
+        cluster.expect_code(endpoint.fetch_benchmark(digest.into())),
+        cluster.expect_code(endpoint.fetch_table(digest.into(), zkpot_proof::TableKind::Codes)),
+        cluster.expect_code(endpoint.fetch_transaction(1, id)),
+        cluster.expect_code(endpoint.fetch_transactions(1, Default::default())),
+    ];
+    assert_eq!(codes, [ErrorCode::Unauthorized; 4]);
+}
+
 #[test]
 fn a_validator_that_joins_with_an_http_url_serves_plaintext_without_a_restart() {
     let mut cluster = TestCluster::start(4);

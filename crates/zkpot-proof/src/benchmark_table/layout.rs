@@ -55,3 +55,33 @@ impl TableLayout {
         (self.series_count << self.block_bits).next_multiple_of(ROW_ALIGNMENT)
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use zkpot_model::{InputOptions, MAX_FEATURE_COUNT, MAX_INPUT_COUNT};
+
+    use super::*;
+    use crate::BenchmarkTable;
+
+    #[test]
+    fn every_table_fits_its_columns_and_the_largest_encoding() {
+        let inputs = TableKind::Inputs(InputOptions::default());
+        let mut max_row_count = 0;
+        for (kind, max_count) in [(TableKind::Codes, MAX_FEATURE_COUNT), (inputs, MAX_INPUT_COUNT)]
+        {
+            let sample_counts = (0..=20).flat_map(|bits| [(1 << bits) / 2 + 1, 1 << bits]);
+            for (sample_count, count) in
+                sample_counts.flat_map(|n| (1..=max_count).map(move |k| (n, k)))
+            {
+                let layout = TableLayout::new(kind, sample_count, count);
+                let length = layout.count_rows().max(layout.column_count);
+                assert!(
+                    length <= 1 << layout.column_bits && layout.column_bits <= 17,
+                    "{layout:?}"
+                );
+                max_row_count = max_row_count.max(layout.count_rows());
+            }
+        }
+        assert_eq!(47 + 32 * max_row_count, BenchmarkTable::MAX_ENCODED_LENGTH);
+    }
+}

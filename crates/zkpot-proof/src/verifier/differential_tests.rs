@@ -1,5 +1,7 @@
 //! Differential tests on well-formed proofs, which need no prover.
 
+use std::collections::BTreeMap;
+
 use rand::rngs::StdRng;
 use rand::seq::IndexedRandom;
 use rand::{RngExt, SeedableRng};
@@ -13,6 +15,7 @@ use super::*;
 use crate::field::{Field, ONE, ZERO, decode_field, encode_field, reduce_wide_bytes};
 use crate::forest::constraints::Challenges;
 use crate::forest::digit_forms::DigitForms;
+use crate::forest::shared_factors;
 use crate::testing::{
     CONTEXT, ValueDistribution, build_well_formed_proof, generate_benchmark, list_forest_shapes,
 };
@@ -187,6 +190,14 @@ fn model_weights_do_not_depend_on_the_row_count() {
             slot_point: sample_fields(base.slot_bits + base.tree_bits, rng),
             ..Challenges::default()
         };
+        let mut shared_challenges = shared_factors::Challenges {
+            delta: sample_fields(1, rng)[0],
+            predicate_point: sample_fields(14 + base.feature_bits, rng),
+            depth_point: sample_fields(base.get_depth_bits(), rng),
+            leaf_point: challenges.leaf_point.clone(),
+            slot_point: challenges.slot_point.clone(),
+            ..Default::default()
+        };
         let (beta, width) = (sample_fields(1, rng)[0], 1usize << base.model_column_bits);
         let leaf_end = base.leaf_arrays.values.end << (base.leaf_bits + base.tree_bits);
         let slot_start = base.slot_arrays.masks.start << (base.slot_bits + base.tree_bits);
@@ -202,15 +213,20 @@ fn model_weights_do_not_depend_on_the_row_count() {
             commitment: [0; 32],
             score: Default::default(),
         };
-        let mut expected = None;
-        for (benchmark, sums) in benchmarks.iter().zip(&verifiers) {
-            let layout = &ForestLayout::new(&shape, benchmark.get_row_count());
+        let mut expected = BTreeMap::new();
+        let cases = benchmarks.iter().zip(&verifiers);
+        for ((benchmark, sums), version) in
+            cases.flat_map(|case| [(case, ProofVersion::V2), (case, ProofVersion::V3)])
+        {
+            let layout = &ForestLayout::new(&shape, benchmark.get_row_count())
+                .select_format(ProofFormat::new(version));
             challenges.tau = sample_fields(layout.benchmark_bits, rng);
-            let forms = DigitForms::new(
-                &Instance { benchmark, statement: &statement, layout },
-                &challenges,
-                beta,
-            );
+            shared_challenges.tau.clone_from(&challenges.tau);
+            let instance = &Instance { benchmark, statement: &statement, layout };
+            let forms = match version {
+                ProofVersion::V3 => shared_challenges.build_digit_forms(instance, beta),
+                _ => DigitForms::new(instance, &challenges, beta),
+            };
             let column_count = 1 << layout.get_column_bits();
             let compute_weight = |entry: usize| {
                 let bits =
@@ -231,7 +247,7 @@ fn model_weights_do_not_depend_on_the_row_count() {
                     "{shape:?}"
                 );
             }
-            assert_eq!(expected.get_or_insert(actual.clone()), &actual, "{shape:?}");
+            assert_eq!(expected.entry(version).or_insert(actual.clone()), &actual, "{shape:?}");
         }
     }
 }

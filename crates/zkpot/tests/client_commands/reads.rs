@@ -89,6 +89,8 @@ fn closes_a_month_online_offline_and_for_a_former_member() {
     cluster
         .run_command(format!("prove {bank} --model model-0 --round {round} --output proof"))
         .unwrap();
+    let mode = std::os::unix::fs::MetadataExt::mode(&cluster.get_path("proof").metadata().unwrap());
+    assert_eq!(mode & 0o777, 0o600, "a proof is as confidential as the rows");
     cluster.wait_until_open(round);
     let submitted = cluster.run_command(format!("submit {bank} --submission proof")).unwrap();
     let change = cluster.run_command("change submit change --config operator-0/operator.toml");

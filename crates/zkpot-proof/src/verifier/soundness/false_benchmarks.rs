@@ -40,7 +40,7 @@ fn rejects_false_label_sum() {
 
 /// The errors would cancel if `kappa` were 1.
 #[test]
-fn rejects_stated_values_whose_errors_cancel() {
+fn rejects_stated_values_whose_errors_cancel_without_kappa() {
     assert_rejected(&Forgery::generate_false_score(ONE_LAYER), Deviation::StatedValues([1, -1]));
 }
 
@@ -77,8 +77,8 @@ fn rejects_false_input_total() {
         CheatingProver::commit_table_and_draw(&forgery, |_| {}, send_false_total);
     let opening = prover.reduce_to_opening(&mut writer);
     let residual = prover.compute_residual(&opening, &forgery.table, &writer);
-    assert_eq!(residual, opening.weigh_stated_errors(&[error, ZERO, ZERO]));
     assert_eq!(prover.submit_proof(&opening, &mut writer), REJECTED);
+    assert_eq!(residual, opening.weigh_stated_errors(&[error, ZERO, ZERO]));
 }
 
 /// The inference on other rows, under the true benchmark's digest.

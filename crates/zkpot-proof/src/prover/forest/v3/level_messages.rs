@@ -2,7 +2,7 @@
 
 use crate::constraints::add_scaled;
 use crate::field::{Field, ONE, ZERO, compute_inner_product};
-use crate::forest::v3::{convert_norms_to_point, iter_power_norms};
+use crate::forest::shared_factors::{convert_norms_to_point, iter_power_norms};
 use crate::multilinear::build_eq_table;
 use crate::prover::channel::Channel;
 

@@ -15,7 +15,7 @@ use crate::constraints::add_scaled;
 use crate::field::{Field, ONE, ZERO, compute_inner_product, iter_powers};
 use crate::forest::constraints::multiply_inputs;
 use crate::forest::layout::{CODE_BITS, POSITION_BITS};
-use crate::forest::v3::Challenges;
+use crate::forest::shared_factors::Challenges;
 use crate::multilinear::build_eq_table;
 use crate::prover::channel::{Channel, ProofWriter};
 use crate::prover::forest::digit_rounds::run_digit_sumcheck;

@@ -13,12 +13,12 @@ fn rejects_each_false_digit_factor() {
 }
 
 #[test]
-fn rejects_digit_factors_whose_errors_cancel() {
+fn rejects_digit_factors_whose_errors_cancel_without_kappa() {
     assert_eq!(assert_rejected(|_| vec![Strategy::leave_at_exit(Bits, Exit::InputPair(3))]), [0]);
 }
 
 #[test]
-fn rejects_forest_with_a_false_sum_of_labels() {
+fn rejects_forest_with_a_false_label_sum() {
     assert_eq!(assert_rejected(|_| vec![Strategy::leave_at_exit(Digits, Exit::PublicSum)]), [0]);
 }
 

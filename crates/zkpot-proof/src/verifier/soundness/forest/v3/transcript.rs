@@ -9,10 +9,10 @@ use zkpot_model::{Benchmark, ModelShape};
 use crate::Statement;
 use crate::field::{Field, ONE, decode_field};
 use crate::forest::layout::ForestLayout;
-use crate::forest::v3::iter_power_norms;
+use crate::forest::shared_factors::iter_power_norms;
 use crate::format::ProofFormat;
 use crate::statement::Instance;
-use crate::verifier::forest_reduction_v3::{multiply_norms, reduce_to_opening};
+use crate::verifier::shared_factor_reduction::{multiply_norms, reduce_to_opening};
 use crate::verifier::{VerifyError, read_rows};
 
 fn read_vector_file(name: &str) -> Vec<u8> {

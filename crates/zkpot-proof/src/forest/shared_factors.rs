@@ -1,5 +1,6 @@
-//! The challenges of version 3, the polynomial that its slot sumcheck sums, and the inputs of its
-//! sumchecks as functions of the model's arrays.
+//! The protocol in which all trees share the row factors: its challenges, the polynomial that its slot
+//! sumcheck sums, and the inputs of its sumchecks as functions of the model's arrays. Section 5 of the
+//! specification, which calls the level points `a_d`.
 
 use super::ForestInstance;
 use super::constraints::ArraySum;
@@ -15,8 +16,8 @@ pub(crate) struct Challenges {
     pub tau: Vec<Field>,
     /// `Y_d` for each level `d`. That of the deepest level is drawn first.
     pub levels: Vec<Field>,
-    /// For each level, the coordinates `r_d` of a code and then of a feature, at which `F_d` reads
-    /// the rows. `G_d` reads the predicates at `1 - r_d`.
+    /// For each level, the coordinates `a_d` of a code and then of a feature, at which `F_d` reads
+    /// the rows. `G_d` reads the predicates at `1 - a_d`.
     pub level_points: Vec<Vec<Field>>,
     /// The claimed `sum_i e(i) prod_d F_d(i)`. It depends only on the challenges and the benchmark.
     pub row_sum: Field,
@@ -36,7 +37,6 @@ pub(crate) struct Challenges {
     pub slot_point: Vec<Field>,
 }
 
-/// The table `constant + sum weight * array` over the `terms`, which are pairs of an array's index
 impl Challenges {
     /// Returns the forms of the margins, the leaf inputs and the slot inputs.
     pub fn build_digit_forms(&self, instance: &ForestInstance, beta: Field) -> DigitForms {
@@ -86,12 +86,12 @@ impl Challenges {
         self.levels.iter().zip(iter_powers(base).skip(1)).map(|(y, power)| power * y).collect()
     }
 
-    /// Returns `1 - r_d` for `level`.
+    /// Returns `1 - a_d` for `level`.
     pub fn get_leaf_side_point(&self, level: usize) -> Vec<Field> {
         complement_point(&self.level_points[level])
     }
 
-    /// Returns `base^(d+1) Y_d eq(r_d, point)` for each level `d`.
+    /// Returns `base^(d+1) Y_d eq(a_d, point)` for each level `d`.
     pub fn evaluate_level_weights(&self, base: Field, point: &[Field]) -> Vec<Field> {
         let levels = self.level_points.iter().zip(self.list_level_weights(base));
         levels.map(|(level_point, weight)| weight * evaluate_eq(level_point, point)).collect()

@@ -1,5 +1,6 @@
 //! The sumchecks of a forest's proof of version 3. They read no benchmark row: the row factor, which
 //! all trees share, is reduced to linear forms of the benchmark's table, and the opening proves those.
+//! Section 5 of the specification.
 
 use curve25519_dalek::ristretto::CompressedRistretto;
 
@@ -13,7 +14,7 @@ use crate::field::{Field, ONE, ZERO, iter_powers};
 use crate::forest::ForestInstance;
 use crate::forest::constraints::{evaluate_range_polynomial, multiply_inputs};
 use crate::forest::layout::{CODE_BITS, CODE_WIDTHS, ForestLayout};
-use crate::forest::v3::{Challenges, convert_norms_to_point, iter_power_norms};
+use crate::forest::shared_factors::{Challenges, convert_norms_to_point, iter_power_norms};
 use crate::layout::COEFFICIENT_COUNT;
 use crate::matrix::MatrixLayout;
 use crate::multilinear::{evaluate_eq, sum_eq_prefix, sum_eq_product_prefix};
