@@ -35,3 +35,15 @@ Hard links were rejected, because the old link of a secret copy would be neither
 - A lone bank renames three directories, and leaves links. Paths that programs have stored, such as a `submission_file` with an unknown outcome, stay valid.
 
 The tests merge the three banks' directories of releases 0.2, 0.3 and 0.4, one of them encrypted, and compare each migrated subdirectory with its original. Others start from each combination of moved and unmoved files.
+
+## The lock of the configurations
+
+With 12,000 members, agents that shared a directory missed the round after a change. Subdirectories do not help, because all banks share `configurations.zkt`. Each process decoded that file under its lock,
+to see whether another had stored the change. It now compares the bytes first.
+
+| 60 agents and 4 validators on 3 cores, 12,000 members, rounds of 8 s; the round after a change; one run each | Saved | Last receipt after the opening |
+| --- | --- | --- |
+| Before | 51 of 60 | 7.9 s |
+| With subdirectories and the comparison | 60 of 60 | 2.8 s |
+
+With 20 agents and rounds of 20 s, the random start delay hid the queue, and both versions saved every submission.
