@@ -34,8 +34,6 @@ use crate::{
 const TRANSACTION_EXTENSION: &str = "transaction";
 const UNANSWERED_EXTENSION: &str = "unanswered";
 const RECEIPT_EXTENSION: &str = "receipt";
-/// No validator accepts more transactions of one kind from a sender in a round (rule A8).
-const MAX_TRANSACTIONS_PER_SENDER: usize = 8;
 
 /// The kinds of [`Body`].
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -163,8 +161,9 @@ impl<'a> SendLog<'a> {
         })?;
         let stored =
             self.list_headers(TransactionKind::from_body(&header.body), header.round).ok()?;
-        let sent_count = stored.iter().filter(|other| other.sender == header.sender).count();
-        (sent_count > MAX_TRANSACTIONS_PER_SENDER).then(|| refusal.clone())
+        let sent = stored.iter().filter(|other| other.sender == header.sender);
+        (sent.map(Header::compute_weight).sum::<usize>() > zkpot_ledger::MAX_SENDER_WEIGHT)
+            .then(|| refusal.clone())
     }
 
     /// Stores `transaction`, unless its file is intact.

@@ -55,6 +55,7 @@ pub struct Parameters {
     #[serde(with = "duration")]
     pub backup_delay: Duration,
     /// The most distinct transactions of one kind and sender that a validator accepts in one round.
+    /// Each counts with its [weight](zkpot_ledger::Header::compute_weight).
     pub max_transactions_per_sender: usize,
     /// The most bytes of proofs that await a verdict.
     pub max_pending_proof_bytes: usize,
@@ -82,7 +83,7 @@ impl Default for Parameters {
             write_timeout: Duration::from_secs(10),
             verdict_timeout: Duration::from_millis(10),
             backup_delay: Duration::from_millis(20),
-            max_transactions_per_sender: 8,
+            max_transactions_per_sender: zkpot_ledger::MAX_SENDER_WEIGHT,
             max_pending_proof_bytes: 512 << 20,
             max_replay_round_count: 16,
         }

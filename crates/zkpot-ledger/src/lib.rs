@@ -40,6 +40,7 @@ mod rules;
 mod schedule;
 mod schema;
 mod scoring;
+mod sender_limit;
 mod settings;
 mod signature_batch;
 mod snapshot;
@@ -90,6 +91,7 @@ pub use schedule::{
     ACTIVATION_DELAY, Evaluation, Round, RoundBenchmark, ScheduledBenchmark, Timing,
 };
 pub use schema::{ScheduledSchema, WrongSchema};
+pub use sender_limit::MAX_SENDER_WEIGHT;
 pub use settings::{Bank, BankId, ModelLimit, Participant, Settings, Validator};
 pub use signature_batch::BatchEquation;
 pub use snapshot::{CertifiedState, CommitteeChange, SnapshotError, StateSnapshot};

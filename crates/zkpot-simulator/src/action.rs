@@ -181,6 +181,8 @@ pub enum BankFault {
 pub enum TransactionKind {
     /// A valid proof of this many true positives, at most 97, for the bank's usual model.
     Submission(u32),
+    /// The same for a forest whose proof has the weight 2 under rules version 4 (rule A8).
+    CostlySubmission(u32),
     /// A valid proof for a model that the bank never registers, which a holdout round refuses.
     UnregisteredModel,
     /// The registration of the bank's usual model.
@@ -217,6 +219,7 @@ impl TransactionKind {
     pub(crate) fn get_validity(&self) -> Validity {
         match self {
             Self::Submission(_)
+            | Self::CostlySubmission(_)
             | Self::UnregisteredModel
             | Self::Registration
             | Self::Withdrawal(_)

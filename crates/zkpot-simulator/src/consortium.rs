@@ -11,7 +11,9 @@ use zkpot_ledger::{
     ScheduledBenchmark, SignedChange, Signer, Timing, Transaction, Validator, Withdrawal,
     get_quorum_size,
 };
-use zkpot_model::{Architecture, ConfusionMatrix, ProofContext, Statement};
+use zkpot_model::{
+    Architecture, ConfusionMatrix, ForestShape, ModelShape, ProofContext, Statement,
+};
 
 use crate::crypto::{PlainSigner, compute_proof};
 use crate::{HostIndex, Setup, TransactionKind};
@@ -127,6 +129,12 @@ pub(crate) fn build_transaction(
         }
         TransactionKind::Submission(true_positives) => {
             statement.score = build_score(*true_positives);
+        }
+        TransactionKind::CostlySubmission(true_positives) => {
+            let shape =
+                ForestShape::new(512, 2_048, 256, 255, 32).expect("it is within the limits");
+            (statement.shape, statement.score) =
+                (ModelShape::Forest(shape), build_score(*true_positives));
         }
         TransactionKind::UnregisteredModel => statement.commitment[0] ^= 0x80,
         TransactionKind::InflatedScore => {

@@ -60,6 +60,16 @@ def read_history(path):
     return events
 
 
+def compute_max_weight(header):
+    """Return the weight of a transaction, or the greatest one for a model larger than the workload's."""
+    kind, body = header["body"]
+    if kind != "submission" or body["proof_version"] < 3:
+        return 1
+    family, shape = body["shape"]
+    size = sum(shape["hidden_widths"]) if family == "network" else shape["trees"]
+    return 1 if size <= 16 and sum(body["score"].values()) <= 50_000 else 4
+
+
 class HistoryCheck(LedgerCheck):
     def __init__(self, events):
         self.events, records = defaultdict(list), {}
@@ -92,6 +102,11 @@ class HistoryCheck(LedgerCheck):
     @staticmethod
     def get_quota_key(header):
         return header["round"], header["sender"], header["body"][0]
+
+    def sum_sender_weights(self, header):
+        """Return an upper bound on the weight of all that shares a limit with `header` (rule A8)."""
+        ids = self.sent_ids[self.get_quota_key(header)]
+        return sum(compute_max_weight(self.transactions[each]["header"]) for each in ids)
 
     def list_faults(self, key, start, end):
         return [
@@ -491,7 +506,7 @@ class HistoryCheck(LedgerCheck):
         elif code in ("unknown_bank", "unauthorized"):
             is_true = code in self.list_errors(transaction_id) or self.is_key_retired(header["sender"], time)
         elif code == "submission_limit":
-            is_true = len(self.sent_ids[self.get_quota_key(header)]) > 8
+            is_true = self.sum_sender_weights(header) > 8
         else:
             return
         is_local = code == "invalid_signature" and "configured key" in str(case)
@@ -584,7 +599,7 @@ class HistoryCheck(LedgerCheck):
                     lead_seconds > LEAD_SECONDS + self.clock_error + 8 * self.latency_seconds
                     and event.get("key") == header["sender"]
                     and not self.list_errors(event["id"])
-                    and len(self.sent_ids[self.get_quota_key(header)]) <= 8
+                    and self.sum_sender_weights(header) <= 8
                     and self.is_round_available(number, event["start"])
                 ):
                     is_saved = report.get("outcome") == "saved"

@@ -18,8 +18,6 @@ use crate::workload::{Connections, FaultKind};
 
 /// A validator counts towards finality if it has had no fault since this long before the deadline.
 const FAULT_FREE_MARGIN_US: u64 = 5 * SECOND_US;
-/// The distinct transactions that a validator takes from one bank in one round.
-const SUBMISSION_LIMIT: usize = 8;
 const MAX_PRINTED_VIOLATION_COUNT: usize = 20;
 
 #[derive(Serialize)]
@@ -88,16 +86,17 @@ struct Sample<'a>(Vec<(Class, &'a Measurement)>);
 impl<'a> Sample<'a> {
     fn new(RunRecord { history, load, .. }: &'a RunRecord) -> Self {
         let measurements = &load.measurements;
-        let mut ids = BTreeMap::<_, BTreeSet<_>>::new();
+        let mut weights = BTreeMap::<_, BTreeMap<_, _>>::new();
         for Measurement { request, submission_index, .. } in measurements {
-            let id = submission_index.map(|index| history.submissions[index].header.compute_id());
-            ids.entry((request.round, request.bank)).or_default().extend(id);
+            let header = submission_index.map(|index| &history.submissions[index].header);
+            let weight = header.map(|header| (header.compute_id(), header.compute_weight()));
+            weights.entry((request.round, request.bank)).or_default().extend(weight);
         }
         let honest = measurements.iter().filter(|entry| entry.request.purpose == Purpose::Honest);
         let classified = honest.map(|measurement| {
             let Measurement { request, scheduled_us, .. } = *measurement;
-            let is_over_limit = ids[&(request.round, request.bank)].len() > SUBMISSION_LIMIT;
-            let class = if is_over_limit {
+            let weight: usize = weights[&(request.round, request.bank)].values().sum();
+            let class = if weight > zkpot_ledger::MAX_SENDER_WEIGHT {
                 Class::OverLimit
             } else if history.is_on_time(request.round, scheduled_us) {
                 Class::OnTime

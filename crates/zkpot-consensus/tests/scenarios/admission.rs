@@ -354,6 +354,54 @@ fn invalid_proofs_exhaust_a_banks_limit_and_do_not_delay_the_round() {
     assert_eq!(cluster.wait_for_report(1, milliseconds(50)), []);
 }
 
+/// Returns a submission of bank 0 whose proof has the weight 3.
+fn sign_costly_submission(cluster: &Cluster, score: u32) -> zkpot_ledger::Transaction {
+    let ordinary = cluster.consortium.sign_submission(0, 1, score, VALID_PROOF);
+    let mut header = ordinary.get_header().clone();
+    let zkpot_ledger::Body::Submission(submission) = &mut header.body else {
+        panic!("no submission")
+    };
+    submission.shape = zkpot_model::Architecture::new(30, &[128, 96]).unwrap().into();
+    submission.score.true_negatives = 499_900;
+    let key = &cluster.consortium.bank_keys[0];
+    zkpot_ledger::Transaction::sign(key, header.chain_id, 1, header.body, VALID_PROOF)
+}
+
+#[test]
+fn costly_proofs_use_more_of_a_banks_limit_also_across_a_restart() {
+    for has_restart in [false, true] {
+        let mut cluster = Cluster::start(4);
+        let costly = [1, 2, 3].map(|score| sign_costly_submission(&cluster, score));
+        cluster.save(&costly[0]);
+        cluster.request_vote(1, &costly[1]);
+        if has_restart {
+            cluster.restart(1);
+            cluster.run_for(seconds(1));
+        }
+        let ordinary = [4, 5, 6].map(|s| cluster.consortium.sign_submission(0, 1, s, VALID_PROOF));
+        let refusal = Response::Refused(Refusal::SubmissionLimit);
+        let transactions = [&costly[2], &costly[1], &ordinary[0], &ordinary[1], &ordinary[2]];
+        let actual =
+            transactions.map(|transaction| cluster.request_vote(1, transaction) == refusal);
+        assert_eq!(actual, [true, false, false, false, true], "has_restart: {has_restart}");
+    }
+}
+
+#[test]
+fn a_costly_proof_beyond_its_banks_limit_does_not_delay_the_round() {
+    let mut cluster = Cluster::start(4);
+    let costly = [1, 2, 3].map(|score| sign_costly_submission(&cluster, score));
+    costly[..2].iter().for_each(|transaction| _ = cluster.save(transaction));
+    cluster.run_to(ROUND_DURATION - milliseconds(1));
+    for index in 0..4 {
+        assert_eq!(
+            cluster.request_vote(index, &costly[2]),
+            Response::Refused(Refusal::SubmissionLimit)
+        );
+    }
+    assert_eq!(cluster.wait_for_report(1, milliseconds(50)).len(), 2);
+}
+
 #[test]
 fn a_restart_keeps_the_limit_of_a_bank() {
     let mut cluster = Cluster::start(4);

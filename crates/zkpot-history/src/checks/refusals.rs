@@ -9,8 +9,8 @@ use super::entries::{collect_registrations, find_cutoff_record_hash};
 use super::{TransactionFacts, Violations};
 use crate::{AttemptAnswer, AttemptEvent, FaultEffect, Promise, TimeRange};
 
-/// The distinct transactions that a validator takes from one sender in one round.
-const MAX_TRANSACTION_COUNT: usize = 8;
+/// The total weight of the distinct transactions that a validator takes from one sender in one round.
+const MAX_SENDER_WEIGHT: usize = 8;
 
 /// The reasons that depend on the transaction, and not on when or where it was sent.
 pub(super) const INVALIDITY_CODES: [ErrorCode; 11] = [
@@ -69,7 +69,7 @@ impl TransactionFacts<'_> {
                 submission.is_some_and(|s| configuration.check_model_size(&s.shape).is_ok())
             }
             ErrorCode::UnregisteredCommitment => submission.is_none_or(|s| self.is_eligible(s)),
-            ErrorCode::SubmissionLimit => self.transaction_count <= MAX_TRANSACTION_COUNT,
+            ErrorCode::SubmissionLimit => self.sender_weight <= MAX_SENDER_WEIGHT,
             ErrorCode::Late => {
                 self.is_answered_in_open_round(attempt) || self.is_known_to_be_recorded(attempt)
             }

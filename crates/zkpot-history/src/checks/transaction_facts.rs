@@ -16,8 +16,8 @@ pub(super) struct TransactionFacts<'a> {
     pub calls: &'a [&'a SubmissionEvent],
     /// Those of all calls.
     pub attempts: Vec<&'a AttemptEvent>,
-    /// The distinct transactions that count toward the same limit as this one, itself included.
-    pub transaction_count: usize,
+    /// The total weight of the transactions that count toward the same limit as this one, itself included.
+    pub sender_weight: usize,
     pub is_recorded: bool,
 }
 
@@ -27,9 +27,10 @@ pub(super) fn collect_facts<'a>(
     transactions: &'a Transactions,
 ) -> Vec<TransactionFacts<'a>> {
     let get_limit_key = |header: &Header| (header.round, header.sender);
-    let mut transaction_counts = BTreeMap::new();
+    let mut sender_weights = BTreeMap::new();
     for calls in transactions.values() {
-        *transaction_counts.entry(get_limit_key(&calls[0].header)).or_insert(0) += 1;
+        *sender_weights.entry(get_limit_key(&calls[0].header)).or_insert(0) +=
+            calls[0].header.compute_weight();
     }
     let facts = transactions.iter().map(|(&id, calls)| TransactionFacts {
         history,
@@ -38,7 +39,7 @@ pub(super) fn collect_facts<'a>(
         committee: ledger.get_committee(calls[0].header.round),
         calls,
         attempts: calls.iter().flat_map(|call| &call.attempts).collect(),
-        transaction_count: transaction_counts[&get_limit_key(&calls[0].header)],
+        sender_weight: sender_weights[&get_limit_key(&calls[0].header)],
         is_recorded: ledger.recorded_ids.contains(&id),
     });
     facts.collect()

@@ -167,6 +167,22 @@ fn accepts_submission_limit_only_beyond_eight_transactions() {
 }
 
 #[test]
+fn accepts_submission_limit_beyond_two_of_the_costliest_proofs() {
+    let mut fixture = Fixture::with_settings(|_| {}).finalize_rounds();
+    for count in 1..=3 {
+        let transaction = fixture.consortium.sign_submission(2, 1, count, "proof".into());
+        let mut header = transaction.get_header().clone();
+        let zkpot_ledger::Body::Submission(submission) = &mut header.body else {
+            panic!("no submission")
+        };
+        submission.shape = zkpot_model::Architecture::new(30, &[128, 96]).unwrap().into();
+        submission.score.true_negatives = 1_000_000;
+        fixture.add_call(header, 40, AttemptAnswer::Error(ErrorCode::SubmissionLimit));
+        fixture.assert_broken(if count <= 2 { &[Promise::TruthfulRefusals] } else { &[] });
+    }
+}
+
+#[test]
 fn accepts_unregistered_commitment_only_for_another_model() {
     for (bank, expected) in [(1, &[][..]), (0, &[Promise::TruthfulRefusals])] {
         let mut fixture = Fixture::new().finalize_rounds();

@@ -241,7 +241,7 @@ impl Cluster {
 
     /// Returns whether the sender of `header` has sent more transactions than its round allows.
     pub(super) fn is_over_limit(&self, header: &Header) -> bool {
-        self.monitor.count_transactions(header) > self.setup.parameters.max_transactions_per_sender
+        self.monitor.sum_sender_weights(header) > self.setup.parameters.max_transactions_per_sender
     }
 
     /// Returns the largest offset of a healthy clock.

@@ -111,11 +111,11 @@ impl Monitor {
         }
     }
 
-    /// Counts the transactions with the round, the sender and the kind of `header`.
-    pub fn count_transactions(&self, header: &Header) -> usize {
+    /// Returns the total weight of the transactions with the round, the sender and the kind of `header`.
+    pub fn sum_sender_weights(&self, header: &Header) -> usize {
         let headers = self.transactions.transactions.values().map(|k| k.transaction.get_header());
         let get_key = |header: &Header| (header.round, header.sender, header.body.get_kind());
-        headers.filter(|other| get_key(other) == get_key(header)).count()
+        headers.filter(|other| get_key(other) == get_key(header)).map(Header::compute_weight).sum()
     }
 
     /// Returns whether the transaction is genuine and satisfies the rules of its round.

@@ -41,14 +41,16 @@ impl Generator {
     pub(super) fn add_equivocation(&mut self, round: Round) {
         let setup = &self.scenario.setup;
         let limit = setup.parameters.max_transactions_per_sender as u32;
+        let is_costly = setup.genesis_rules_version >= 4 && setup.seed % 5 == 1;
+        let build_kind =
+            if is_costly { TransactionKind::CostlySubmission } else { TransactionKind::Submission };
         let count = draw_one(&mut self.random, &[1, self.fault_limit + 1]);
         let part = setup.list_correct_validators().draw_hosts(&mut self.random, count);
         let time_ms = self.get_deadline_ms(round) - self.random.random_range(300..3_000);
         for bank in BANK_COUNT - draw_one(&mut self.random, &[1, 1, 3])..BANK_COUNT {
             for index in 0..2 * limit {
                 let reachable = if index < limit { part } else { HostSet::ALL - part };
-                let submission =
-                    Submission::new(bank, round, TransactionKind::Submission(20 + index));
+                let submission = Submission::new(bank, round, build_kind(20 + index));
                 let submission =
                     Submission { reachable, fault: BankFault::CrashAfterSending, ..submission };
                 self.add_action(time_ms, Action::StartBank(submission));

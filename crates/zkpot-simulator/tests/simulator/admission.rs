@@ -285,6 +285,20 @@ fn submissions_that_lack_one_vote_do_not_hold_back_another_banks() -> TestResult
 }
 
 #[test]
+fn a_bank_has_half_as_many_costly_submissions_only_under_rules_4() -> TestResult {
+    for (genesis_rules_version, expected) in [(3, 6), (4, 4)] {
+        let mut cluster = start_healthy_cluster(Setup { genesis_rules_version, ..Setup::new(4) })?;
+        for index in 0..6 {
+            cluster.run_until(ROUND_MS - 1_400 + 200 * u64::from(index))?;
+            let kind = TransactionKind::CostlySubmission(20 + index);
+            cluster.start_bank(Submission { kind, ..build_submission(0) })?;
+        }
+        assert_eq!(cluster.count_entries(1)?, expected);
+    }
+    Ok(())
+}
+
+#[test]
 fn every_transport_works_under_rules_2() -> TestResult {
     let setup = Setup { genesis_rules_version: 2, ..Setup::new(7) };
     let mut cluster = start_healthy_cluster(setup)?;

@@ -291,7 +291,7 @@ impl Admitter {
 
     /// Counts a transaction of an earlier run of the process toward its sender's limit (rule A8).
     pub fn restore_transaction(&mut self, id: TransactionId, header: &Header) {
-        self.senders.restore_transaction(header.into(), id);
+        self.senders.restore_transaction(id, header);
     }
 
     fn is_invalid(&self, id: &TransactionId) -> bool {
@@ -364,8 +364,7 @@ impl Admitter {
         round: &mut AdmissionContext,
     ) -> Result<AcceptedTransaction, Refusal> {
         let sender = SenderKey::from(transaction.get_header());
-        let priority =
-            self.senders.charge_transaction(sender, id, transaction.proof.len(), round.context)?;
+        let priority = self.senders.charge_transaction(id, &transaction, round.context)?;
         let statement =
             round.scope.rules.get_configuration().build_statement(transaction.get_header());
         let digest = transaction.get_header().get_submission().map(|body| body.benchmark_digest);

@@ -3,7 +3,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use zkpot_ledger::{BodyKind, Header, PublicKey, TransactionId};
+use zkpot_ledger::{BodyKind, Header, PublicKey, Transaction, TransactionId};
 
 use crate::checker::CheckedVoteRequest;
 use crate::context::Context;
@@ -42,29 +42,40 @@ enum Punctuality {
 
 #[derive(Debug, Default)]
 struct Sender {
-    seen_ids: Vec<(TransactionId, Punctuality)>,
+    /// Each with its weight.
+    seen_ids: Vec<(TransactionId, usize, Punctuality)>,
     accepted_ids: Vec<TransactionId>,
     /// Those that an earlier run of the process stored or admitted, and this one has not accepted.
     restored_ids: BTreeSet<TransactionId>,
+    /// The total weight of the accepted and the restored transactions.
+    used_weight: usize,
     has_sent_invalid_proof: bool,
 }
 
 impl Sender {
-    /// Returns whether `limit` rules out a vote for the transaction `id`. That holds for the rest of the round.
-    fn is_over_limit(&self, id: &TransactionId, limit: usize) -> bool {
-        self.accepted_ids.len() + self.restored_ids.len() >= limit
-            && !self.accepted_ids.contains(id)
-            && !self.restored_ids.contains(id)
+    /// Returns whether `limit` rules out a vote for the transaction `id` of `weight`. That holds for the
+    /// rest of the round.
+    fn is_over_limit(&self, id: &TransactionId, weight: usize, limit: usize) -> bool {
+        self.used_weight + weight > limit && !self.is_charged(id)
+    }
+
+    fn is_charged(&self, id: &TransactionId) -> bool {
+        self.accepted_ids.contains(id) || self.restored_ids.contains(id)
     }
 
     /// Records an arrival of the transaction `id`, and returns the earliest one.
-    fn record_arrival(&mut self, id: TransactionId, punctuality: Punctuality) -> Punctuality {
-        if let Some((_, earliest)) = self.seen_ids.iter_mut().find(|(other, _)| *other == id) {
+    fn record_arrival(
+        &mut self,
+        id: TransactionId,
+        weight: usize,
+        punctuality: Punctuality,
+    ) -> Punctuality {
+        if let Some((.., earliest)) = self.seen_ids.iter_mut().find(|(other, ..)| *other == id) {
             *earliest = punctuality.min(*earliest);
             return *earliest;
         }
         if self.seen_ids.len() < MAX_SEEN_COUNT {
-            self.seen_ids.push((id, punctuality));
+            self.seen_ids.push((id, weight, punctuality));
         }
         punctuality
     }
@@ -81,9 +92,12 @@ impl Senders {
     /// Omits the transactions beyond their sender's `limit`, which this validator owes no vote.
     pub fn iterate_on_time_ids(&self, limit: usize) -> impl Iterator<Item = &TransactionId> {
         let arrivals = self.0.values().flat_map(move |sender| {
-            sender.seen_ids.iter().filter(move |(id, _)| !sender.is_over_limit(id, limit))
+            sender
+                .seen_ids
+                .iter()
+                .filter(move |(id, weight, _)| !sender.is_over_limit(id, *weight, limit))
         });
-        arrivals.filter(|(_, punctuality)| *punctuality == Punctuality::OnTime).map(|(id, _)| id)
+        arrivals.filter(|(.., punctuality)| *punctuality == Punctuality::OnTime).map(|(id, ..)| id)
     }
 
     /// Refuses a transaction that is not on time. The arrival counts even if something else refuses
@@ -108,8 +122,13 @@ impl Senders {
                 Err(Refusal::Late { .. }) => Punctuality::Late,
                 Err(refusal) => return Err(refusal),
             };
-        let sender = self.0.entry(request.transaction.get_header().into()).or_default();
-        match sender.record_arrival(request.claim.transaction_id, punctuality) {
+        let header = request.transaction.get_header();
+        let sender = self.0.entry(header.into()).or_default();
+        match sender.record_arrival(
+            request.claim.transaction_id,
+            header.compute_weight(),
+            punctuality,
+        ) {
             Punctuality::OnTime => Ok(()),
             // Rule A2 [M]: one of the witnesses is correct, but its clock may be far behind.
             Punctuality::WithinSkew if request.has_witnesses => Ok(()),
@@ -119,33 +138,39 @@ impl Senders {
         }
     }
 
-    /// Charges `key` for the new transaction `id`, and returns the priority of its proof (rule A8).
+    /// Charges the sender for the new `transaction`, and returns the priority of its proof (rule A8).
     pub fn charge_transaction(
         &mut self,
-        key: SenderKey,
         id: TransactionId,
-        proof_length: usize,
+        transaction: &Transaction,
         context: &Context,
     ) -> Result<Priority, Refusal> {
-        let sender = self.0.entry(key).or_default();
-        if sender.is_over_limit(&id, context.parameters.max_transactions_per_sender) {
+        let header = transaction.get_header();
+        let (sender, weight) = (self.0.entry(header.into()).or_default(), header.compute_weight());
+        if sender.is_over_limit(&id, weight, context.parameters.max_transactions_per_sender) {
             return Err(Refusal::SubmissionLimit);
         }
-        let Sender { accepted_ids, restored_ids, has_sent_invalid_proof, .. } = sender;
+        let Sender { accepted_ids, restored_ids, used_weight, has_sent_invalid_proof, .. } = sender;
         let is_demoted = *has_sent_invalid_proof
             || accepted_ids.len() >= UNDEMOTED_TRANSACTION_COUNT
             || accepted_ids.iter().any(|id| context.verifications.is_pending(id));
         let priority = if is_demoted { Priority::Demoted } else { Priority::Receipt };
-        if !context.has_proof_capacity(proof_length, priority) {
+        if !context.has_proof_capacity(transaction.proof.len(), priority) {
             return Err(Refusal::Overloaded);
         }
-        restored_ids.remove(&id);
+        if !restored_ids.remove(&id) {
+            *used_weight += weight;
+        }
         accepted_ids.push(id);
         Ok(priority)
     }
 
-    pub fn restore_transaction(&mut self, key: SenderKey, id: TransactionId) {
-        self.0.entry(key).or_default().restored_ids.insert(id);
+    pub fn restore_transaction(&mut self, id: TransactionId, header: &Header) {
+        let sender = self.0.entry(header.into()).or_default();
+        if !sender.is_charged(&id) {
+            sender.restored_ids.insert(id);
+            sender.used_weight += header.compute_weight();
+        }
     }
 
     pub fn record_invalid_proof(&mut self, key: SenderKey) {
