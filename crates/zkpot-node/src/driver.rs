@@ -65,6 +65,8 @@ pub(crate) struct Driver {
     candidates: Vec<Candidate>,
     /// The unreported rounds whose rewards have not been verified again (rule P4).
     unconfirmed_rounds: BTreeSet<Round>,
+    /// The last round whose deadline the verifiers know to have passed.
+    closed_round: Round,
     last_publication: Instant,
     /// When the oldest effect that has not been performed can have arisen.
     batch_start_time: Instant,
@@ -89,6 +91,7 @@ impl Driver {
             services,
             open_requests: BTreeMap::new(),
             candidates: Vec::new(),
+            closed_round: 0,
             last_publication: Instant::now(),
             batch_start_time: Instant::now(),
             has_new_watermark: false,
@@ -273,7 +276,10 @@ impl Driver {
             }
             Effect::CheckBenchmark(id, digest) => self.start_lookup(Lookup::Release(id, digest)),
             Effect::Read(read) => self.services.storage.start_read(read),
-            Effect::Verify(job) => self.services.workers.start_verification(job),
+            Effect::Verify(job) => {
+                let bank_count = self.replica.get_ledger().get_configuration().get_member_count();
+                self.services.workers.start_verification(job, bank_count);
+            }
             Effect::DeferVerification(id) => match self.replica.is_verification_pending(&id) {
                 true => self.services.workers.defer_verification(id),
                 false => self.services.workers.cancel_verification(id),
@@ -395,8 +401,18 @@ impl Driver {
         log_changes(&view.get_status(), &status);
         view.set_status(status);
         self.services.peer_selector.update_transport();
+        self.update_closed_round();
         if has_new_round {
             self.report_stored_benchmarks();
+        }
+    }
+
+    fn update_closed_round(&mut self) {
+        let timing = self.replica.get_ledger().get_configuration().timing;
+        let open_round = timing.get_round_at(self.inbox.get_clock().get_timestamp().wall_ms);
+        let closed_round = open_round.saturating_sub(1);
+        if mem::replace(&mut self.closed_round, closed_round) != closed_round {
+            self.services.workers.set_closed_round(closed_round);
         }
     }
 

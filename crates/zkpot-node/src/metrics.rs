@@ -123,6 +123,12 @@ define_metrics! {
     unconfirmed_reports: Counter = Counter::default(),
     /// The CPU time of the verifications for which no ordinary receipt waits.
     background_verification_seconds: Counter<f64, AtomicU64> = Counter::default(),
+    /// The batches that the verifier threads have started, by class: receipt, demoted, admitted, leader, reward or background_request.
+    verifier_batches: Family<[(&'static str, &'static str); 1], Counter> = Family::default(),
+    /// The jobs in those batches, by class.
+    verifier_jobs: Family<[(&'static str, &'static str); 1], Counter> = Family::default(),
+    /// The CPU time of those batches, by class.
+    verifier_cpu_seconds: Family<[(&'static str, &'static str); 1], Counter<f64, AtomicU64>> = Family::default(),
     /// The renewals of the verifier's secrets.
     secret_renewals: Counter = Counter::default(),
     /// The stored values that were damaged or unreadable.

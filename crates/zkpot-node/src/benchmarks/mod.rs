@@ -222,7 +222,7 @@ mod tests {
             )
             .unwrap();
         let job = build_job(1);
-        workers.start_verification(job.clone());
+        workers.start_verification(job.clone(), 1);
         wait_until(|| store.inventory.borrow().required.contains(&job.benchmark_digest));
         workers.stop_threads();
     }

@@ -2,13 +2,19 @@
 //! of the record those of the current leaders. It has no thread and no clock.
 
 use std::collections::{BTreeMap, HashMap, HashSet};
+use std::time::Duration;
 
 use zkpot_ledger::{
     BankId, Configuration, Header, MetricValue, Outcome, Record, Round, TransactionId,
 };
 
+use super::batch_size::BatchSize;
+
 /// The rewards of a round are still confirmed while this many later rounds are final.
 const MAX_LAG_ROUND_COUNT: Round = 2;
+/// Before the deadline, the leaders' share of the submissions so far may exceed their expected share of
+/// all by this percentage. A large tie near the last position is thus confirmed ahead too.
+const POSITION_MARGIN_PERCENT: usize = 50;
 
 /// A stored submission.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -18,9 +24,26 @@ pub(super) struct ConfirmationJob {
     pub bank_id: BankId,
     /// Whether a record rewards it, which implies that the first verifier has accepted it.
     pub is_rewarded: bool,
+    /// That of the first verification. The second takes about five times as long.
+    cost: Duration,
 }
 
-/// A valid submission of an open round that may earn a reward.
+impl ConfirmationJob {
+    fn from_header(id: TransactionId, header: &Header, bank_id: BankId) -> Option<Self> {
+        let cost =
+            Duration::from_micros(header.get_submission()?.estimate_verification_time().into());
+        Some(Self { round: header.round, id, bank_id, is_rewarded: false, cost })
+    }
+}
+
+/// The queued leaders of one round.
+pub(super) struct QueuedLeaders {
+    pub round: Round,
+    pub count: usize,
+    pub is_batch_full: bool,
+}
+
+/// A stored submission of an open round that may earn a reward.
 pub(crate) struct Candidate {
     job: ConfirmationJob,
     value: MetricValue,
@@ -37,8 +60,9 @@ impl Candidate {
     ) -> Option<Self> {
         let (rule, score) = (&configuration.reward_rule, &header.get_submission()?.score);
         let bank_id = configuration.find_bank_id(&header.sender)?;
+        let job = ConfirmationJob::from_header(id, header, bank_id)?;
         rule.metric.beats_constant_classifier(score).then(|| Self {
-            job: ConfirmationJob { round: header.round, id, bank_id, is_rewarded: false },
+            job,
             value: rule.metric.compute_value(score),
             rewarded_position_count: rule.count_positions(configuration.get_member_count()),
             member_count: configuration.get_member_count(),
@@ -67,9 +91,13 @@ struct RoundState {
     leader_count: usize,
     /// The best score of each bank that has submitted. Only that one can be rewarded.
     best_values: HashMap<BankId, MetricValue>,
-    /// The banks of which a leader has started. Each gets one such job.
-    started_banks: HashSet<BankId>,
-    /// The positions that are likely to stay rewarded once every expected bank has submitted.
+    /// The candidates whose first verification has not ended. Anyone can claim the best score.
+    unverified_candidates: HashMap<TransactionId, Candidate>,
+    /// The valid submissions that have no candidate, because their write has not ended.
+    valid_ids: HashSet<TransactionId>,
+    /// Whether the rewards are known, so that there are no leaders any more.
+    has_rewards: bool,
+    /// The positions that may stay rewarded once every expected bank has submitted.
     stable_position_count: usize,
     /// The jobs that have started and not failed.
     started_jobs: HashMap<TransactionId, JobState>,
@@ -98,14 +126,16 @@ impl RoundState {
         }
     }
 
-    /// Returns the best score that has a queued job and a stable position.
-    fn find_queued_tie(&self) -> Option<MetricValue> {
+    /// Returns the number of ties, from the best on, whose proofs are confirmed ahead of the record.
+    /// After the deadline no further bank is expected.
+    fn count_selected_ties(&self, is_closed: bool) -> usize {
+        let position_count = if is_closed { usize::MAX } else { self.stable_position_count };
         let mut position = 0;
-        let mut stable_ties = self.leaders.iter().rev().take_while(|(_, tie)| {
+        let is_selected = |tie: &&Tie| {
             position += tie.banks.len();
-            position - tie.banks.len() < self.stable_position_count
-        });
-        stable_ties.find(|(_, tie)| !tie.queued_jobs.is_empty()).map(|(value, _)| *value)
+            position - tie.banks.len() < position_count
+        };
+        self.leaders.values().rev().take_while(is_selected).count()
     }
 }
 
@@ -115,11 +145,37 @@ pub(super) struct Confirmations {
     rounds: BTreeMap<Round, RoundState>,
     /// The number of banks that the last record scored. Without one, every member is expected.
     expected_bank_count: Option<usize>,
+    final_round: Round,
 }
 
 impl Confirmations {
-    /// Queues the proof of `candidate` for as long as its score would earn a reward.
+    /// Makes `candidate` a leader as soon as its proof is known to be valid.
     pub fn add_candidate(&mut self, candidate: Candidate) {
+        let Some(state) = self.find_undecided_round(candidate.job.round) else { return };
+        if state.valid_ids.remove(&candidate.job.id) {
+            self.add_leader(candidate);
+        } else {
+            state.unverified_candidates.insert(candidate.job.id, candidate);
+        }
+    }
+
+    /// Notes that the first verifier has accepted the proof of the transaction `id`.
+    pub fn record_valid_proof(&mut self, round: Round, id: TransactionId) {
+        let Some(state) = self.find_undecided_round(round) else { return };
+        match state.unverified_candidates.remove(&id) {
+            Some(candidate) => self.add_leader(candidate),
+            None => _ = state.valid_ids.insert(id),
+        }
+    }
+
+    /// Returns the state of `round`, unless its rewards are known or a later round is final.
+    fn find_undecided_round(&mut self, round: Round) -> Option<&mut RoundState> {
+        let state = (round >= self.final_round).then(|| self.rounds.entry(round).or_default())?;
+        (!state.has_rewards).then_some(state)
+    }
+
+    /// Queues the proof of `candidate` for as long as its score would earn a reward.
+    fn add_leader(&mut self, candidate: Candidate) {
         let state = self.rounds.entry(candidate.job.round).or_default();
         let bank_id = candidate.job.bank_id;
         if let Some(&value) = state.best_values.get(&bank_id) {
@@ -131,12 +187,13 @@ impl Confirmations {
         state.best_values.insert(bank_id, candidate.value);
         let tie = state.leaders.entry(candidate.value).or_default();
         tie.banks.insert(bank_id);
-        tie.queued_jobs.extend((!state.started_banks.contains(&bank_id)).then_some(candidate.job));
+        tie.queued_jobs.push(candidate.job);
         state.leader_count += 1;
         let bank_count = state.best_values.len();
         let expected_count = self.expected_bank_count.unwrap_or(candidate.member_count);
-        state.stable_position_count = (candidate.rewarded_position_count * bank_count)
-            .div_ceil(expected_count.max(bank_count));
+        state.stable_position_count =
+            (candidate.rewarded_position_count * bank_count * (100 + POSITION_MARGIN_PERCENT))
+                .div_ceil(100 * expected_count.max(bank_count));
         while let Some(last_tie) = state.leaders.first_entry()
             && state.leader_count - last_tie.get().banks.len() >= candidate.rewarded_position_count
         {
@@ -146,6 +203,7 @@ impl Confirmations {
 
     /// Abandons the rounds that lag too far behind `final_round`, and repeats the others' failed jobs.
     pub fn handle_final_round(&mut self, final_round: Round) {
+        self.final_round = final_round;
         self.rounds.retain(|&round, state| {
             let proof_count = state.unconfirmed_rewards.len();
             let is_kept = round + MAX_LAG_ROUND_COUNT >= final_round;
@@ -168,16 +226,21 @@ impl Confirmations {
         let scored = record.entries.iter().filter(|e| matches!(e.outcome, Outcome::Scored { .. }));
         self.expected_bank_count = Some(scored.count());
         let started_jobs = self.rounds.remove(&round).unwrap_or_default().started_jobs;
-        let state =
-            self.rounds.entry(round).or_insert(RoundState { started_jobs, ..Default::default() });
+        let state = self.rounds.entry(round).or_insert(RoundState {
+            started_jobs,
+            has_rewards: true,
+            ..Default::default()
+        });
         for entry in &record.entries {
             let Outcome::Scored { bank: bank_id, reward: 1.., .. } = entry.outcome else {
                 continue;
             };
             let id = entry.header.compute_id();
-            let job = ConfirmationJob { round, id, bank_id, is_rewarded: true };
+            let Some(job) = ConfirmationJob::from_header(id, &entry.header, bank_id) else {
+                continue;
+            };
             if state.started_jobs.get(&id) != Some(&JobState::Confirmed) {
-                state.unconfirmed_rewards.insert(id, job);
+                state.unconfirmed_rewards.insert(id, ConfirmationJob { is_rewarded: true, ..job });
             }
         }
         state.queue_rewards();
@@ -188,21 +251,38 @@ impl Confirmations {
         self.rounds.values().map(|state| state.queued_rewards.len()).sum()
     }
 
-    pub fn has_queued_leader(&self) -> bool {
-        self.rounds.values().any(|state| state.find_queued_tie().is_some())
-    }
-
-    pub fn start_reward(&mut self) -> Option<ConfirmationJob> {
-        self.start_job(|state| state.queued_rewards.pop())
-    }
-
-    /// Returns the best queued leader, which is the least likely to be displaced.
-    pub fn start_leader(&mut self) -> Option<ConfirmationJob> {
-        self.start_job(|state| {
-            let job = state.leaders.get_mut(&state.find_queued_tie()?)?.queued_jobs.pop()?;
-            state.started_banks.insert(job.bank_id);
-            Some(job)
+    /// Returns those of the first round that has any. The deadline of `closed_round` has passed.
+    pub fn find_leaders(&self, closed_round: Round) -> Option<QueuedLeaders> {
+        self.rounds.iter().find_map(|(&round, state)| {
+            let tie_count = state.count_selected_ties(round <= closed_round);
+            let queues = state.leaders.values().rev().take(tie_count).map(|tie| &tie.queued_jobs);
+            let count = queues.clone().map(Vec::len).sum();
+            let costs = queues.flat_map(|jobs| jobs.iter().rev()).map(|job| job.cost);
+            (count > 0).then(|| QueuedLeaders {
+                round,
+                count,
+                is_batch_full: BatchSize::from_costs(costs).is_full(),
+            })
         })
+    }
+
+    /// Returns a batch of at most `max_count` rewards of one round.
+    pub fn start_rewards(&mut self, max_count: usize) -> Vec<ConfirmationJob> {
+        let state = self.rounds.values_mut().find(|state| !state.queued_rewards.is_empty());
+        state.map_or_else(Vec::new, |RoundState { queued_rewards, started_jobs, .. }| {
+            start_jobs([queued_rewards], max_count, started_jobs)
+        })
+    }
+
+    /// Returns a batch of at most `max_count` of the leaders that [`Self::find_leaders`] counts: the
+    /// best ones, which are the least likely to be displaced.
+    pub fn start_leaders(&mut self, max_count: usize, closed_round: Round) -> Vec<ConfirmationJob> {
+        let Some(QueuedLeaders { round, count, .. }) = self.find_leaders(closed_round) else {
+            return Vec::new();
+        };
+        let RoundState { leaders, started_jobs, .. } = self.rounds.entry(round).or_default();
+        let queues = leaders.values_mut().rev().map(|tie| &mut tie.queued_jobs);
+        start_jobs(queues, max_count.min(count), started_jobs)
     }
 
     /// Notes that the proof of `job` is valid, and returns whether it was its round's last reward.
@@ -221,15 +301,23 @@ impl Confirmations {
             state.queued_rewards.extend(state.unconfirmed_rewards.get(&job.id));
         }
     }
+}
 
-    fn start_job(
-        &mut self,
-        take_job: impl Fn(&mut RoundState) -> Option<ConfirmationJob>,
-    ) -> Option<ConfirmationJob> {
-        self.rounds.values_mut().find_map(|state| {
-            take_job(state).inspect(|job| _ = state.started_jobs.insert(job.id, JobState::Running))
-        })
+/// Moves a batch of at most `max_count` jobs from the ends of `queues` to `started_jobs`, and returns it.
+fn start_jobs<'a>(
+    queues: impl IntoIterator<Item = &'a mut Vec<ConfirmationJob>>,
+    max_count: usize,
+    started_jobs: &mut HashMap<TransactionId, JobState>,
+) -> Vec<ConfirmationJob> {
+    let (mut batch, mut size) = (Vec::new(), BatchSize::default());
+    for queue in queues {
+        while let Some(job) = queue.pop_if(|job| batch.len() < max_count && size.try_add(job.cost))
+        {
+            started_jobs.insert(job.id, JobState::Running);
+            batch.push(job);
+        }
     }
+    batch
 }
 
 #[cfg(test)]
@@ -238,6 +326,26 @@ pub(super) mod tests {
     use zkpot_ledger::testing::TestConsortium;
 
     use super::*;
+
+    /// The tests start one job at a time, before the deadline.
+    impl Confirmations {
+        fn start_leader(&mut self) -> Option<ConfirmationJob> {
+            self.start_leaders(1, 0).pop()
+        }
+
+        fn start_reward(&mut self) -> Option<ConfirmationJob> {
+            self.start_rewards(1).pop()
+        }
+
+        fn add_valid_submission(&mut self, header: &Header, configuration: &Configuration) {
+            if let Some(candidate) =
+                Candidate::from_header(header.compute_id(), header, configuration)
+            {
+                self.add_candidate(candidate);
+            }
+            self.record_valid_proof(header.round, header.compute_id());
+        }
+    }
 
     /// Adds submissions with these true positives. A tenth of the members are rewarded, at least 3.
     pub(in crate::verification) fn add_candidates(
@@ -249,10 +357,7 @@ pub(super) mod tests {
         let sign = |(bank, &count)| consortium.sign_submission(bank, 1, count, Default::default());
         let transactions: Vec<_> = true_positives.iter().enumerate().map(sign).collect();
         let headers = transactions.iter().map(|transaction| transaction.get_header());
-        for header in headers.clone() {
-            let candidate = Candidate::from_header(header.compute_id(), header, &genesis);
-            candidate.into_iter().for_each(|candidate| confirmations.add_candidate(candidate));
-        }
+        headers.clone().for_each(|header| confirmations.add_valid_submission(header, &genesis));
         (confirmations, LedgerState::from_genesis(genesis).build_record(headers).unwrap().0)
     }
 
@@ -266,7 +371,12 @@ pub(super) mod tests {
     #[test]
     fn skips_the_leaders_that_later_submissions_are_likely_to_displace() {
         let (mut confirmations, _) = add_candidates(100, &Vec::from_iter(1..=20));
-        assert_eq!(std::iter::from_fn(|| confirmations.start_leader()).count(), 2);
+        assert_eq!(std::iter::from_fn(|| confirmations.start_leader()).count(), 3);
+        assert_eq!(
+            confirmations.start_leaders(usize::MAX, 1).len(),
+            7,
+            "the rest after the deadline"
+        );
     }
 
     #[test]
@@ -278,9 +388,7 @@ pub(super) mod tests {
         let genesis = consortium.build_genesis();
         for bank in 1..=20 {
             let transaction = consortium.sign_submission(bank, 2, bank as u32, Default::default());
-            let header = transaction.get_header();
-            let candidate = Candidate::from_header(header.compute_id(), header, &genesis);
-            confirmations.add_candidate(candidate.unwrap());
+            confirmations.add_valid_submission(transaction.get_header(), &genesis);
         }
         assert_eq!(std::iter::from_fn(|| confirmations.start_leader()).count(), 10);
     }
@@ -298,17 +406,31 @@ pub(super) mod tests {
     }
 
     #[test]
-    fn starts_one_leader_of_a_bank_that_keeps_improving() {
+    fn queues_only_the_best_submission_of_a_bank() {
         let consortium = TestConsortium::new(1, 1, 1);
         let (genesis, mut confirmations) = (consortium.build_genesis(), Confirmations::default());
-        let started_jobs = (41..=48).filter_map(|true_positives| {
-            let transaction = consortium.sign_submission(0, 1, true_positives, Default::default());
+        let transactions =
+            [41, 48, 45].map(|count| consortium.sign_submission(0, 1, count, Default::default()));
+        let headers = transactions.each_ref().map(|transaction| transaction.get_header());
+        headers.iter().for_each(|header| confirmations.add_valid_submission(header, &genesis));
+        let ids = confirmations.start_leaders(usize::MAX, 1).into_iter().map(|job| job.id);
+        assert_eq!(Vec::from_iter(ids), [headers[1].compute_id()]);
+    }
+
+    #[test]
+    fn a_score_displaces_a_leader_only_once_its_proof_is_stored_and_valid() {
+        let (mut confirmations, _) = add_candidates(6, &[20, 21, 22]);
+        let consortium = TestConsortium::new(1, 1, 6);
+        let candidates = [3, 4, 5].map(|bank| {
+            let transaction = consortium.sign_submission(bank, 1, 50, Default::default());
             let header = transaction.get_header();
-            let candidate = Candidate::from_header(header.compute_id(), header, &genesis);
-            confirmations.add_candidate(candidate.unwrap());
-            confirmations.start_leader()
+            Candidate::from_header(header.compute_id(), header, &consortium.build_genesis())
+                .unwrap()
         });
-        assert_eq!(started_jobs.count(), 1);
+        confirmations.record_valid_proof(1, candidates[0].job.id);
+        candidates.into_iter().for_each(|candidate| confirmations.add_candidate(candidate));
+        let jobs = confirmations.start_leaders(usize::MAX, 1);
+        assert_eq!(Vec::from_iter(jobs.iter().map(|job| job.bank_id)), [3, 2, 1]);
     }
 
     #[test]

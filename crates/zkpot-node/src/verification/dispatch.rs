@@ -12,7 +12,7 @@ use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 
-use super::queue::{Batch, JobQueue};
+use super::queue::{Batch, JobClass, JobQueue};
 
 type Edit<R> = Box<dyn FnOnce(&mut JobQueue<R>) + Send>;
 
@@ -96,35 +96,40 @@ impl<R> Dispatcher<R> {
     }
 
     /// Runs batches on the current thread, as worker `worker_index`, until [`Self::stop_workers`].
-    pub fn run_worker(&self, worker_index: usize, mut run_batch: impl FnMut(Batch<R>)) {
+    pub fn run_worker(&self, worker_index: usize, mut run_batch: impl FnMut(JobClass, Batch<R>)) {
         let worker = &self.workers[worker_index];
         worker.thread.get_or_init(thread::current);
-        let mut finished_class = None;
+        let mut finished_batch = None;
         loop {
             // A swap acquires the edits of every sender that has found this worker busy.
             worker.is_idle.swap(true, Ordering::AcqRel);
             let mut guard = self.state.lock();
             let Some(State { queue, edits }) = &mut *guard else { return };
-            if let Some(class) = finished_class.take() {
-                queue.finish_batch(class);
+            if let Some(running) = finished_batch.take() {
+                queue.finish_batch(running);
             }
             edits.try_iter().for_each(|edit| edit(queue));
             // After a throttle, the next edit or the end of a batch wakes the other workers.
             queue.worker_count =
                 self.workers.len().div_ceil(if self.is_throttled() { 2 } else { 1 });
-            let (next_batch, has_more_batches) = (queue.start_batch(), queue.has_batch());
+            let now = Instant::now();
+            let (next_batch, next_start_time) =
+                (queue.start_batch(now), queue.find_start_time(now));
             drop(guard);
-            let Some((class, batch)) = next_batch else {
-                thread::park();
+            let Some((running, batch)) = next_batch else {
+                match next_start_time {
+                    Some(time) => thread::park_timeout(time - now),
+                    None => thread::park(),
+                }
                 continue;
             };
             // A sender may have chosen this worker for an edit that arrived after the poll.
             let is_chosen = !worker.is_idle.swap(false, Ordering::AcqRel);
-            if has_more_batches || is_chosen {
+            if next_start_time.is_some() || is_chosen {
                 self.wake_idle_worker();
             }
-            run_batch(batch);
-            finished_class = Some(class);
+            run_batch(running.class, batch);
+            finished_batch = Some(running);
         }
     }
 
@@ -154,7 +159,7 @@ mod tests {
         let threads = [0, 1].map(|worker_index| {
             let (dispatcher, start_sender) = (Arc::clone(&dispatcher), start_sender.clone());
             thread::spawn(move || {
-                dispatcher.run_worker(worker_index, |batch| {
+                dispatcher.run_worker(worker_index, |_, batch| {
                     let Batch::Requests(releases) = batch else { panic!("expected requests") };
                     start_sender.send(()).unwrap();
                     releases.iter().for_each(|release| _ = release.recv());
@@ -187,7 +192,7 @@ mod tests {
         let threads = Vec::from_iter((0..WORKER_COUNT).map(|worker_index| {
             let (dispatcher, start_sender) = (Arc::clone(&dispatcher), start_sender.clone());
             thread::spawn(move || {
-                dispatcher.run_worker(worker_index, |batch| {
+                dispatcher.run_worker(worker_index, |_, batch| {
                     let Batch::Requests(releases) = batch else { panic!("expected requests") };
                     releases.iter().for_each(|_| start_sender.send(()).unwrap());
                     releases.iter().for_each(|release| _ = release.recv());

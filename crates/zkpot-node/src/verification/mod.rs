@@ -7,8 +7,10 @@
 //! All other jobs run in the background pool, which the kernel preempts for a receipt however long a
 //! job takes. See `journal/second-verification.md`.
 
+mod batch_size;
 mod confirmations;
 mod dispatch;
+mod proof_queue;
 mod proofs;
 mod queue;
 mod tables;
@@ -16,14 +18,15 @@ mod tables;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use zkpot_consensus::{Checker, Event, Priority, VerificationJob};
+use zkpot_consensus::{Checker, Event, Priority, Verdict, VerificationJob};
 use zkpot_ledger::{FinalRecord, Round, TransactionId};
 use zkpot_storage::Store;
 
 pub(crate) use self::confirmations::Candidate;
 use self::confirmations::ConfirmationJob;
 use self::dispatch::Dispatcher;
-use self::queue::{Batch, QueuedProof};
+use self::proof_queue::QueuedProof;
+use self::queue::{Batch, JobClass};
 pub(crate) use self::tables::TableService;
 use crate::NodeError;
 use crate::benchmarks::BenchmarkStore;
@@ -99,19 +102,8 @@ impl WorkerPool {
                 supervisor.spawn_thread(name, move || {
                     lower_thread_priority(niceness);
                     pinning.pin_current_thread();
-                    let is_background = Arc::ptr_eq(&dispatcher, &pool.background);
-                    dispatcher.run_worker(index, |batch| {
-                        if is_background && !batch.is_low_priority() {
-                            pool.wait_for_idle_foreground();
-                        }
-                        let ((), cpu_time) = measure_cpu_time(|| pool.run_batch(batch, &context));
-                        if is_background {
-                            context
-                                .metrics
-                                .background_verification_seconds
-                                .inc_by(cpu_time.as_secs_f64());
-                        }
-                    });
+                    dispatcher
+                        .run_worker(index, |class, batch| pool.run_batch(class, batch, &context));
                     Ok(())
                 })?;
             }
@@ -148,10 +140,10 @@ impl WorkerPool {
         }
     }
 
-    /// Queues `job`. Its verdict arrives as [`Event::ProofVerified`].
-    pub fn start_verification(&self, job: VerificationJob) {
+    /// Queues `job` of one of `bank_count` banks. Its verdict arrives as [`Event::ProofVerified`].
+    pub fn start_verification(&self, job: VerificationJob, bank_count: usize) {
         let is_awaited = job.priority == Priority::Receipt;
-        let proof = QueuedProof { job, queue_time: Instant::now() };
+        let proof = QueuedProof::new(job, bank_count);
         if is_awaited { &self.foreground } else { &self.background }
             .send_edit(move |queue| queue.push_proof(proof));
     }
@@ -160,8 +152,8 @@ impl WorkerPool {
     pub fn defer_verification(&self, id: TransactionId) {
         let background = Arc::clone(&self.background);
         self.foreground.send_removal(move |queue| {
-            if let Some(proof) = queue.remove_proof(id) {
-                background.send_edit(move |queue| queue.push_proof(proof));
+            if let Some(proof) = queue.remove_receipt_proof(id) {
+                background.send_edit(move |queue| queue.push_admitted_proof(proof));
             }
         });
     }
@@ -180,6 +172,11 @@ impl WorkerPool {
                 candidates.into_iter().for_each(|entry| queue.confirmations.add_candidate(entry));
             });
         }
+    }
+
+    /// Ends the wait for full batches in the rounds up to `round`, whose deadline has passed.
+    pub fn set_closed_round(&self, round: Round) {
+        self.background.send_edit(move |queue| queue.closed_round = round);
     }
 
     /// Calls [`confirmations::Confirmations::handle_final_round`].
@@ -208,27 +205,52 @@ impl WorkerPool {
         }
     }
 
-    fn run_confirmations(&self, jobs: &[ConfirmationJob], context: &WorkerContext) {
-        for jobs in jobs.chunk_by(|left, right| left.round == right.round) {
-            let confirmed_jobs = context.confirm_proofs(jobs);
-            self.background.apply_edit(|queue| {
-                for job in jobs {
-                    if !confirmed_jobs.contains(job) {
-                        queue.confirmations.record_failure(job);
-                    } else if queue.confirmations.record_confirmation(job) {
-                        context.inbox.send_event(Event::RewardsConfirmed(job.round));
-                    }
-                }
-            });
+    fn run_batch(
+        &self,
+        class: JobClass,
+        batch: Batch<(Event, ClientRequest)>,
+        context: &WorkerContext,
+    ) {
+        if !class.has_waiting_client() {
+            self.wait_for_idle_foreground();
+        }
+        let (metrics, label) = (&context.metrics, [("class", class.into())]);
+        metrics.verifier_batches.get_or_create(&label).inc();
+        metrics.verifier_jobs.get_or_create(&label).inc_by(batch.len() as u64);
+        let ((), cpu_time) = measure_cpu_time(|| match batch {
+            Batch::Requests(requests) => check_requests(&context.checker, requests, &context.inbox),
+            Batch::Proofs(proofs) => self.run_verifications(&proofs, context),
+            Batch::Confirmations(jobs) => self.run_confirmations(&jobs, context),
+        });
+        metrics.verifier_cpu_seconds.get_or_create(&label).inc_by(cpu_time.as_secs_f64());
+        if class != JobClass::Receipt {
+            metrics.background_verification_seconds.inc_by(cpu_time.as_secs_f64());
         }
     }
 
-    fn run_batch(&self, batch: Batch<(Event, ClientRequest)>, context: &WorkerContext) {
-        match batch {
-            Batch::Requests(requests) => check_requests(&context.checker, requests, &context.inbox),
-            Batch::Proofs(proofs) => context.verify_proofs(&proofs),
-            Batch::Confirmations(jobs) => self.run_confirmations(&jobs, context),
-        }
+    fn run_verifications(&self, proofs: &[QueuedProof], context: &WorkerContext) {
+        let verdicts = proofs.iter().zip(context.verify_proofs(proofs));
+        let valid_jobs =
+            verdicts.filter(|(_, verdict)| *verdict == Verdict::Valid).map(|(proof, _)| &proof.job);
+        let keys =
+            Vec::from_iter(valid_jobs.map(|job| (job.statement.context.round, job.transaction_id)));
+        self.background.send_edit(move |queue| {
+            keys.into_iter()
+                .for_each(|(round, id)| queue.confirmations.record_valid_proof(round, id));
+        });
+    }
+
+    fn run_confirmations(&self, jobs: &[ConfirmationJob], context: &WorkerContext) {
+        let confirmed_jobs = context.confirm_proofs(jobs);
+        self.background.apply_edit(|queue| {
+            for job in jobs {
+                if !confirmed_jobs.contains(job) {
+                    queue.confirmations.record_failure(job);
+                } else if queue.confirmations.record_confirmation(job) {
+                    context.inbox.send_event(Event::RewardsConfirmed(job.round));
+                }
+            }
+        });
     }
 }
 
@@ -298,8 +320,8 @@ mod tests {
         let (consensus_pool, (done_sender, done)) = (pool.clone(), mpsc::channel());
         pool.foreground.apply_edit(|_| {
             thread::spawn(move || {
-                consensus_pool.start_verification(build_job(1));
-                consensus_pool.start_verification(build_job(2));
+                consensus_pool.start_verification(build_job(1), 1);
+                consensus_pool.start_verification(build_job(2), 1);
                 consensus_pool.defer_verification(TransactionId([1; 32]));
                 consensus_pool.handle_final_round(1);
                 done_sender.send(())
@@ -308,7 +330,7 @@ mod tests {
         });
         let list_ids = |dispatcher: &Dispatcher<_>| {
             let mut ids = Vec::new();
-            dispatcher.run_worker(0, |batch| {
+            dispatcher.run_worker(0, |_, batch| {
                 let Batch::Proofs(proofs) = batch else { panic!("expected proofs") };
                 ids.extend(proofs.iter().map(|proof| proof.job.transaction_id.0[0]));
                 dispatcher.stop_workers();

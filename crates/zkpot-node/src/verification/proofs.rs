@@ -11,23 +11,24 @@ use zkpot_proof::{Statement, Verifier, VerifyError};
 
 use super::WorkerContext;
 use super::confirmations::ConfirmationJob;
-use super::queue::QueuedProof;
+use super::proof_queue::QueuedProof;
 use crate::storage_service::report_damage;
 
 /// A statement with its proof.
 pub(super) type Claim<'a> = (&'a Statement, &'a [u8]);
 
 impl WorkerContext {
-    /// Sends the verdict of each of `proofs`, which is not empty and has one benchmark.
-    pub(super) fn verify_proofs(&self, proofs: &[QueuedProof]) {
+    /// Sends and returns the verdict of each of `proofs`, which is not empty and has one benchmark.
+    pub(super) fn verify_proofs(&self, proofs: &[QueuedProof]) -> Vec<Verdict> {
         let (digest, start_time) = (proofs[0].job.benchmark_digest, Instant::now());
         let claims: Vec<_> = proofs.iter().map(|p| (&p.job.statement, &p.job.proof[..])).collect();
         let Some(verifier) = self.load_verifier(digest, &claims) else {
-            self.send_verdicts(proofs, std::iter::repeat(Verdict::BenchmarkUnavailable));
+            let verdicts = vec![Verdict::BenchmarkUnavailable; proofs.len()];
+            self.send_verdicts(proofs, verdicts.iter().copied());
             // A job may outlast its round, and so the benchmark's entry in the schedule.
             let rounds = proofs.iter().map(|proof| proof.job.statement.context.round);
             self.benchmarks.require_benchmark(digest, rounds.min().unwrap_or_default());
-            return;
+            return verdicts;
         };
         let mut verdicts = compute_verdicts(&claims, &|claims| verifier.verify_batch(claims));
         let schema_digest = verifier.get_benchmark().get_schema().get_digest().into();
@@ -43,12 +44,13 @@ impl WorkerContext {
         }
         let seconds_per_proof = start_time.elapsed().as_secs_f64() / proofs.len() as f64;
         self.send_verdicts(proofs, verdicts.iter().copied());
-        for (proof, verdict) in proofs.iter().zip(verdicts) {
+        for (proof, verdict) in proofs.iter().zip(&verdicts) {
             let wait = start_time.saturating_duration_since(proof.queue_time);
             self.metrics.verification_wait_seconds.observe(wait.as_secs_f64());
             self.metrics.verification_seconds.observe(seconds_per_proof);
-            self.metrics.invalid_proofs.inc_by((verdict == Verdict::Invalid).into());
+            self.metrics.invalid_proofs.inc_by((*verdict == Verdict::Invalid).into());
         }
+        verdicts
     }
 
     /// Verifies the stored proofs of `jobs`, which have one round, on dalek, and returns the jobs
