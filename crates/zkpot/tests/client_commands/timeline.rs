@@ -366,7 +366,7 @@ fn names_a_bank_that_collects_votes_and_sends_no_admission() {
     let endpoints = session.get_reader().get_endpoints();
     let request_vote = async |endpoint: &Arc<Endpoint>| {
         let validator = endpoint.get_validator().public_key;
-        let request = VoteRequest::sign(&key, transaction.clone(), Nonce([1; 16]), validator, None);
+        let request = VoteRequest::sign(&key, transaction.clone(), Nonce([1; 16]), validator);
         endpoint.send_direct_request(&DirectRequest::Vote(request)).await.unwrap();
     };
     runtime.block_on(futures::future::join_all(endpoints[..2].iter().map(request_vote)));
