@@ -28,25 +28,33 @@ use crate::{ApiAccess, Environment, Node};
 
 const BANK_COUNT: usize = 7;
 const ROUND_DURATION_MS: u64 = 60_000;
-/// The time from the start of the validator until the deadline.
-const LEAD_MS: u64 = 9_000;
+/// The least time from the end of a test's setup until the deadline.
+const MIN_LEAD_MS: u64 = 7_000;
 
 impl TestCluster {
     fn start_in_real_time(access: ApiAccess) -> Self {
-        Self::new(1, access).start_with_real_clock()
+        Self::start_with_real_clock(|| Self::new(1, access))
     }
 
-    fn start_with_real_clock(self) -> Self {
-        let mut cluster = self;
-        cluster.set_bank_count(BANK_COUNT);
-        let timing = &mut cluster.consortium.settings.timing;
-        timing.round_duration_ms = ROUND_DURATION_MS;
-        timing.start_time_ms = get_time_ms() + LEAD_MS - ROUND_DURATION_MS;
-        cluster.configs[0].api_threads = Some(NonZeroUsize::MIN);
-        cluster.prepare_start();
-        cluster.nodes[0] = Some(Node::start(&cluster.configs[0], Environment::default()).unwrap());
-        cluster.start_nodes([0]);
-        cluster
+    /// The genesis fixes the deadline before the validator starts. So if the setup exceeds its
+    /// allowance, it is repeated with a longer one.
+    fn start_with_real_clock(create_cluster: impl Fn() -> Self) -> Self {
+        let try_start = |allowance_ms: u64| {
+            let mut cluster = create_cluster();
+            cluster.set_bank_count(BANK_COUNT);
+            let timing = &mut cluster.consortium.settings.timing;
+            timing.round_duration_ms = ROUND_DURATION_MS;
+            timing.start_time_ms = get_time_ms() + allowance_ms + MIN_LEAD_MS - ROUND_DURATION_MS;
+            cluster.configs[0].api_threads = Some(NonZeroUsize::MIN);
+            cluster.prepare_start();
+            let node = Node::start(&cluster.configs[0], Environment::default()).unwrap();
+            cluster.nodes[0] = Some(node);
+            cluster.start_nodes([0]);
+            // The first proof of a process derives the prover's generators.
+            cluster.prove_score(0, 1);
+            (cluster.get_deadline_offset_ms() <= -(MIN_LEAD_MS as i64)).then_some(cluster)
+        };
+        [2_000, 10_000, 50_000].into_iter().find_map(try_start).expect("the setup took over 50 s")
     }
 
     fn get_deadline_offset_ms(&self) -> i64 {
@@ -153,9 +161,11 @@ fn blocked_api_threads_make_no_submission_late_on_plaintext() {
 
 #[test]
 fn a_proxy_header_neither_changes_an_arrival_time_nor_delays_the_record() {
-    let mut cluster = TestCluster::new(1, ApiAccess::Plaintext);
-    trust_loopback(&mut cluster);
-    let cluster = cluster.start_with_real_clock();
+    let cluster = TestCluster::start_with_real_clock(|| {
+        let mut cluster = TestCluster::new(1, ApiAccess::Plaintext);
+        trust_loopback(&mut cluster);
+        cluster
+    });
     let transactions = [0, 1].map(|bank| cluster.prove_score(bank, 1));
     let [on_time_request, late_request] = transactions
         .each_ref()

@@ -86,7 +86,7 @@ impl Workspace {
             round: 1,
             bank_id: 0,
             bank_key: [2; 32],
-            proof_version: ProofVersion::V2,
+            proof_version: ProofVersion::V3,
         };
         let (statement, proof) = Prover::new(benchmark.clone()).prove(&context, &model).unwrap();
         Verifier::with_all_tables(benchmark).verify(&statement, &proof).unwrap();
