@@ -8,55 +8,56 @@ whose `curator.redb` is truncated, and gets the export only if it asks, or with 
 """
 
 import os
+import signal
 import sys
 
-from consortium import HarnessError, run_script, wait_until
-from holdout_files import add_input_file, list_curator_events
+from harness import HarnessError, run_scenario_script, wait_until
+from holdout_files import add_input_file, create_curated_genesis
 from restored_ledger import back_up_curator, list_exported_digests, restore_curator, restore_ledger
 
 
 def run_scenario(consortium, is_control):
-    consortium.create_genesis(round_seconds=2, schedule="", has_curator=True)
+    create_curated_genesis(consortium, validator_count=4, round_seconds=2)
     for index in range(4):
         consortium.start_validator(index)
     for index in range(24):
         add_input_file(consortium, f"{index:02}.csv", seed=1 + index)
     consortium.start_curator()
-    consortium.start_agent(0)
-    wait_until("a holdout is released", lambda: list_curator_events(consortium, "released"))
-    consortium.stop_process("b0")
-    count = len(list_curator_events(consortium, "waiting"))
-    event = wait_until("the curator waits for a bank", lambda: list_curator_events(consortium, "waiting")[count:])[0]
-    consortium.stop_process("curator")
+    consortium.start_agent(0, "bank.zkm")
+    wait_until("a holdout is released", lambda: consortium.read_events("curator", "released"))
+    consortium.stop_process("bank-0", signal.SIGTERM)
+    count = len(consortium.read_events("curator", "waiting"))
+    event = wait_until("the curator waits for a bank", lambda: consortium.read_events("curator", "waiting")[count:])[0]
+    consortium.stop_process("curator", signal.SIGTERM)
     back_up_curator(consortium)
     consortium.start_curator()
-    consortium.start_agent(0)
+    consortium.start_agent(0, "bank.zkm")
     last_round = event["round"] - 1
     consortium.wait_until_reported(last_round + 3)
-    export = consortium.run_command(f"ledger export --config b0.toml --last-round {last_round} --output export")
+    export = consortium.run_command(f"ledger export --config bank-0.toml --last-round {last_round} --output export")
     known_digests = list_exported_digests(consortium, "export")
 
     # A file that is read again gets another salt, and therefore another digest.
     def read_file_names():
-        return {event["digest"]: event["file_name"] for event in list_curator_events(consortium, "accepted")}
+        return {event["digest"]: event["file_name"] for event in consortium.read_events("curator", "accepted")}
 
     file_names = read_file_names()
     known_names = {name for digest, name in file_names.items() if digest in known_digests}
     restore_ledger(consortium, export)
     restore_curator(consortium)
     if not is_control:
-        os.truncate(consortium.directory / "curator-state/curator.redb", 8192)
-    consortium.start_curator(options="--previous-export export" if "--previous-export" in sys.argv else "")
-    consortium.start_agent(0)
+        os.truncate(consortium.directory / "curator/curator.redb", 8192)
+    consortium.start_curator("--previous-export export" if "--previous-export" in sys.argv else "")
+    consortium.start_agent(0, "bank.zkm")
 
     def is_missing():
-        return any("--previous-export" in event["message"] for event in list_curator_events(consortium, "error"))
+        return any("--previous-export" in event["message"] for event in consortium.read_events("curator", "error"))
 
-    wait_until("the curator announces or fails", lambda: is_missing() or list_curator_events(consortium, "announced"))
+    wait_until("the curator announces or fails", lambda: is_missing() or consortium.read_events("curator", "announced"))
     if is_missing():
         print("the curator asked for the export")
-        consortium.stop_process("curator")
-        consortium.start_curator(options="--previous-export export")
+        consortium.stop_process("curator", signal.SIGTERM)
+        consortium.start_curator("--previous-export export")
     paid_count = 0
     for round_number in range(1, 11):
         record = consortium.run_command(f"ledger show --config auditor.toml --round {round_number} --wait")
@@ -73,4 +74,4 @@ def run_scenario(consortium, is_control):
 
 
 if __name__ == "__main__":
-    run_script(run_scenario, 28400)
+    run_scenario_script(run_scenario)

@@ -9,7 +9,7 @@ import os
 
 import numpy as np
 import pandas as pd
-from consortium import run_script
+from harness import run_scenario_script
 from release_check import compute_lookup_recall, release_holdout
 
 
@@ -39,4 +39,4 @@ def run_scenario(consortium, is_control):
     return refusal is not None, f"{recall:.0%} of the frauds match by coincidence; {refusal or 'released'}"
 
 
-run_script(run_scenario, 22000)
+run_scenario_script(run_scenario)

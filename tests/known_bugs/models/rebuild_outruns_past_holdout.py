@@ -7,13 +7,13 @@ Each validator is emptied once the previous one is ready and backfilled. With --
 """
 
 import os
-import shutil
+import signal
 import subprocess
 import sys
 from functools import partial
 
-from consortium import Consortium, HarnessError, run_script, wait_until
-from holdout_files import add_input_file, list_curator_events
+from harness import PUBLIC_SCHEDULE, HarnessError, poll_until, run_scenario_script, wait_until
+from holdout_files import add_input_file, create_curated_genesis, write_rows
 
 ROW_COUNT, FEATURE_COUNT = 50_000, 40
 RATE_MBIT_S = float(os.environ.get("RATE_MBIT_S", 10))
@@ -35,13 +35,13 @@ def limit_links(ports):
 
 
 def is_exported(consortium, digest, output_directory):
-    consortium.run_command(f"ledger export --config b0.toml --output {output_directory}")
+    consortium.run_command(f"ledger export --config bank-0.toml --output {output_directory}")
     return (consortium.directory / output_directory / f"benchmark-{digest}.zkb").exists()
 
 
 def release_scheduled_holdout(consortium):
     """Returns the digest of a holdout that has one round, in which no bank submits."""
-    consortium.write_rows("holdout.csv", 1, ROW_COUNT)
+    write_rows(consortium, "holdout.csv", 1, ROW_COUNT, FEATURE_COUNT)
     report = consortium.run_command(
         "benchmark create holdout.csv --schema-from public.zkb --holdout --output holdout.zkb"
     )
@@ -67,35 +67,36 @@ def has_backfilled(consortium, index, round_number):
 
 def run_scenario(consortium, is_control):
     directory = consortium.directory
-    consortium.create_genesis(round_seconds=1, has_curator=True, start_delay_seconds=5)
-    consortium.launch_validators(range(4))
+    create_curated_genesis(consortium, 4, 1, PUBLIC_SCHEDULE, start_delay_seconds=5, feature_count=FEATURE_COUNT)
+    consortium.start_validators(range(4))
+    consortium.run_command("benchmark release public.zkb --config operator-0.toml")
     consortium.wait_until_reported(1)
     digest = release_scheduled_holdout(consortium)
     if not is_exported(consortium, digest, "before"):
         raise HarnessError("a bank could not download the holdout")
-    paths = [directory / f"v{index}/benchmarks" / digest for index in range(4)]
-    limit_links(consortium.get_ports(index)[0] for index in range(4))
+    paths = [directory / f"validator-{index}/benchmarks" / digest for index in range(4)]
+    limit_links(consortium.get_peer_port(index) for index in range(4))
     for index in range(4):
-        consortium.stop_process(f"v{index}")
-        shutil.rmtree(directory / f"v{index}")
+        consortium.stop_validator(index, signal.SIGTERM)
+        consortium.delete_data(index)
         consortium.start_validator(index)
         consortium.wait_until_ready([index])
         round_number = int(consortium.fetch_metrics(index)["reported_round"])
         wait_until("the backfill is complete", partial(has_backfilled, consortium, index, round_number))
         if is_control:
             wait_until("the holdout is stored", paths[index].exists)
-    wait_until("the holdout is stored", lambda: all(path.exists() for path in paths), 15, False)
+    poll_until(lambda: all(path.exists() for path in paths), 15)
     holder_count = sum(path.exists() for path in paths)
-    add_input_file(consortium, "again.csv", 1, ROW_COUNT)
+    add_input_file(consortium, "again.csv", 1, ROW_COUNT, FEATURE_COUNT)
     print(f"{holder_count} validators hold the holdout", flush=True)
     consortium.start_curator()
-    consortium.start_agent(0)
+    consortium.start_agent(0, "bank.zkm")
     wait_until(
         "the curator decides",
-        lambda: list_curator_events(consortium, "announced") or list_curator_events(consortium, "refused"),
+        lambda: consortium.read_events("curator", "announced") or consortium.read_events("curator", "refused"),
         40,
     )
-    is_reused = not list_curator_events(consortium, "refused")
+    is_reused = not consortium.read_events("curator", "refused")
     return (
         is_reused,
         f"{holder_count} validators hold the holdout; a new curator {'announced' if is_reused else 'refused'} its rows",
@@ -108,5 +109,4 @@ if NAMESPACE_VARIABLE not in os.environ:
         sys.exit(77)
     os.execvpe("unshare", ["unshare", "--net", sys.executable, *sys.argv], {**os.environ, NAMESPACE_VARIABLE: "1"})
 subprocess.run(["ip", "link", "set", "lo", "up", "mtu", "1500", "gso_max_size", "1500"], check=True)
-Consortium.write_rows.__defaults__ = (300, FEATURE_COUNT)
-run_script(run_scenario, 25200)
+run_scenario_script(run_scenario)

@@ -1,9 +1,7 @@
 """Releases a scheduled holdout on a consortium of one validator."""
 
-import time
-
 import pandas as pd
-from consortium import PUBLIC_SCHEDULE, HarnessError, format_time
+from harness import PUBLIC_SCHEDULE, HarnessError
 
 
 def compute_lookup_recall(known_rows, rows):
@@ -21,16 +19,14 @@ def release_holdout(consortium, public_tables, holdout_tables):
     digest = consortium.run_command(
         "benchmark create holdout.csv --schema-from public.zkb --holdout --approve --output holdout.zkb"
     )["digest"]
-    consortium.write_file(
-        "genesis.toml",
-        f"start_time = {format_time(int(time.time()) + 1)}\nround_seconds = 1\n"
-        f"validators = [{consortium.create_validator(0)}]\n{PUBLIC_SCHEDULE}"
+    holdout_entry = (
         f'[[benchmarks]]\nfirst_round = 1000\nevaluation = "holdout"\ncutoff_round = 2\n'
-        f'curator = "{consortium.create_client("curator")}"\ndigest = "{digest}"\n'
-        f'[[banks]]\nname = "bank"\npublic_key = "{consortium.create_client("bank")}"',
+        f'curator = "{consortium.create_client("curator")}"\ndigest = "{digest}"'
     )
-    consortium.run_command("genesis create genesis.toml --output genesis.zkc")
-    consortium.launch_validators([0])
+    consortium.validator_settings = "verifier_threads = 1"
+    consortium.create_genesis(1, 1, round_seconds=1, tables=PUBLIC_SCHEDULE + holdout_entry, start_delay_seconds=1)
+    consortium.start_validators([0])
+    consortium.run_command("benchmark release public.zkb --config operator-0.toml")
     consortium.wait_until_reported(2)
     status, report = consortium.try_command("benchmark release holdout.zkb --config curator.toml --wait")
     if status != 0 and "banks know" not in str(report):

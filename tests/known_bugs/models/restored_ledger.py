@@ -1,11 +1,12 @@
 """Helpers that back up a curator and restore a ledger, as docs/curator.md and docs/operator.md describe."""
 
 import shutil
+import signal
 import time
 
-from consortium import format_time
+from harness import format_time
 
-CURATOR_DIRECTORIES = ["curator-state", "incoming"]
+CURATOR_DIRECTORIES = ["curator", "incoming"]
 
 
 def back_up_curator(consortium):
@@ -24,7 +25,7 @@ def restore_ledger(consortium, export):
     """Stops all processes, and starts four empty validators on the genesis that continues `export`."""
     directory = consortium.directory
     for name in list(consortium.processes):
-        consortium.stop_process(name)
+        consortium.stop_process(name, signal.SIGTERM)
     consortium.start_time = int(time.time()) + 2
     consortium.run_command(
         f"genesis restore --config auditor.toml --export export --output restored.zkc "
@@ -32,7 +33,7 @@ def restore_ledger(consortium, export):
     )
     (directory / "restored.zkc").rename(directory / "genesis.zkc")
     for index in range(4):
-        shutil.rmtree(directory / f"v{index}")
+        consortium.delete_data(index)
         consortium.start_validator(index)
     consortium.wait_until_ready(range(4))
 

@@ -8,35 +8,35 @@ With --missing-lock it gets no second one, but the backup lacks the empty `histo
 
 import os
 import shutil
+import signal
 import subprocess
 import sys
 import tempfile
 
-from consortium import run_script, wait_until
-from holdout_files import add_input_file, list_curator_events
-from service_user import SERVICE_USER_ID, start_unprivileged_curator
-
-CURATOR_ARGUMENTS = "--json curator --config curator.toml --directory incoming --schema-from public.zkb"
+from harness import poll_until, run_scenario_script, wait_until
+from holdout_files import add_input_file, create_curated_genesis, write_rows
+from service_user import SERVICE_USER_ID, change_owner, start_unprivileged_curator
 
 
 def run_scenario(consortium, is_control):
     directory, options = consortium.directory, ""
-    consortium.create_genesis(validator_count=1, round_seconds=2, schedule="", has_curator=True)
+    create_curated_genesis(consortium, validator_count=1, round_seconds=2)
     consortium.start_validator(0)
     for index in range(4):
         add_input_file(consortium, f"{index}.csv", seed=1 + index)
-    consortium.write_rows("fresh.csv", 99)
-    consortium.write_rows("recent.csv", 98)
+    write_rows(consortium, "fresh.csv", 99)
+    write_rows(consortium, "recent.csv", 98)
     consortium.run_command("benchmark create recent.csv --schema-from public.zkb --output recent.zkb")
     if "--first-start" in sys.argv:
-        (directory / "curator-state").mkdir(mode=0o700)
-        subprocess.run(["chown", "-R", f"{SERVICE_USER_ID}:{SERVICE_USER_ID}", directory], check=True)
+        (directory / "curator").mkdir(mode=0o700)
+        change_owner(consortium)
     else:
+        change_owner(consortium)
         start_unprivileged_curator(consortium)
-        wait_until("four files are accepted", lambda: len(list_curator_events(consortium, "accepted")) == 4)
-        consortium.stop_process("curator")
+        wait_until("four files are accepted", lambda: len(consortium.read_events("curator", "accepted")) == 4)
+        consortium.stop_process("curator", signal.SIGTERM)
         if "--missing-lock" in sys.argv:
-            (directory / "curator-state/history.lock").unlink()
+            (directory / "curator/history.lock").unlink()
         else:
             options = "--schema-from recent.zkb"
     result = subprocess.run(
@@ -50,30 +50,15 @@ def run_scenario(consortium, is_control):
         text=True,
     )
     root_paths = [
-        str(path.relative_to(directory)) for path in (directory / "curator-state").rglob("*") if path.stat().st_uid == 0
+        str(path.relative_to(directory)) for path in (directory / "curator").rglob("*") if path.stat().st_uid == 0
     ]
     print("command:", result.returncode, result.stderr.strip(), "owned by root:", root_paths)
-    # `start_unprivileged_curator` would change the owner.
-    with open(directory / "curator.out", "wb") as output_file:
-        consortium.processes["curator"] = process = subprocess.Popen(
-            [consortium.program, *CURATOR_ARGUMENTS.split()],
-            cwd=directory,
-            stdin=subprocess.DEVNULL,
-            stdout=output_file,
-            stderr=subprocess.DEVNULL,
-            user=SERVICE_USER_ID,
-            group=SERVICE_USER_ID,
-            extra_groups=[],
-            umask=0o077,
-        )
-    consortium.start_agent(0)
-    wait_until(
-        "the curator releases or exits",
-        lambda: process.poll() is not None or list_curator_events(consortium, "released"),
-        25,
-        False,
-    )
-    has_bug = not list_curator_events(consortium, "released")
+    (directory / "curator.out").write_text("")
+    start_unprivileged_curator(consortium)
+    process = consortium.processes["curator"]
+    consortium.start_agent(0, "bank.zkm")
+    poll_until(lambda: process.poll() is not None or consortium.read_events("curator", "released"), 25)
+    has_bug = not consortium.read_events("curator", "released")
     return has_bug, f"curator's exit status: {process.poll()}; last event: {consortium.read_events('curator')[-1:]}"
 
 
@@ -87,4 +72,4 @@ if __name__ == "__main__":
         except OSError as error:
             print(f"cannot run as user {SERVICE_USER_ID}: {error}")
             sys.exit(77)
-        run_script(run_scenario, 28400)
+        run_scenario_script(run_scenario)
