@@ -50,22 +50,22 @@ CPU_BOUND_CHECKS = select_checks(
     "tree-differential",
 )
 
-# On 32 cores, the first two lanes run throughout, and the others follow each other on the rest.
 TEST_LANES = [
-    Lane(10, {"tests": "cargo test --release --workspace"}),
-    Lane(10, CPU_BOUND_CHECKS, uses_memory_directory=True),
-    Lane(12, select_checks("connection-load")),
-    Lane(12, select_checks("workloads")),
+    # These load many cores against deadlines of under a second.
+    Lane(ALL_CORES, select_checks("workloads")),
+    Lane(ALL_CORES, select_checks("connection-load")),
+    # On 32 cores, two lanes run throughout, and the others follow each other on the remaining 12.
+    Lane(12, {"tests": "cargo test --release --workspace"}),
+    Lane(8, CPU_BOUND_CHECKS, uses_memory_directory=True),
     Lane(12, select_checks("client-commands")),
-    Lane(6, select_checks("card-data")),
-    Lane(6, select_checks("python-package"), uses_memory_directory=True),
-    Lane(6, select_checks("known-bugs")),
-    Lane(3, select_checks("explorer", "minimal-client", "ci-guards")),
-    Lane(3, select_checks("upgrade")),
-    Lane(3, select_checks("haproxy", "keys", "monitoring", "proxy")),
-    # It writes gigabytes, which would delay the fsync calls of validators in another lane.
-    Lane(ALL_CORES, select_checks("aged-ledger")),
-    Lane(ALL_CORES, select_checks("constant-time")),
+    Lane(8, select_checks("card-data")),
+    Lane(4, select_checks("python-package"), uses_memory_directory=True),
+    Lane(4, select_checks("aged-ledger")),
+    Lane(4, select_checks("known-bugs")),
+    Lane(4, select_checks("upgrade")),
+    Lane(4, select_checks("explorer", "minimal-client", "ci-guards")),
+    Lane(4, select_checks("constant-time")),
+    Lane(4, select_checks("haproxy", "keys", "monitoring", "proxy")),
 ]
 
 # A script that is in no lane above runs alone.
