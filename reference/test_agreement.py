@@ -1,20 +1,27 @@
 """The reference verifier gives the Rust verifier's verdict on freshly generated proofs."""
 
 import itertools
+import math
 import subprocess
 from pathlib import Path
 
 import pytest
+from zkpot_reference.benchmark_table import build_code_table, build_input_table
 from zkpot_reference.errors import VerificationError
-from zkpot_reference.group import IDENTITY, decode_point, derive_generator
+from zkpot_reference.forest_layout import ForestLayout
+from zkpot_reference.forest_v3 import ForestSumcheckV3
+from zkpot_reference.group import IDENTITY, ORDER, combine_points, decode_point, derive_generator
+from zkpot_reference.network_inputs import list_input_columns
 from zkpot_reference.opening import check_hint
 from zkpot_reference.schema import FEATURE_OFFSET, MISSING_CODE, OTHER_CATEGORY_CODE
+from zkpot_reference.shapes import ForestShape
+from zkpot_reference.transcript import Transcript
 from zkpot_reference.verifier import read_vector, verify_proof
 
 REPOSITORY = Path(__file__).parent.parent
 STORED_VECTORS = REPOSITORY / "crates/zkpot-proof/tests/vectors"
-VERSIONS = ["v1", "v2"]
-PROOF_KINDS = [*VERSIONS, "forest"]
+VERSIONS = ["v1", "v2", "v3"]
+PROOF_KINDS = [*VERSIONS, "forest", "forest-v3"]
 
 
 @pytest.fixture(scope="session")
@@ -52,8 +59,10 @@ def test_valid_vectors_cover_every_depth(output_directory, version):
     assert {len(statement.shape.hidden_widths) for statement in statements} == {0, 1, 2, 3}
 
 
-def test_valid_vectors_cover_every_set_of_input_options(output_directory):
-    statements = [read_vector(path)[1] for path in (output_directory / "v2/valid").iterdir()]
+@pytest.mark.parametrize("version", ["v2", "v3"])
+def test_valid_vectors_cover_every_set_of_input_options(output_directory, version):
+    paths = (output_directory / version / "valid").iterdir()
+    statements = [read_vector(path)[1] for path in paths]
     assert len({statement.shape.input_options for statement in statements}) == 8
 
 
@@ -105,3 +114,53 @@ def test_incorrect_hint_point_is_rejected(hint_length, index):
     hint[index] = IDENTITY
     with pytest.raises(VerificationError, match=f"hint point {index} is"):
         check_hint(hint, fold)
+
+
+def build_table(directory):
+    benchmark, statement, _ = read_vector(directory)
+    if isinstance(statement.shape, ForestShape):
+        return build_code_table(benchmark)
+    options = statement.shape.input_options
+    return build_input_table(benchmark, options, list_input_columns(benchmark, options))
+
+
+@pytest.mark.parametrize("kind", ["v3", "forest-v3"])
+def test_stored_table_follows_from_the_rows(kind):
+    directory = STORED_VECTORS / kind
+    assert build_table(directory).encode() == (directory / "table.bin").read_bytes()
+
+
+@pytest.mark.parametrize("name", ["v3/valid/many-rows", "forest-v3/valid/table-blocks"])
+def test_table_with_several_points_per_series_follows_from_the_rows(output_directory, name):
+    table = build_table(output_directory / name)
+    assert table.stride_variable_count > 0
+    assert table.encode() == (output_directory / name / "table.bin").read_bytes()
+
+
+@pytest.mark.parametrize("kind", ["v3", "forest-v3"])
+@pytest.mark.parametrize("index", [0, 62])
+def test_incorrect_hint_that_satisfies_the_final_equation_is_rejected(kind, index):
+    """No challenge follows the hint of version 3, so errors in two of its points can cancel."""
+    benchmark, statement, proof = read_vector(STORED_VECTORS / kind)
+    lines = (STORED_VECTORS / kind / "challenges.txt").read_text().splitlines()
+    challenges = {
+        name: int.from_bytes(bytes.fromhex(value), "little")
+        for name, value in map(str.split, lines)
+    }
+    hint_offset = len(proof) - 64 * 32
+    hint = [decode_point(proof[start : start + 32]) for start in range(hint_offset, len(proof), 32)]
+    for j, sign in [(index, 1), (63, -1)]:
+        fold = math.prod(challenges[f"q_{k}"] for k in range(6) if j >> k & 1)
+        error = sign * pow(fold, -1, ORDER)
+        hint[j] = combine_points([(1, hint[j]), (error, derive_generator(b"H"))])
+    with pytest.raises(VerificationError, match=f"hint point {index} is"):
+        verify_proof(benchmark, statement, proof[:hint_offset] + b"".join(hint))
+
+
+def test_level_with_a_zero_norm_is_rejected(monkeypatch):
+    benchmark, statement, proof = read_vector(STORED_VECTORS / "forest-v3")
+    transcript = Transcript(benchmark, statement, proof)
+    monkeypatch.setattr(transcript, "draw_challenge", lambda: ORDER - 1)
+    layout = ForestLayout(statement.shape, len(benchmark.rows), table_variable_count=12)
+    with pytest.raises(VerificationError, match="norms is 0"):
+        ForestSumcheckV3(transcript, benchmark, layout).reduce_level()

@@ -1,7 +1,7 @@
-"""The public side of the constraints: `target` (section 7) and `Lambda` (section 8.2)."""
+"""The public side of the constraints: `target` (section 7) and `Lambda` (sections 8.2, 8.5)."""
 
 from .group import ORDER
-from .inputs import Benchmark, Statement
+from .inputs import Statement
 from .layout import LANE_COUNT, SLOTS_PER_PLANE, Gate, Layout, divide_ceil
 from .multilinear import build_eq_table, evaluate_eq
 
@@ -19,25 +19,13 @@ def list_digit_values(digit_count: int) -> list[int]:
 class Constraints:
     """The constraints of one statement, combined with the challenges `tau` and `alpha`."""
 
-    def __init__(
-        self,
-        benchmark: Benchmark,
-        input_columns: list[list[int]],
-        layout: Layout,
-        tau: list[int],
-        alpha: int,
-    ) -> None:
-        self.labels = benchmark.labels
+    def __init__(self, row_count: int, layout: Layout, tau: list[int], alpha: int) -> None:
+        self.row_count = row_count
+        self.tau = tau
         self.layout = layout
         self.alpha = alpha
         _, self.sample_tau, _ = layout.split_point(tau)
-
-        row_eq = build_eq_table(self.sample_tau)[: len(benchmark.rows)]  # e(i)
-        self.mu = sum(row_eq) % ORDER
-        self.feature_sums = [  # xsum_f
-            sum(eq * value for eq, value in zip(row_eq, column, strict=True)) % ORDER
-            for column in input_columns
-        ]
+        self.mu = sum(build_eq_table(self.sample_tau)[:row_count]) % ORDER
 
         self.unit_coefficients: list[list[int]] = []  # u_l(k)
         self.unit_sums: list[int] = []  # usum_l
@@ -49,7 +37,8 @@ class Constraints:
             self.unit_sums.append(sum(coefficients[: layer.unit_count]))
             exponent += lane_count
 
-    def compute_target(self, statement: Statement) -> int:
+    def compute_target(self, statement: Statement, feature_total: int) -> int:
+        """`feature_total` is `sum_f xsum_f`, which version 3 states as `xtotal`."""
         offsets = sum(
             2**layer.bias_bits * unit_sum
             for layer, unit_sum in zip(self.layout.layers, self.unit_sums, strict=True)
@@ -58,15 +47,20 @@ class Constraints:
             self.alpha * statement.false_positives
             + self.alpha**2 * statement.true_positives
             + self.mu * offsets
-            - self.layout.layers[0].weight_offset * self.unit_sums[0] * sum(self.feature_sums)
+            - self.layout.layers[0].weight_offset * self.unit_sums[0] * feature_total
         )
         return target % ORDER
 
     def compute_gate_offset(self, gate: Gate) -> int:
         return self.layout.layers[gate.layer_index].weight_offset * self.unit_sums[gate.layer_index]
 
-    def evaluate_lambda(self, point: list[int], beta: int, gamma: int) -> int:
-        """Returns `Lambda`, the public coefficient of `D~(point)`."""
+    def evaluate_lambda(
+        self, point: list[int], beta: int, gamma: int, feature_sums: list[int], label_sum: int
+    ) -> int:
+        """Returns `Lambda`, the public coefficient of `D~(point)`.
+
+        `feature_sums` holds each `xsum_f`, padded with zeros, and `label_sum` is `ysum`.
+        """
         layout = self.layout
         lane_point, sample_point, plane_point = layout.split_point(point)
         lane_eq, sample_eq = build_eq_table(lane_point), build_eq_table(sample_point)
@@ -84,7 +78,8 @@ class Constraints:
         for group, plane in enumerate(layout.logit_planes):
             terms.append((plane, logit_factor * sum_lanes(lane_eq, digit_values, group)))
 
-        score = sum(sample_eq[i] * self.alpha ** (1 + label) for i, label in enumerate(self.labels))
+        score = self.alpha * (sum(sample_eq[: self.row_count]) - label_sum)
+        score += self.alpha**2 * label_sum
         terms.append((layout.prediction_plane, lane_eq[layout.prediction_lane] * score))
 
         for t, gate in enumerate(layout.gates):
@@ -92,18 +87,35 @@ class Constraints:
             for digit, plane in enumerate(range(gate.low_plane, gate.sign_plane)):
                 terms.append((plane, pow(gamma, 2 * t + 2, ORDER) * 4**digit))
 
-        for slot, omega in self.compute_slot_coefficients(lane_eq, beta).items():
+        for slot, omega in self.compute_slot_coefficients(lane_eq, beta, feature_sums).items():
             plane, sample = divmod(slot, SLOTS_PER_PLANE)
             terms.append((plane, sample_eq[sample] * omega))
 
         plane_eq = build_eq_table(plane_point)
         return sum(plane_eq[plane] * addend for plane, addend in terms) % ORDER
 
-    def compute_slot_coefficients(self, lane_eq: list[int], beta: int) -> dict[int, int]:
+    def compute_feature_weights(self, point: list[int]) -> list[int]:
+        """Returns `xweight_f` for every lane `f` of the first layer's input groups."""
+        layer = self.layout.layers[0]
+        lane_eq, sample_eq, plane_eq = map(build_eq_table, self.layout.split_point(point))
+        weights: list[int] = []
+        for group in range(layer.input_group_count):
+            factor = 0
+            for unit in range(layer.unit_count):
+                for digit in range(layer.weight_digit_count):
+                    slot = layer.get_weight_slot(group, unit, digit)
+                    slot_eq = plane_eq[slot // SLOTS_PER_PLANE] * sample_eq[slot % SLOTS_PER_PLANE]
+                    factor += self.unit_coefficients[0][unit] * 4**digit * slot_eq
+            weights += (-eq * factor % ORDER for eq in lane_eq)
+        return weights
+
+    def compute_slot_coefficients(
+        self, lane_eq: list[int], beta: int, feature_sums: list[int]
+    ) -> dict[int, int]:
         """Returns `omega(s)` for every model slot `s`."""
         layers = self.layout.layers
         input_groups = [  # (layer index, group, the factor of its weights)
-            (0, group, -sum_lanes(lane_eq, self.feature_sums, group))
+            (0, group, -sum_lanes(lane_eq, feature_sums, group))
             for group in range(layers[0].input_group_count)
         ] + [
             (gate.layer_index, gate.group, pow(beta, t + 1, ORDER))

@@ -1,4 +1,4 @@
-"""The affine functions of a forest's digit table (section 4.7), written out entry by entry."""
+"""The affine functions of a forest's digit table (sections 4.7 and 5.8), entry by entry."""
 
 from collections.abc import Iterable, Iterator
 from dataclasses import dataclass
@@ -26,11 +26,26 @@ def combine_arrays(
             yield layout.get_model_entry(address), factor * weight
 
 
+def build_value_form(layout: ForestLayout, z: list[int]) -> Form:
+    """Returns the extension of `value` at `z`."""
+    digit_values = [4**digit for digit in range(VALUE_DIGIT_COUNT)]
+    terms = combine_arrays(layout, layout.values, digit_values, build_eq_table(z))
+    return Form(terms, -VALUE_OFFSET)
+
+
+def list_predicate_forms(layout: ForestLayout, mask_point: list[int], z: list[int]) -> list[Form]:
+    """Returns the extensions at `z` that `mask'` and all later inputs of a slot check should be."""
+    eq = build_eq_table(z)
+    return [
+        Form(combine_arrays(layout, layout.masks, build_eq_table(mask_point), eq)),
+        *(Form(combine_arrays(layout, [array], [1], eq)) for array in layout.predicates),
+    ]
+
+
 def list_leaf_forms(layout: ForestLayout, level_points: list[int], z: list[int]) -> list[Form]:
     """Returns the extensions of `value` and of each `G_d` at `z`. `level_points[d]` is `X_d`."""
     eq, slot_count = build_eq_table(z), layout.shape.slot_count
-    digit_values = [4**digit for digit in range(VALUE_DIGIT_COUNT)]
-    forms = [Form(combine_arrays(layout, layout.values, digit_values, eq), -VALUE_OFFSET)]
+    forms = [build_value_form(layout, z)]
     for constants, x in zip(layout.constants, level_points, strict=True):
         powers = [pow(x, slot_count - k, ORDER) for k in range(slot_count + 1)]
         terms = combine_arrays(layout, [constants, *layout.paths], powers, eq)
@@ -50,19 +65,15 @@ def list_slot_forms(
             weights = [weight * powers[k % slot_count] for k, weight in enumerate(eq)]
             yield from combine_arrays(layout, [levels], [pow(gamma, depth + 1, ORDER)], weights)
 
-    return [
-        Form(list_weight_terms()),
-        Form(combine_arrays(layout, layout.masks, build_eq_table(mask_point), eq)),
-        *(Form(combine_arrays(layout, [array], [1], eq)) for array in layout.predicates),
-    ]
+    return [Form(list_weight_terms()), *list_predicate_forms(layout, mask_point, z)]
 
 
-def list_margin_terms(layout: ForestLayout, labels: bytes, row_eq: list[int], beta: int) -> Terms:
-    """Yields the terms of `Lambda` on the margins. `row_eq[i]` is `e(i)`."""
-    for row, (label, eq) in enumerate(zip(labels, row_eq, strict=True)):
+def list_margin_terms(layout: ForestLayout, row_eq: list[int], beta: int) -> Terms:
+    """Yields the terms of `Lambda` on the margins, without the labels. `row_eq[i]` is `e(i)`."""
+    for row, eq in enumerate(row_eq):
         for digit in range(VALUE_DIGIT_COUNT):
             yield layout.get_margin_entry(row, digit), eq * beta * 4**digit
-        yield layout.get_margin_entry(row, 14), 3 * eq * beta**2 + beta ** (3 + label)
+        yield layout.get_margin_entry(row, 14), 3 * eq * beta**2
         yield layout.get_margin_entry(row, 15), -eq * beta**2
 
 

@@ -24,9 +24,14 @@ def allocate_arrays(first_number: int, length: int, counts: list[int]) -> list[l
 
 
 class ForestLayout:
-    """Everything that follows from the shape and the benchmark's row count."""
+    """Everything that follows from the shape and the benchmark's row count.
 
-    def __init__(self, shape: ForestShape, row_count: int) -> None:
+    `table_variable_count` is `cT` in version 3, and `None` in version 2.
+    """
+
+    def __init__(
+        self, shape: ForestShape, row_count: int, table_variable_count: int | None
+    ) -> None:
         self.shape = shape
         self.feature_variable_count = compute_ceil_log2(shape.feature_count)  # phi
         self.sample_variable_count = max(compute_ceil_log2(row_count), 9)  # n
@@ -52,6 +57,12 @@ class ForestLayout:
             choose_width(MARGIN_DIGIT_COUNT * row_count),
             compute_ceil_log2(shape.depth * (2 * shape.slot_count + 64) + 1536),
         )
+        if table_variable_count is not None:
+            self.column_variable_count = max(
+                self.column_variable_count,
+                compute_ceil_log2(288 * shape.depth + 2048),
+                table_variable_count,
+            )
         self.column_count: int = 2**self.column_variable_count  # C
         self.model_row_count = divide_ceil(model_digit_count, self.model_row_length)  # R
         self.variable_count = 1 + max(  # V
@@ -72,14 +83,3 @@ class ForestLayout:
 
     def get_margin_entry(self, row: int, digit: int) -> int:
         return self.first_margin_entry + MARGIN_DIGIT_COUNT * row + digit
-
-    def get_proof_length(self) -> int:
-        return 32 * (
-            len(self.row_indexes)
-            + self.variable_count
-            + 2 * (self.column_variable_count + self.sample_variable_count)
-            + 3 * (self.shape.depth + self.feature_variable_count + self.tree_variable_count)
-            + self.leaf_variable_count
-            + self.slot_variable_count
-            + 104
-        )

@@ -40,8 +40,10 @@ def combine_points(terms: Iterable[tuple[int, Point]]) -> Point:
     """Returns the sum of `scalar * point` over `terms`."""
     total = IDENTITY
     for scalar, point in terms:
-        encoding = (scalar % ORDER).to_bytes(ELEMENT_LENGTH, "little")
-        product = rbcl.crypto_scalarmult_ristretto255_allow_scalar_zero(encoding, point)
+        product = point
+        if scalar != 1:
+            encoding = (scalar % ORDER).to_bytes(ELEMENT_LENGTH, "little")
+            product = rbcl.crypto_scalarmult_ristretto255_allow_scalar_zero(encoding, point)
         total = rbcl.crypto_core_ristretto255_add(total, product)
     return total
 

@@ -39,7 +39,7 @@ class Statement:
 
     def get_hint_length(self) -> int:
         """Returns `2^h` (section 2.3)."""
-        return {1: 128, 2: 64}[self.proof_version]
+        return 128 if self.proof_version == 1 else 64
 
     def encode(self) -> bytes:
         return (
@@ -102,7 +102,7 @@ def parse_statement(contents: bytes) -> Statement:
             round=parse_integer("round", context["round"], 0, 2**64 - 1),
             bank_id=parse_integer("bank_id", context["bank_id"], 0, 2**32 - 1),
             bank_key=parse_digest("bank_key", context["bank_key"]),
-            proof_version=parse_integer("proof_version", context.get("proof_version", 1), 1, 2),
+            proof_version=parse_integer("proof_version", context.get("proof_version", 1), 1, 3),
             shape=parse_forest_shape(document["forest"])
             if is_forest
             else parse_architecture(document["architecture"]),

@@ -97,9 +97,14 @@ def choose_column_variable_count(row_count: int, value_plane_count: int) -> int:
 
 
 class Layout:
-    """Everything that follows from the architecture and the benchmark's row count."""
+    """Everything that follows from the architecture and the benchmark's row count.
 
-    def __init__(self, architecture: Architecture, row_count: int) -> None:
+    `table_variable_count` is `cT` in version 3, and `None` in earlier versions.
+    """
+
+    def __init__(
+        self, architecture: Architecture, row_count: int, table_variable_count: int | None
+    ) -> None:
         self.layers, slot_count = build_layers(architecture)
         self.model_plane_count = divide_ceil(slot_count, SLOTS_PER_PLANE)  # R
 
@@ -119,6 +124,13 @@ class Layout:
             cost = len(value_planes) + input_count // 16 + digit_count // 2**14
             check_range("verification cost", cost, 1, MAX_COST)
         self.column_variable_count = choose_column_variable_count(row_count, len(value_planes))  # c
+        if table_variable_count is not None:
+            rows_per_plane = divide_ceil(LANE_COUNT * row_count, 2**self.column_variable_count)
+            value_row_count = len(value_planes) * rows_per_plane
+            self.column_variable_count = max(
+                self.column_variable_count + (value_row_count > 900) + (value_row_count > 3200),
+                table_variable_count,
+            )
         self.rows_per_plane = divide_ceil(LANE_COUNT * row_count, 2**self.column_variable_count)
         self.committed_rows = [(plane, 0) for plane in range(self.model_plane_count)] + [
             (plane, index) for plane in value_planes for index in range(self.rows_per_plane)
@@ -154,7 +166,7 @@ class Layout:
         end = LANE_VARIABLE_COUNT + self.sample_variable_count
         return point[:LANE_VARIABLE_COUNT], point[LANE_VARIABLE_COUNT:end], point[end:]
 
-    def get_proof_length(self, feature_sum_count: int, hint_length: int) -> int:
+    def get_proof_length(self, feature_sum_count: int, hint_length: int, version: int) -> int:
         return 32 * (
             len(self.committed_rows)
             + self.variable_count
@@ -163,4 +175,5 @@ class Layout:
             + feature_sum_count
             + hint_length
             + 9
+            + 7 * (version == 3)
         )

@@ -23,3 +23,8 @@ def expand_tensor(factors: Iterable[tuple[int, int]]) -> list[int]:
 def build_eq_table(point: Sequence[int]) -> list[int]:
     """Entry `index` is `eq(point, index)`."""
     return expand_tensor((1 - coordinate, coordinate) for coordinate in point)
+
+
+def evaluate_extension(values: Iterable[int], point: Sequence[int]) -> int:
+    """Returns the multilinear extension at `point` of `values`, padded with zeros."""
+    return sum(value * eq for value, eq in zip(values, build_eq_table(point), strict=False)) % ORDER

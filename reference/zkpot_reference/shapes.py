@@ -13,6 +13,9 @@ class InputOptions:
     has_logarithms: bool = False
     is_wide: bool = False
 
+    def get_bits(self) -> int:
+        return self.has_missing_flags + 2 * self.has_logarithms + 4 * self.is_wide
+
 
 @dataclass(frozen=True)
 class Architecture:
@@ -28,13 +31,14 @@ class Architecture:
 
     def count_feature_sums(self, proof_version: int) -> int:
         """Returns `F'` (section 2.3)."""
+        if proof_version == 3:
+            return 0
         is_sent = not self.is_format_1() or (proof_version == 2 and self.feature_count <= 64)
         return self.feature_count if is_sent else 0
 
     def encode(self) -> bytes:
-        widths, options = self.hidden_widths, self.input_options
-        bits = options.has_missing_flags + 2 * options.has_logarithms + 4 * options.is_wide
-        inputs = self.feature_count + 8192 * bits
+        widths = self.hidden_widths
+        inputs = self.feature_count + 8192 * self.input_options.get_bits()
         return struct.pack(f"<HI{len(widths)}H", inputs, len(widths), *widths)
 
 
