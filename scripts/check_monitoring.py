@@ -24,7 +24,7 @@ PROMETHEUS_PORT = 9465
 CURATOR_PORT = 9466
 TIMEOUT_SECONDS = 60
 # These depend on the machine that runs the check.
-IGNORED_ALERTS = {"ZkpotDiskLow", "ZkpotSlowVotes"}
+IGNORED_ALERTS = {"ZkpotDiskLow", "ZkpotPeerLate", "ZkpotSlowApi", "ZkpotSlowVotes"}
 
 
 def start_consortium(consortium: Consortium) -> None:
@@ -123,7 +123,7 @@ def check_monitoring(consortium: Consortium) -> None:
     start_consortium(consortium)
     wait_for_series(consortium, "count(count_over_time(zkpot_ready[1m]) > 2) == 4")
     wait_for_series(consortium, "increase(zkpot_agent_submissions_total[1m])")
-    wait_for_series(consortium, "zkpot_reported_round > 0")
+    wait_for_series(consortium, "zkpot_peer_late")
     wait_for_alerts(consortium, set())
     (consortium.directory / "model.zkm").unlink()
     alerts = {"ZkpotAgentErrors"}
@@ -137,6 +137,7 @@ def check_monitoring(consortium: Consortium) -> None:
     alerts |= {"ZkpotCuratorRefusedFile", "ZkpotDamageFound", "ZkpotValidatorDown"}
     wait_for_series(consortium, "zkpot_repairs_total > 0")
     wait_for_alerts(consortium, alerts | {"ZkpotQuorumAtRisk"})
+    wait_for_series(consortium, 'ALERTS{alertname="ZkpotPeerLate", peer="validator-3"}')
 
     consortium.stop_process("validator-2", signal.SIGKILL)
     alerts |= {"ZkpotQuorumLost", "ZkpotRoundStalled", "ZkpotAgentMissedRound"}

@@ -139,6 +139,44 @@ tests:
 
   - interval: 1m
     input_series:
+      - {series: 'zkpot_peer_conflicts_total{job="zkpot-validator", instance="a", peer="west"}', values: 0x4 1x9}
+    alert_rule_test:
+      - {alertname: ZkpotConflictingSignatures, eval_time: 4m}
+      - alertname: ZkpotConflictingSignatures
+        eval_time: 5m
+        exp_alerts:
+          - exp_labels: {severity: critical, job: zkpot-validator, instance: a, peer: west}
+            exp_annotations:
+              summary: west has made conflicting signatures. Run zkpot ledger evidence export.
+
+  - interval: 1m
+    input_series:
+      - {series: 'zkpot_peer_late{job="zkpot-validator", instance="a", peer="west"}', values: 0x4 1x39}
+      - {series: 'zkpot_peer_late{job="zkpot-validator", instance="a", peer="east"}', values: 0x4 1x9 0x29}
+    alert_rule_test:
+      - {alertname: ZkpotPeerLate, eval_time: 34m}
+      - alertname: ZkpotPeerLate
+        eval_time: 35m
+        exp_alerts:
+          - exp_labels: {severity: warning, job: zkpot-validator, instance: a, peer: west}
+            exp_annotations:
+              summary: west is late or absent in every round, as this validator sees it. Run zkpot ledger timeline.
+
+  - interval: 1m
+    input_series:
+      - {series: 'scrape_duration_seconds{job="zkpot-validator", instance="a"}', values: 0.4x4 0.8x19}
+      - {series: 'up{job="zkpot-validator", instance="a"}', values: 1x24}
+    alert_rule_test:
+      - {alertname: ZkpotSlowApi, eval_time: 14m}
+      - alertname: ZkpotSlowApi
+        eval_time: 15m
+        exp_alerts:
+          - exp_labels: {severity: warning, job: zkpot-validator, instance: a}
+            exp_annotations:
+              summary: The validator's API answers after over 0.5 s. Check its load, its link and its load balancer.
+
+  - interval: 1m
+    input_series:
       - {series: 'zkpot_time_seconds{job="zkpot-validator", instance="a"}', values: 0.9+60x4 298.5+60x9}
     alert_rule_test:
       - {alertname: ZkpotClockSkew, eval_time: 9m}

@@ -79,6 +79,27 @@ groups:
         annotations:
           summary: Two processes use one peer's key. Run zkpot status for its name.
 
+      - alert: ZkpotConflictingSignatures
+        expr: increase(zkpot_peer_conflicts_total[1d]) > 0
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.peer }} has made conflicting signatures. Run zkpot ledger evidence export."
+
+      - alert: ZkpotPeerLate
+        expr: zkpot_peer_late == 1
+        for: 30m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.peer }} is late or absent in every round, as this validator sees it. Run zkpot ledger timeline."
+
+      - alert: ZkpotSlowApi
+        # A scrape passes through the same listener, and any load balancer, as a bank's request.
+        expr: scrape_duration_seconds{job="zkpot-validator"} > 0.5 and up == 1
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: The validator's API answers after over 0.5 s. Check its load, its link and its load balancer.
+
       - alert: ZkpotClockSkew
         expr: abs(zkpot_time_seconds - timestamp(zkpot_time_seconds)) > 1
         for: 5m
