@@ -3,6 +3,8 @@
 use std::sync::LazyLock;
 use std::time::{Duration, Instant, SystemTime, UNIX_EPOCH};
 
+use rustix::time::{ClockId, clock_gettime};
+
 static ANCHOR: LazyLock<(Instant, u64)> = LazyLock::new(|| {
     let since_epoch = SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default();
     (Instant::now(), since_epoch.as_micros() as u64)
@@ -29,4 +31,9 @@ pub fn get_duration_until(time_us: u64) -> Duration {
 /// Returns the milliseconds from `start_us` to `end_us`.
 pub fn compute_interval_ms(start_us: u64, end_us: u64) -> f64 {
     (i128::from(end_us) - i128::from(start_us)) as f64 / 1000.0
+}
+
+/// Returns the CPU time of the calling thread.
+pub fn get_thread_cpu_time() -> Duration {
+    clock_gettime(ClockId::ThreadCPUTime).try_into().unwrap_or_default()
 }

@@ -1,19 +1,24 @@
 //! The `zkpot-bench` command line. `docs/workloads.md` is its manual.
 
+mod breakdown;
 mod clock;
 mod commands;
 mod faults;
+mod live_proving;
 mod model_kind;
 mod network;
+mod placement;
 mod population;
 mod progress;
 mod proof_cache;
 mod requests;
 mod run;
+mod sampling;
 mod scenario;
 mod schedule;
+mod stalls;
 mod statistics;
-mod usage;
+mod topology;
 mod validator;
 mod workload;
 

@@ -22,9 +22,12 @@ use zkpot_proof::{
     MAX_PROOF_LENGTH, PREFERRED_BATCH_SIZE, ProofContext, Prover, Statement, TableKind, Verifier,
 };
 
+use crate::clock::get_thread_cpu_time;
 use crate::progress::Progress;
 use crate::scenario::Scenario;
 use crate::schedule::ProofSpec;
+
+const TIMED_BATCH_COUNT: usize = 3;
 
 /// A valid proof with its statement.
 #[derive(Clone, BorshSerialize, BorshDeserialize)]
@@ -59,6 +62,8 @@ struct MissingProofs {
 pub struct CacheContents {
     pub proofs: BTreeMap<ProofSpec, ProvenStatement>,
     missing: Vec<MissingProofs>,
+    /// That of the first benchmark.
+    verifier: Option<Verifier>,
 }
 
 impl CacheContents {
@@ -69,7 +74,7 @@ impl CacheContents {
             let benchmark = scenario.get_benchmark(spec.round);
             groups.entry(benchmark.get_digest()).or_insert((benchmark, Vec::new())).1.push(spec);
         }
-        let mut contents = Self { proofs: BTreeMap::new(), missing: Vec::new() };
+        let mut contents = Self { proofs: BTreeMap::new(), missing: Vec::new(), verifier: None };
         let directory = cache_directory.join("proofs");
         for (benchmark, specs) in groups.into_values() {
             let entries =
@@ -84,6 +89,7 @@ impl CacheContents {
     }
 
     fn read_entries(&mut self, scenario: &Scenario, verifier: Verifier, entries: Vec<CacheEntry>) {
+        self.verifier.get_or_insert_with(|| verifier.clone());
         let (mut unread, mut missing) = (entries, Vec::new());
         while !unread.is_empty() {
             let (present, absent): (Vec<_>, _) =
@@ -149,6 +155,24 @@ impl CacheContents {
         Ok(())
     }
 
+    /// Returns the least CPU time of one proof in a full batch, whose models are as mixed as the banks'.
+    pub fn measure_verification_seconds(&self, scenario: &Scenario) -> Option<f64> {
+        let verifier = self.verifier.as_ref()?;
+        let digest = verifier.get_benchmark().get_digest();
+        let proofs = self
+            .proofs
+            .iter()
+            .filter(|(spec, _)| scenario.get_benchmark(spec.round).get_digest() == digest);
+        let proofs = proofs.map(|(_, proven)| (&proven.statement, &proven.proof[..]));
+        let batch = Vec::from_iter(proofs.cycle().take(PREFERRED_BATCH_SIZE));
+        let measure_batch = |_| {
+            let start_time = get_thread_cpu_time();
+            std::hint::black_box(verifier.verify_batch(&batch));
+            (get_thread_cpu_time() - start_time).as_secs_f64() / PREFERRED_BATCH_SIZE as f64
+        };
+        map_on_each_core(0..TIMED_BATCH_COUNT, measure_batch).into_iter().reduce(f64::min)
+    }
+
     /// A registration and the later proofs of one model must state one commitment.
     fn check_commitments(&self) -> anyhow::Result<()> {
         let mut commitments = BTreeMap::new();
@@ -169,7 +193,7 @@ pub fn obtain_proofs(
     scenario: &Scenario,
     specs: BTreeSet<ProofSpec>,
     cache_directory: &Path,
-) -> anyhow::Result<BTreeMap<ProofSpec, ProvenStatement>> {
+) -> anyhow::Result<CacheContents> {
     let directory = cache_directory.join("proofs");
     fs::create_dir_all(&directory)
         .with_context(|| format!("cannot create {}", directory.display()))?;
@@ -187,7 +211,7 @@ pub fn obtain_proofs(
     if scenario.workload.holdout.is_some() {
         contents.check_commitments()?;
     }
-    Ok(contents.proofs)
+    Ok(contents)
 }
 
 fn locate_proof(scenario: &Scenario, spec: ProofSpec, directory: &Path) -> CacheEntry {
@@ -276,7 +300,7 @@ mod tests {
             SPECS.map(|spec| locate_proof(&scenario, spec, &cache.path().join("proofs")).path);
         fs::copy(first, second).unwrap();
         assert_eq!(count_missing_and_stale(&scenario, cache.path()), (1, 1));
-        let proofs = obtain_proofs(&scenario, SPECS.into(), cache.path()).unwrap();
+        let proofs = obtain_proofs(&scenario, SPECS.into(), cache.path()).unwrap().proofs;
         assert_eq!(proofs[&SPECS[1]].statement.context.bank_id, 1);
         assert_eq!(count_missing_and_stale(&scenario, cache.path()), (0, 0));
     }

@@ -7,9 +7,10 @@ use rayon::prelude::*;
 use zkpot_ledger::{BenchmarkDigest, Body, Commitment, Registration, SecretKey, Transaction};
 use zkpot_model::ConfusionMatrix;
 
+use crate::live_proving::{Provers, ProvingJob};
 use crate::proof_cache::{ProvenStatement, obtain_proofs};
 use crate::scenario::Scenario;
-use crate::schedule::{Purpose, ScheduledRequest};
+use crate::schedule::{Purpose, ScheduledRequest, list_cached_proofs};
 use crate::workload::TrafficKind;
 
 const SCALAR_LENGTH: usize = 32;
@@ -18,11 +19,29 @@ const SCALAR_LENGTH: usize = 32;
 pub struct Request {
     pub scheduled: ScheduledRequest,
     pub key: SecretKey,
-    /// `None` for a read.
+    /// `None` for a read, and until the proof of `proving_job` is made.
     pub transaction: Option<Transaction>,
+    pub proving_job: Option<ProvingJob>,
+}
+
+/// The requests of one load generator.
+pub struct Load {
+    /// In ascending order of time.
+    pub requests: Vec<Request>,
+    /// The CPU time of one of their proofs in a full batch.
+    pub verification_seconds: Option<f64>,
 }
 
 impl Request {
+    /// Makes the proof and the transaction, if the bank proves during the run.
+    pub async fn run_proving_job(&mut self, scenario: &Scenario) -> anyhow::Result<()> {
+        if let Some(job) = self.proving_job.take() {
+            let proven = job.prove().await?;
+            self.transaction = Some(sign_transaction(scenario, &self.scheduled, &self.key, proven));
+        }
+        Ok(())
+    }
+
     /// Returns whether the proof, if there is one, was made for this transaction.
     pub fn is_authentic(&self) -> bool {
         use TrafficKind::*;
@@ -38,16 +57,24 @@ pub fn prepare_requests(
     scenario: &Scenario,
     schedule: Vec<ScheduledRequest>,
     cache_directory: &Path,
-) -> anyhow::Result<Vec<Request>> {
-    let specs = schedule.iter().filter_map(|request| request.proof).collect();
-    let proofs = obtain_proofs(scenario, specs, cache_directory)?;
+) -> anyhow::Result<Load> {
+    let workload = &scenario.workload;
+    let contents =
+        obtain_proofs(scenario, list_cached_proofs(workload, &schedule), cache_directory)?;
     let requests = schedule.into_par_iter().map(|scheduled| {
         let key = scenario.get_bank_key(scheduled.bank, scheduled.key_generation);
-        let proven = scheduled.proof.map(|spec| proofs[&spec].clone());
+        let spec = scheduled.proof.filter(|_| !scheduled.is_proved_live(workload));
+        let proven = spec.map(|spec| contents.proofs[&spec].clone());
         let transaction = proven.map(|proven| sign_transaction(scenario, &scheduled, &key, proven));
-        Request { scheduled, key, transaction }
+        Request { scheduled, key, transaction, proving_job: None }
     });
-    Ok(requests.collect())
+    let (mut requests, mut provers) = (requests.collect::<Vec<_>>(), Provers::default());
+    for request in requests.iter_mut().filter(|request| request.scheduled.is_proved_live(workload))
+    {
+        let job = request.scheduled.proof.map(|spec| provers.prepare_job(scenario, spec));
+        request.proving_job = job.transpose()?;
+    }
+    Ok(Load { requests, verification_seconds: contents.measure_verification_seconds(scenario) })
 }
 
 fn sign_transaction(
@@ -122,7 +149,7 @@ mod tests {
         fs::write(&path, cached.encode_file()).unwrap();
 
         let requests =
-            prepare_requests(&scenario, build_schedule(&scenario), cache.path()).unwrap();
+            prepare_requests(&scenario, build_schedule(&scenario), cache.path()).unwrap().requests;
         assert_eq!(requests.len(), 14);
         let genesis = scenario.consortium.build_genesis().unwrap();
         for request in requests {

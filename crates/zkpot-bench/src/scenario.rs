@@ -15,11 +15,12 @@ use zkpot_devnet::{Consortium, KeySource, ValidatorKeys};
 use zkpot_files::{FileFormat, IfExists};
 use zkpot_ledger::{ModelLimit, Round, SecretKey, Signer, ValidatorIndex};
 use zkpot_model::{Benchmark, PrivateModel};
-use zkpot_proof::ProofContext;
+use zkpot_proof::{ProofContext, get_proof_length};
 use zkpot_train::ModelFile;
 
 use crate::model_kind::ModelKind;
 use crate::population::Population;
+use crate::topology::Topology;
 use crate::workload::{Holdout, Workload};
 
 /// Returns the generator for one `purpose`, so that a new table in a workload leaves the draws of
@@ -72,6 +73,7 @@ pub struct Scenario {
     pub gateways: Vec<ValidatorIndex>,
     /// Each bank's index in `workload.models`.
     pub model_indexes: Vec<usize>,
+    pub topology: Topology,
     /// Where the models are kept between runs.
     pub model_directory: Option<PathBuf>,
     population: Population,
@@ -121,6 +123,7 @@ impl Scenario {
         let shares: Vec<_> = workload.models.iter().map(|model| model.share).collect();
         let model_indexes = assign_shares(bank_count, &shares, &mut create_rng(seed, "models", 0));
         Ok(Self {
+            topology: Topology::new(&workload)?,
             workload,
             consortium,
             public_benchmark,
@@ -172,6 +175,14 @@ impl Scenario {
     /// Returns the index of the model of `bank`, which may be a non-member, in `workload.models`.
     pub fn get_model_index(&self, bank: usize) -> usize {
         self.model_indexes[bank % self.model_indexes.len()]
+    }
+
+    /// Returns the length of a proof about the largest model of the kind that `bank` trains.
+    pub fn get_max_proof_length(&self, bank: usize) -> usize {
+        let Workload { models, feature_count, benchmark_rows, .. } = &self.workload;
+        let shape = models[self.get_model_index(bank)].kind.to_shape(*feature_count);
+        let version = self.consortium.settings.get_proof_version();
+        get_proof_length(&shape.expect("the workload is valid"), *benchmark_rows, version)
     }
 
     /// Returns all inputs of [`Self::train_model`]. Cached files are named by them.

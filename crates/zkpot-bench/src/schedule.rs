@@ -1,14 +1,15 @@
 //! Who sends what and when, drawn from the seed before any proof is made.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use rand::RngExt;
 use rand_chacha::ChaCha8Rng;
 use serde::{Deserialize, Serialize};
 use zkpot_ledger::{Round, ValidatorIndex};
 
+use crate::run::Shard;
 use crate::scenario::{Scenario, ZipfSampler, assign_shares, create_rng};
-use crate::workload::{Traffic, TrafficKind};
+use crate::workload::{Traffic, TrafficKind, Workload};
 
 /// Each non-member needs a proof of its own, so a few of them send all `unknown_bank` traffic.
 const NON_MEMBER_COUNT: usize = 4;
@@ -63,6 +64,22 @@ pub struct ScheduledRequest {
     pub nonce: u32,
 }
 
+impl ScheduledRequest {
+    /// Returns whether the bank makes the proof during the run.
+    pub fn is_proved_live(&self, workload: &Workload) -> bool {
+        self.purpose == Purpose::Honest && self.bank < workload.proving_bank_count
+    }
+}
+
+/// Returns the proofs of `schedule` that are made before the run.
+pub fn list_cached_proofs(
+    workload: &Workload,
+    schedule: &[ScheduledRequest],
+) -> BTreeSet<ProofSpec> {
+    let requests = schedule.iter().filter(|request| !request.is_proved_live(workload));
+    requests.filter_map(|request| request.proof).collect()
+}
+
 /// Returns all requests in the order of sending.
 pub fn build_schedule(scenario: &Scenario) -> Vec<ScheduledRequest> {
     let workload = &scenario.workload;
@@ -89,15 +106,13 @@ pub fn build_schedule(scenario: &Scenario) -> Vec<ScheduledRequest> {
     requests
 }
 
-/// Returns the requests of load generator `index` of `count`. Generator 0 keeps all reads, because
-/// the history numbers their answers.
-pub fn build_shard_schedule(
-    scenario: &Scenario,
-    index: usize,
-    count: usize,
-) -> Vec<ScheduledRequest> {
+/// Returns the requests of one load generator. Generator 0 keeps all reads, because the history numbers
+/// their answers.
+pub fn build_shard_schedule(scenario: &Scenario, shard: Shard) -> Vec<ScheduledRequest> {
     let mut requests = build_schedule(scenario);
-    requests.retain(|request| index == request.proof.map_or(0, |_| request.bank % count));
+    requests.retain(|request| {
+        shard.index == request.proof.map_or(0, |_| shard.find_generator(request.bank))
+    });
     requests
 }
 
@@ -191,7 +206,8 @@ impl TrafficGenerator<'_> {
         let ScheduledRequest { round, bank, key_generation, .. } = request;
         let mut proof = ProofSpec { round, bank, key_generation, model_variant: 0 };
         match kind {
-            Resubmission | SingleValidator | CrashedBank | RestartedBank | WithheldCertificate => {
+            Resubmission | SingleValidator | CrashedBank | RestartedBank | WithheldCertificate
+            | StallingBank => {
                 let variant_count = self.variant_counts.entry(bank).or_default();
                 *variant_count += 1;
                 proof.model_variant = *variant_count;
@@ -224,8 +240,6 @@ impl TrafficGenerator<'_> {
 
 #[cfg(test)]
 mod tests {
-    use std::collections::BTreeSet;
-
     use super::*;
     use crate::workload::tests::parse_workload;
 

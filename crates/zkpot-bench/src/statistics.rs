@@ -14,11 +14,29 @@ pub struct Percentiles {
 
 impl FromIterator<f64> for Percentiles {
     fn from_iter<I: IntoIterator<Item = f64>>(values: I) -> Self {
+        let quantiles = Quantiles::new(values);
+        let select = |get_value: fn(Quantiles) -> f64| quantiles.map(get_value);
+        Self { p50: select(|all| all.p50), p99: select(|all| all.p99), max: select(|all| all.max) }
+    }
+}
+
+/// The nearest-rank percentiles of at least one value.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize)]
+pub struct Quantiles {
+    pub p50: f64,
+    pub p90: f64,
+    pub p99: f64,
+    pub max: f64,
+}
+
+impl Quantiles {
+    pub fn new(values: impl IntoIterator<Item = f64>) -> Option<Self> {
         let mut values = Vec::from_iter(values);
         values.sort_by(f64::total_cmp);
-        let get_percentile =
-            |percent: usize| Some(values[(values.len() * percent).div_ceil(100).checked_sub(1)?]);
-        Self { p50: get_percentile(50), p99: get_percentile(99), max: get_percentile(100) }
+        let max = *values.last()?;
+        let [p50, p90, p99] =
+            [50, 90, 99].map(|percent| values[(values.len() * percent).div_ceil(100) - 1]);
+        Some(Self { p50, p90, p99, max })
     }
 }
 

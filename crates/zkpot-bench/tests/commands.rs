@@ -43,7 +43,15 @@ fn runs_a_workload_and_finds_a_forgery_planted_in_its_history() {
     let path = directory.path().join("history.json");
     let path = path.to_str().unwrap();
     let trace_path = directory.path().join("trace.jsonl");
-    let arguments = ["run", workload, "--history", path, "--trace", trace_path.to_str().unwrap()];
+    let observations_path = directory.path().join("observations.json");
+    let observations_path = observations_path.to_str().unwrap();
+    let arguments = [
+        ["run", workload],
+        ["--history", path],
+        ["--trace", trace_path.to_str().unwrap()],
+        ["--observations", observations_path],
+    ]
+    .concat();
     let (is_success, summary) = run_command(&arguments, directory.path());
     assert!(is_success && summary["violations"] == json!([]), "{summary:#}");
     assert_eq!(summary["on_time_count"], 63);
@@ -51,6 +59,22 @@ fn runs_a_workload_and_finds_a_forgery_planted_in_its_history() {
     assert!(summary["result_bytes_per_bank"].is_u64() && summary["last_result_ms"].is_f64());
     for code in ["invalid_proof", "late", "unknown_bank"] {
         assert!(summary["refusals"][code].is_u64(), "no {code} in {summary:#}");
+    }
+    for breakdown in
+        [&summary["breakdown"], &run_command(&["explain", observations_path], directory.path()).1]
+    {
+        let rows = breakdown["phases"].as_array().unwrap();
+        let find_row = |phase: &str| rows.iter().find(|row| row["phase"] == phase).unwrap();
+        let difference_ms = 1000.0 * find_row("receipt")["p99"].as_f64().unwrap()
+            - summary["receipt_ms"]["p99"].as_f64().unwrap();
+        assert!(difference_ms.abs() < 0.001, "{breakdown:#}");
+        // Only the validators' timelines have this phase.
+        assert!(
+            find_row("sealed")["p50"].is_f64() && breakdown["last_validator"]["wait"].is_array()
+        );
+        if cfg!(target_os = "linux") {
+            assert!(breakdown["shares"][0]["median_host"]["proofs"].as_f64().unwrap() > 0.0);
+        }
     }
     assert!(run_command(&["check", path], directory.path()).0);
     check_notice_times(&std::fs::read_to_string(trace_path).unwrap());
@@ -62,6 +86,30 @@ fn runs_a_workload_and_finds_a_forgery_planted_in_its_history() {
     std::fs::write(path, file.to_string()).unwrap();
     let (is_success, report) = run_command(&["check", path], directory.path());
     assert!(!is_success && report["violations"][0]["promise"] == "valid_proofs", "{report:#}");
+}
+
+#[test]
+fn a_stalling_bank_holds_the_round_open_while_hosted_and_proving_banks_are_saved() {
+    let directory = tempfile::tempdir().unwrap();
+    let path = directory.path().join("workload.toml");
+    // The settlement interval is 8 s, and a vote that is not renewed expires at T + 2 s.
+    let workload = "name = 'test'\nseed = 1\nvalidators = 4\nbanks = 6\nproving_banks = 2\nrounds = 1\n\
+        round_seconds = 16\nbenchmark_rows = 64\nfeature_count = 4\n\
+        regions = [{ name = 'near', share = 1.0, bank_share = 1.0, round_trip_ms = { near = 0, far = 100 } },\n\
+                   { name = 'far', share = 0.0, round_trip_ms = { far = 0 } }]\n\
+        processors = [{ share = 0.5, uplink_mbit_s = 100, region = 'far' }]\n\
+        models = [{ hidden = [], share = 1.0 }]\narrivals = [{ share = 1.0, from = -6, to = -5 }]\n\
+        traffic = [{ kind = 'stalling_bank', count = 1, from = -3, to = -3 }]";
+    std::fs::write(&path, workload).unwrap();
+    let (is_success, summary) =
+        run_command(&["run", path.to_str().unwrap(), "--require-receipts"], directory.path());
+    assert!(is_success && summary["outcomes"]["honest"] == json!({ "saved": 6 }), "{summary:#}");
+    assert!(summary["finality_ms"]["max"].as_f64().unwrap() >= 7900.0, "{summary:#}");
+    // A new connection needs four round trips.
+    assert!(summary["receipt_ms_by_group"]["processor 0"]["p50"].as_f64().unwrap() >= 390.0);
+    let proving = &summary["breakdown"]["phases"][0];
+    assert_eq!((&proving["phase"], &proving["count"]), (&json!("proving"), &json!(2)));
+    assert_eq!(summary["breakdown"]["causes"]["1"][0]["kind"], "bank", "{summary:#}");
 }
 
 #[test]

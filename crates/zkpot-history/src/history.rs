@@ -100,6 +100,8 @@ pub enum AttemptAnswer {
     Accepted,
     /// An error.
     Error(ErrorCode),
+    /// An inclusion proof or a certificate that does not verify, or is about another transaction.
+    FalseEvidence,
     /// None.
     Unanswered,
 }
@@ -193,7 +195,7 @@ pub enum FaultEffect {
     Stopped,
     /// The validators cannot exchange messages with the others in both directions.
     Partitioned,
-    /// Their links are slow or lose packets.
+    /// Their links are slow or lose packets, or their CPU time is limited.
     Degraded,
     /// Their clocks are wrong.
     ClockSkew,
@@ -212,7 +214,7 @@ pub struct History {
     pub last_round: Round,
     /// The most that a correct validator's clock differs from the clients' clock.
     pub clock_tolerance_us: u64,
-    /// The round trip between a bank and each validator.
+    /// The longest round trip between a bank and a validator.
     pub bank_round_trip_us: u64,
     /// The submissions, registrations and configuration changes.
     pub submissions: Vec<SubmissionEvent>,

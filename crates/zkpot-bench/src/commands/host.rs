@@ -4,24 +4,25 @@
 //! the same faults from the workload and the options, and follows its own clock.
 
 use std::collections::BTreeMap;
+use std::fmt;
 use std::net::{IpAddr, Ipv4Addr, TcpListener};
 use std::path::PathBuf;
 use std::sync::mpsc;
-use std::{fmt, fs};
 
 use anyhow::{Context, ensure};
 use clap::Args;
 use serde::Serialize;
 use tokio::runtime::Builder;
 use zkpot_devnet::{Layout, Supervisor};
-use zkpot_files::FileFormat;
 use zkpot_node::run_until_signal;
 use zkpot_output::Output;
 
 use super::options::{ClusterOptions, WorkloadOptions};
 use crate::clock::{SECOND_US, get_duration_until};
 use crate::faults::{FaultPlan, Injector, create_launcher};
+use crate::placement::Placement;
 use crate::run::get_heal_offset_us;
+use crate::sampling::{Sampler, serve_usage};
 
 #[derive(Args)]
 pub struct Arguments {
@@ -59,22 +60,13 @@ struct UsageReport {
 impl Arguments {
     pub fn run(self, output: Output) -> anyhow::Result<bool> {
         let scenario = self.workload.load_scenario(None)?;
-        let (genesis, validators) = self.cluster.assign_addresses(&scenario)?;
+        let placement = self.cluster.place_validators(&scenario)?;
+        let Placement { genesis, validators } = &placement;
         let (host_index, host_count) = (self.host_index, self.cluster.hosts.len());
         ensure!(host_index < host_count, "--host-index is {host_index}, expected 0..{host_count}");
         let indexes = (host_index..validators.len()).step_by(host_count);
         let layout = Layout::new(&self.directory).share_machine(indexes.len());
-        if let Ok(file) = fs::read(layout.get_genesis_path()) {
-            let directory = self.directory.display();
-            ensure!(file == genesis.encode_file(), "{directory} holds the files of another run");
-        } else {
-            layout.write_benchmark(&scenario.consortium)?;
-            for index in indexes.clone() {
-                let keys = scenario.get_validator_keys(index);
-                layout.write_validator(index, &keys, &validators[index], self.listen_address)?;
-            }
-            layout.write_genesis(&genesis)?;
-        }
+        placement.write_files(&scenario, &layout, indexes.clone(), self.listen_address)?;
 
         let heal_us = (genesis.timing.start_time_ms * 1000)
             .saturating_add_signed(get_heal_offset_us(&scenario.workload));
@@ -87,21 +79,22 @@ impl Arguments {
             drop(stop_sender);
         }));
         let mut supervisor = Supervisor::new(layout, create_launcher(&scenario.workload)?)?;
-        let plan = FaultPlan::start(&runtime, &scenario, &genesis);
-        let mut injector = Injector::start_validators(plan, &mut supervisor, indexes)?;
+        let plan = FaultPlan::start(&runtime, &scenario, genesis);
+        let sampler = Sampler::start(false);
+        let mut injector =
+            Injector::start_validators(plan, &mut supervisor, indexes, sampler.clone(), None)?;
         let address = (self.listen_address, self.cluster.get_usage_port());
         let listener =
             TcpListener::bind(address).with_context(|| format!("cannot listen on {address:?}"))?;
-        injector.get_usage_log().serve_entries(listener);
+        serve_usage(sampler.clone(), listener);
         injector.inject_faults(&mut supervisor, heal_us, &stop_receiver)?;
         runtime.block_on(lifetime)??;
-        let log = injector.finish(&mut supervisor)?;
-        let usages = log.usage.lock_entries();
+        let usages = sampler.collect_usage().validators;
         let usage = usages.iter().map(|(&index, usage)| {
             let (cpu_seconds, peak_rss_mib) = (usage.get_cpu_seconds(), usage.peak_rss_mib);
             (index, UsageReport { cpu_seconds, peak_rss_mib })
         });
-        let report = Report { usage: usage.collect(), exits: log.exits };
+        let report = Report { usage: usage.collect(), exits: injector.finish(&mut supervisor)? };
         output.print_report(&report)?;
         Ok(report.exits.is_empty())
     }

@@ -1,6 +1,7 @@
 //! One module per command. Each has an `Arguments` type whose `run` returns whether it passed.
 
 mod check;
+mod explain;
 mod host;
 mod options;
 mod prepare;
@@ -25,6 +26,8 @@ pub enum Command {
     Host(host::Arguments),
     /// Check a saved history again. Fails on a violation.
     Check(check::Arguments),
+    /// Print where the time of a saved run went.
+    Explain(explain::Arguments),
     /// Measure the prover and the verifier.
     Proof(proof::Arguments),
     /// One validator process of a run.
@@ -46,6 +49,7 @@ impl Command {
             Self::Prepare(arguments) => arguments.run(output)?,
             Self::Host(arguments) => arguments.run(output)?,
             Self::Check(arguments) => arguments.run(output)?,
+            Self::Explain(arguments) => arguments.run(output)?,
             Self::Proof(arguments) => arguments.run(output)?,
             Self::Validator { may_be_byzantine, allow_late_start, config } => {
                 run_validator(&config, may_be_byzantine, allow_late_start).map(|()| true)?

@@ -6,10 +6,10 @@ use std::sync::Arc;
 
 use anyhow::{Context, ensure};
 use clap::Args;
-use zkpot_ledger::{Configuration, Settings, Timing, Validator};
 
+use crate::placement::Placement;
 use crate::scenario::Scenario;
-use crate::workload::Workload;
+use crate::workload::{Links, Workload};
 
 #[derive(Args)]
 pub struct WorkloadOptions {
@@ -62,8 +62,8 @@ pub struct ClusterOptions {
     /// When round 1 opens, in Unix seconds.
     #[arg(long, value_name = "S", requires = "hosts")]
     start_time: Option<u32>,
-    /// The first port on each host. A validator uses two consecutive ports, and the host reports
-    /// their CPU time on the port before this one.
+    /// The first port on each host. A validator uses two consecutive ports, and the host serves
+    /// its samples on the port before this one.
     #[arg(long, value_name = "PORT", default_value_t = 7000, value_parser = clap::value_parser!(u16).range(2..))]
     first_port: u16,
 }
@@ -73,29 +73,23 @@ impl ClusterOptions {
         self.first_port - 1
     }
 
-    /// Returns the genesis, and all validators by process index.
-    pub fn assign_addresses(
-        &self,
-        scenario: &Scenario,
-    ) -> anyhow::Result<(Arc<Configuration>, Vec<Validator>)> {
+    /// Returns the name of each host, and the address of its samples.
+    pub fn list_usage_addresses(&self) -> Vec<(String, String)> {
+        self.hosts
+            .iter()
+            .map(|host| (host.clone(), format!("{host}:{}", self.get_usage_port())))
+            .collect()
+    }
+
+    pub fn place_validators(&self, scenario: &Scenario) -> anyhow::Result<Placement> {
         let start_time = self.start_time.context("--hosts and --start-time are required")?;
-        let validators = (0..scenario.workload.get_process_count()).map(|index| {
-            let host = &self.hosts[index % self.hosts.len()];
+        ensure!(
+            scenario.workload.links != Links::Tcp,
+            "links = \"tcp\" is for one machine; on several, shape their network and set links = \"external\""
+        );
+        Placement::new(scenario, u64::from(start_time) * 1000, |index| {
             let port = usize::from(self.first_port) + 2 * (index / self.hosts.len());
-            ensure!(port < u16::MAX.into(), "--first-port {} is too high", self.first_port);
-            Ok(Validator {
-                peer_address: format!("{host}:{port}"),
-                api_url: format!("https://{host}:{}", port + 1),
-                ..scenario.get_validator_keys(index).describe_validator(index)
-            })
-        });
-        let validators: Vec<_> = validators.collect::<Result<_, _>>()?;
-        let settings = scenario.consortium.settings.clone();
-        let settings = Settings {
-            timing: Timing { start_time_ms: u64::from(start_time) * 1000, ..settings.timing },
-            validators: validators[..scenario.workload.validator_count].to_vec(),
-            ..settings
-        };
-        Ok((Arc::new(settings.try_into()?), validators))
+            (self.hosts[index % self.hosts.len()].clone(), port)
+        })
     }
 }

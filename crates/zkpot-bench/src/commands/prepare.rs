@@ -10,7 +10,8 @@ use zkpot_output::Output;
 
 use super::options::{CacheOptions, WorkloadOptions};
 use crate::proof_cache::{CacheContents, obtain_proofs};
-use crate::schedule::build_shard_schedule;
+use crate::run::Shard;
+use crate::schedule::{build_shard_schedule, list_cached_proofs};
 
 #[derive(Args)]
 pub struct Arguments {
@@ -47,13 +48,14 @@ impl Arguments {
         );
         let cache_directory = self.cache.get_directory()?;
         let scenario = self.workload.load_scenario(Some(&cache_directory))?;
-        let schedule = build_shard_schedule(&scenario, shard_index, shard_count);
-        let specs = schedule.iter().filter_map(|request| request.proof).collect();
+        let schedule =
+            build_shard_schedule(&scenario, Shard { index: shard_index, count: shard_count });
+        let specs = list_cached_proofs(&scenario.workload, &schedule);
         let (proof_count, missing_count, stale_count) = if self.check {
             let contents = CacheContents::read(&scenario, specs, &cache_directory);
             (contents.proofs.len(), contents.count_missing(), contents.count_stale())
         } else {
-            (obtain_proofs(&scenario, specs, &cache_directory)?.len(), 0, 0)
+            (obtain_proofs(&scenario, specs, &cache_directory)?.proofs.len(), 0, 0)
         };
         output.print_report(&Report {
             proof_count,

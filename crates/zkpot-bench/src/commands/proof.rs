@@ -18,8 +18,8 @@ use zkpot_train::{ForestSize, ModelFile, SyntheticPopulation, parse_hidden_width
 
 use crate::model_kind::ModelKind;
 use crate::population::Population;
+use crate::sampling::ProcessReader;
 use crate::statistics::{Percentiles, format_value};
-use crate::usage::read_process_usage;
 
 const VERIFICATION_COUNT: usize = 9;
 
@@ -130,8 +130,7 @@ impl Arguments {
             }
             proofs.push((statement, proof));
         }
-        let peak_rss_mib =
-            read_process_usage(std::process::id()).map(|(_, peak_rss_mib)| peak_rss_mib);
+        let peak_rss_mib = ProcessReader::new(std::process::id()).read_peak_rss_mib();
         // The remaining proofs are not timed, so they use all cores.
         let pool = rayon::ThreadPoolBuilder::new().build()?;
         for (bank_id, model) in

@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::io::Write;
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 use std::sync::mpsc::{Receiver, RecvTimeoutError};
 use std::time::Duration;
 use std::{fs, thread};
@@ -13,8 +14,10 @@ use zkpot_history::{Fault, FaultEffect, TimeRange};
 use zkpot_ledger::Round;
 
 use super::FaultPlan;
+use super::cpu_quota::CpuQuota;
 use crate::clock::{get_duration_until, get_time_us};
-use crate::usage::{SAMPLING_INTERVAL, UsageLog};
+use crate::network::Switch;
+use crate::sampling::Sampler;
 use crate::validator::Conditions;
 use crate::workload::{FaultKind, Workload};
 
@@ -39,16 +42,6 @@ pub struct InjectedFault {
     pub fault: Fault,
 }
 
-/// What an injector did and saw.
-#[derive(Debug, Default)]
-pub struct InjectionLog {
-    /// Indexed by position in the plan.
-    pub faults: BTreeMap<usize, InjectedFault>,
-    /// The validators that ended by themselves.
-    pub exits: Vec<String>,
-    pub usage: UsageLog,
-}
-
 /// Steps at the same time run in this order, except that a fault never ends before it starts.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 enum Step {
@@ -60,6 +53,8 @@ enum Step {
 #[derive(Default)]
 struct ProcessState {
     is_paused: bool,
+    /// A paused process has none, because the quota would resume it.
+    cpu_quota: Option<CpuQuota>,
     sent_conditions: Option<Conditions>,
 }
 
@@ -68,19 +63,32 @@ pub struct Injector<'a> {
     plan: FaultPlan<'a>,
     /// Indexed by process index. Validators on other hosts are absent.
     processes: BTreeMap<usize, ProcessState>,
-    log: InjectionLog,
+    sampler: Sampler,
+    switch: Option<Arc<Switch>>,
+    /// Indexed by position in the plan.
+    faults: BTreeMap<usize, InjectedFault>,
+    /// The validators that ended by themselves.
+    exits: Vec<String>,
 }
 
 impl<'a> Injector<'a> {
-    /// Starts the validators in `process_indexes`.
+    /// Starts the validators in `process_indexes`, in the namespaces of `switch` if there is one.
     pub fn start_validators(
         plan: FaultPlan<'a>,
         supervisor: &mut Supervisor,
         process_indexes: impl IntoIterator<Item = usize>,
+        sampler: Sampler,
+        switch: Option<Arc<Switch>>,
     ) -> anyhow::Result<Self> {
         let processes = process_indexes.into_iter().map(|index| (index, ProcessState::default()));
-        let mut injector =
-            Self { plan, processes: processes.collect(), log: InjectionLog::default() };
+        let mut injector = Self {
+            plan,
+            processes: processes.collect(),
+            sampler,
+            switch,
+            faults: BTreeMap::new(),
+            exits: Vec::new(),
+        };
         injector.reconcile_processes(supervisor)?;
         Ok(injector)
     }
@@ -101,7 +109,7 @@ impl<'a> Injector<'a> {
         }
         steps.sort();
         for (time_us, index, step) in steps {
-            if !self.wait_until(supervisor, time_us.min(heal_us), heal) || time_us >= heal_us {
+            if !wait_until(time_us.min(heal_us), heal) || time_us >= heal_us {
                 break;
             }
             match step {
@@ -110,42 +118,18 @@ impl<'a> Injector<'a> {
                 Step::End => self.end_fault(supervisor, index)?,
             }
         }
-        self.wait_until(supervisor, heal_us, heal);
+        wait_until(heal_us, heal);
         (0..self.plan.faults.len()).try_for_each(|index| self.end_fault(supervisor, index))
     }
 
-    pub fn get_usage_log(&self) -> &UsageLog {
-        &self.log.usage
+    pub fn list_faults(&self) -> Vec<InjectedFault> {
+        self.faults.values().cloned().collect()
     }
 
-    /// Samples the validators' usage until `time_us`. Returns false if `heal` disconnects first.
-    fn wait_until(&self, supervisor: &Supervisor, time_us: u64, heal: &Receiver<()>) -> bool {
-        loop {
-            let duration = get_duration_until(time_us);
-            if heal.recv_timeout(duration.min(SAMPLING_INTERVAL)) != Err(RecvTimeoutError::Timeout)
-            {
-                return false;
-            }
-            if duration <= SAMPLING_INTERVAL {
-                return true;
-            }
-            self.sample_usage(supervisor, self.processes.keys());
-        }
-    }
-
-    fn sample_usage<'b>(&self, supervisor: &Supervisor, indexes: impl Iterator<Item = &'b usize>) {
-        let mut usages = self.log.usage.lock_entries();
-        for &index in indexes {
-            if let Some(process_id) = supervisor.get_process_id(index) {
-                usages.entry(index).or_default().sample_process(process_id);
-            }
-        }
-    }
-
-    /// Measures and kills the validators.
-    pub fn finish(mut self, supervisor: &mut Supervisor) -> anyhow::Result<InjectionLog> {
+    /// Kills the validators. Returns the errors of those that had ended by themselves.
+    pub fn finish(mut self, supervisor: &mut Supervisor) -> anyhow::Result<Vec<String>> {
         self.kill_validators(supervisor, &Vec::from_iter(self.processes.keys().copied()))?;
-        Ok(self.log)
+        Ok(self.exits)
     }
 
     fn start_fault(&mut self, supervisor: &mut Supervisor, index: usize) -> anyhow::Result<()> {
@@ -158,7 +142,7 @@ impl<'a> Injector<'a> {
         let clock_offset_ms = planned.spec.get_clock_offset_ms();
         let effect = classify_fault(kind);
         let fault = Fault { effect, validators: validators.clone(), time, clock_offset_ms };
-        self.log.faults.insert(index, InjectedFault { kind, round, fault });
+        self.faults.insert(index, InjectedFault { kind, round, fault });
         self.reconcile_processes(supervisor)?;
         for target in validators.into_iter().filter(|index| self.processes.contains_key(index)) {
             if matches!(kind, FaultKind::Wipe | FaultKind::Rollback) {
@@ -176,7 +160,7 @@ impl<'a> Injector<'a> {
     fn end_fault(&mut self, supervisor: &mut Supervisor, index: usize) -> anyhow::Result<()> {
         if std::mem::take(&mut self.plan.faults[index].is_active) {
             let end_us = get_time_us();
-            self.log.faults.entry(index).and_modify(|entry| entry.fault.time.end_us = end_us);
+            self.faults.entry(index).and_modify(|entry| entry.fault.time.end_us = end_us);
             self.reconcile_processes(supervisor)?;
         }
         Ok(())
@@ -195,20 +179,32 @@ impl<'a> Injector<'a> {
                 supervisor.start_validator(index)?;
                 *process = ProcessState::default();
             }
+            let process_id = supervisor.get_process_id(index).expect("it has been started");
+            self.sampler.set_validator_process(index, Some(process_id));
             let is_paused = self.plan.has_active_fault(index, &[FaultKind::Pause]);
+            let percent = self.plan.find_cpu_quota(index).filter(|_| !is_paused);
+            process.cpu_quota.take_if(|quota| Some(quota.percent) != percent);
             match (std::mem::replace(&mut process.is_paused, is_paused), is_paused) {
                 (false, true) => supervisor.pause_validator(index)?,
                 (true, false) => supervisor.resume_validator(index)?,
                 _ => {}
             }
+            let mut conditions = self.plan.compute_conditions(index);
+            if let Some(switch) = &self.switch {
+                switch.set_peer_links(index, self.plan.compute_links(index));
+                conditions.network_namespace = Some(switch.get_namespace_path(Some(index)));
+            }
             // A paused process does not read, so a write to it could block.
-            let conditions = Some(self.plan.compute_conditions(index));
+            let conditions = Some(conditions);
             if !is_paused && conditions != process.sent_conditions {
                 let line = serde_json::to_string(&conditions)? + "\n";
                 let input = supervisor.get_standard_input(index).context("the input is piped")?;
                 // This fails only if the process has ended, which the next check reports.
                 let _ = input.write_all(line.as_bytes());
                 process.sent_conditions = conditions;
+            }
+            if let (None, Some(percent)) = (&process.cpu_quota, percent) {
+                process.cpu_quota = Some(CpuQuota::start(process_id, percent)?);
             }
         }
         Ok(())
@@ -220,20 +216,24 @@ impl<'a> Injector<'a> {
         indexes: &[usize],
     ) -> anyhow::Result<()> {
         while let Err(error) = supervisor.check_processes() {
-            self.log.exits.push(error.to_string());
+            self.exits.push(error.to_string());
         }
-        self.sample_usage(supervisor, indexes.iter());
+        for &index in indexes {
+            self.processes.entry(index).or_default().cpu_quota = None;
+            self.sampler.set_validator_process(index, None);
+        }
         Ok(supervisor.kill_validators(indexes)?)
     }
 
     /// Copies each target's data directory while it is paused, which is what a crash would leave.
     fn copy_data_directories(
         &mut self,
-        supervisor: &Supervisor,
+        supervisor: &mut Supervisor,
         index: usize,
     ) -> anyhow::Result<()> {
         for target in self.plan.select_targets(index) {
-            let Some(process) = self.processes.get(&target) else { continue };
+            let Some(process) = self.processes.get_mut(&target) else { continue };
+            process.cpu_quota = None;
             let is_running = !process.is_paused && supervisor.get_process_id(target).is_some();
             if is_running {
                 supervisor.pause_validator(target)?;
@@ -248,8 +248,13 @@ impl<'a> Injector<'a> {
                 supervisor.resume_validator(target)?;
             }
         }
-        Ok(())
+        self.reconcile_processes(supervisor)
     }
+}
+
+/// Sleeps until `time_us`. Returns false if `heal` disconnects first.
+fn wait_until(time_us: u64, heal: &Receiver<()>) -> bool {
+    heal.recv_timeout(get_duration_until(time_us)) == Err(RecvTimeoutError::Timeout)
 }
 
 fn classify_fault(kind: FaultKind) -> FaultEffect {
@@ -257,7 +262,7 @@ fn classify_fault(kind: FaultKind) -> FaultEffect {
     match kind {
         Kill | Pause | Wipe | Rollback => FaultEffect::Stopped,
         Partition | CutInbound | CutOutbound => FaultEffect::Partitioned,
-        Slow | PacketLoss => FaultEffect::Degraded,
+        Slow | CpuQuota | PacketLoss => FaultEffect::Degraded,
         ClockSkew => FaultEffect::ClockSkew,
         Byzantine => FaultEffect::Byzantine,
     }

@@ -15,7 +15,7 @@ use crate::clock::SECOND_US;
 use crate::network::LinkConditions;
 use crate::scenario::{Scenario, create_rng};
 use crate::validator::Conditions;
-use crate::workload::{Behavior, FaultKind, FaultSpec, Selection};
+use crate::workload::{Behavior, FaultKind, FaultSpec, Links, Selection};
 
 /// The order of the proposers of each round, as far as the records are known.
 #[derive(Clone)]
@@ -156,9 +156,9 @@ impl<'a> FaultPlan<'a> {
 
     /// Returns the effect of the active faults inside one process.
     pub fn compute_conditions(&self, process_index: usize) -> Conditions {
-        let peers = self.validator_keys.iter().enumerate();
-        let links = peers.map(|(sender, key)| (*key, self.compute_link(sender, process_index)));
         let workload = &self.scenario.workload;
+        let links = self.validator_keys.iter().copied().zip(self.compute_links(process_index));
+        let links = links.filter(|_| workload.links != Links::Tcp);
         let mut conditions = Conditions {
             inbound_links: links.collect(),
             has_single_core: workload.single_core_validators.contains(&process_index),
@@ -184,10 +184,24 @@ impl<'a> FaultPlan<'a> {
         conditions
     }
 
+    /// Returns the lowest CPU quota that an active fault gives the process, in percent of one core.
+    pub fn find_cpu_quota(&self, process_index: usize) -> Option<f64> {
+        let faults = self.iterate_active_faults().filter(|fault| fault.has_target(process_index));
+        faults.filter_map(|fault| fault.spec.percent).reduce(f64::min)
+    }
+
+    /// Returns the conditions of the links towards `receiver`, indexed by their sender.
+    pub fn compute_links(&self, receiver: usize) -> Vec<LinkConditions> {
+        (0..self.validator_keys.len()).map(|sender| self.compute_link(sender, receiver)).collect()
+    }
+
     fn compute_link(&self, sender: usize, receiver: usize) -> LinkConditions {
-        let workload = &self.scenario.workload;
-        let (mut is_cut, mut delay_ms) = (false, workload.round_trip_ms / 2.0);
-        let mut delivery_probability = 1.0 - workload.loss_percent / 100.0;
+        let Scenario { workload, topology, .. } = self.scenario;
+        let (mut is_cut, mut delay_ms, mut delivery_probability) = (false, 0.0, 1.0);
+        if workload.links != Links::External {
+            delay_ms = topology.get_peer_round_trip(sender, receiver).as_micros() as f64 / 2000.0;
+            delivery_probability -= workload.loss_percent / 100.0;
+        }
         for fault in self.iterate_active_faults() {
             let FaultSpec { kind, loss_percent, .. } = fault.spec;
             match (kind, fault.has_target(sender), fault.has_target(receiver)) {

@@ -3,6 +3,7 @@
 //! Both directions are delayed in the bank's process, so a validator's API runs unmodified and
 //! stamps a request when it would really arrive.
 
+use std::collections::BTreeMap;
 use std::io::{self, IoSlice};
 use std::pin::Pin;
 use std::sync::Arc;
@@ -14,24 +15,19 @@ use tokio::io::{AsyncWrite, AsyncWriteExt};
 use tokio::sync::{mpsc, watch};
 use tokio::time::{Instant, sleep_until};
 use zkpot_client::{ByteStream, Connector};
-use zkpot_ledger::Validator;
+use zkpot_ledger::{PublicKey, Validator};
 
 use super::peer_link::{CHUNK_LENGTH, FaultyStream, LinkConditions, TIMER_EXCESS};
 use super::transmitter::Transmitter;
 
-/// The path from one bank to every validator.
+/// The path from one bank to every validator. It delays the connections of `connector`.
 #[derive(Debug)]
 pub struct BankLink<C> {
-    connector: C,
-    round_trip: Duration,
-    uplink: Arc<Transmitter>,
-}
-
-impl<C> BankLink<C> {
-    /// Delays the connections of `connector`, which share `uplink_mbit_s` if that is given.
-    pub fn new(connector: C, round_trip: Duration, uplink_mbit_s: Option<f64>) -> Self {
-        Self { connector, round_trip, uplink: Arc::new(Transmitter::new(uplink_mbit_s)) }
-    }
+    pub connector: C,
+    /// By the validator's key.
+    pub round_trips: Arc<BTreeMap<PublicKey, Duration>>,
+    /// All connections share it, as do those of the other banks of a processor.
+    pub uplink: Arc<Transmitter>,
 }
 
 impl<C: Connector> Connector for BankLink<C> {
@@ -42,11 +38,12 @@ impl<C: Connector> Connector for BankLink<C> {
     ) -> BoxFuture<'a, io::Result<Box<dyn ByteStream>>> {
         Box::pin(async move {
             let mut timer = LinkTimer::default();
+            let round_trip = self.round_trips[&validator.public_key];
             // The TCP handshake.
-            timer.sleep_until(Instant::now() + self.round_trip).await;
+            timer.sleep_until(Instant::now() + round_trip).await;
             let stream = self.connector.connect(validator, address).await?;
             let (reader, writer) = tokio::io::split(stream);
-            let (delay, (chunks, receiver)) = (self.round_trip / 2, mpsc::unbounded_channel());
+            let (delay, (chunks, receiver)) = (round_trip / 2, mpsc::unbounded_channel());
             tokio::spawn(deliver_chunks(receiver, writer, timer));
             let writer = DelayedWriter { chunks, delay, uplink: Arc::clone(&self.uplink) };
             let conditions =
@@ -165,9 +162,17 @@ mod tests {
         }
     }
 
+    fn create_validator() -> Validator {
+        KeySource::Seed(1).create_validator_keys(0).describe_validator(0)
+    }
+
+    fn create_link(connector: EchoConnector, uplink_mbit_s: Option<f64>) -> impl Connector {
+        let round_trips = Arc::new([(create_validator().public_key, ROUND_TRIP)].into());
+        BankLink { connector, round_trips, uplink: Arc::new(Transmitter::new(uplink_mbit_s)) }
+    }
+
     async fn exchange_bytes(link: &impl Connector, length: usize) {
-        let validator = KeySource::Seed(1).create_validator_keys(0).describe_validator(0);
-        let mut stream = link.connect(&validator, "").await.unwrap();
+        let mut stream = link.connect(&create_validator(), "").await.unwrap();
         let expected: Vec<_> = (0..length).map(|index| (index % 251) as u8).collect();
         let mut actual = vec![0; length];
         stream.write_all(&expected).await.unwrap();
@@ -178,14 +183,14 @@ mod tests {
     #[tokio::test(start_paused = true)]
     async fn delays_the_handshake_and_each_direction() {
         let (connector, start_time) = (EchoConnector::default(), Instant::now());
-        exchange_bytes(&BankLink::new(connector.clone(), ROUND_TRIP, None), 100_000).await;
+        exchange_bytes(&create_link(connector.clone(), None), 100_000).await;
         assert_eq!((connector.0.lock().unwrap()[0] - start_time).as_millis(), 120);
         assert!((159..=160).contains(&start_time.elapsed().as_millis()));
     }
 
     #[tokio::test(start_paused = true)]
     async fn shares_the_uplink_among_the_connections() {
-        let link = BankLink::new(EchoConnector::default(), ROUND_TRIP, Some(10.0));
+        let link = create_link(EchoConnector::default(), Some(10.0));
         let start_time = Instant::now();
         join_all((0..10).map(|_| exchange_bytes(&link, 12_500))).await;
         assert!((259..=261).contains(&start_time.elapsed().as_millis()));

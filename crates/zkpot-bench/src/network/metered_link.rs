@@ -10,6 +10,7 @@ use std::task::{Context, Poll, ready};
 use futures::FutureExt;
 use futures::future::BoxFuture;
 use rustix::io::Errno;
+use rustix::process::{Resource, getrlimit};
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::time::{Sleep, sleep_until};
 use zkpot_client::{ByteStream, Connector};
@@ -25,6 +26,7 @@ pub struct SharedLinks {
     /// This generator's share of each validator's link. It is empty if the links have no limit.
     transmitters: BTreeMap<PublicKey, Arc<Transmitter>>,
     descriptor_error_count: AtomicU64,
+    port_error_count: AtomicU64,
 }
 
 impl SharedLinks {
@@ -35,16 +37,31 @@ impl SharedLinks {
         Self { transmitters: transmitters.collect(), ..Self::default() }
     }
 
-    /// Returns the number of connections that failed because no file descriptor was free.
-    pub fn get_descriptor_error_count(&self) -> u64 {
-        self.descriptor_error_count.load(Ordering::Relaxed)
+    /// Describes the connections that failed because this generator lacked a descriptor or a port.
+    pub fn list_resource_errors(&self, generator_index: usize) -> Vec<String> {
+        let limit = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX);
+        let errors = [
+            (&self.descriptor_error_count, format!("at its limit of {limit} file descriptors; raise the limit, or divide the banks with --generator-count")),
+            (&self.port_error_count, "for lack of a local port; widen net.ipv4.ip_local_port_range, or divide the banks among more machines".to_owned()),
+        ];
+        let errors =
+            errors.into_iter().map(|(count, cause)| (count.load(Ordering::Relaxed), cause));
+        let errors = errors.filter(|(count, _)| *count > 0);
+        errors
+            .map(|(count, cause)| {
+                format!("{count} connections of generator {generator_index} failed {cause}")
+            })
+            .collect()
     }
 
     /// Counts `error` if it is the load generator's own.
     pub fn record_connect_error(&self, error: &io::Error) {
-        if matches!(Errno::from_io_error(error), Some(Errno::MFILE | Errno::NFILE)) {
-            self.descriptor_error_count.fetch_add(1, Ordering::Relaxed);
-        }
+        let count = match Errno::from_io_error(error) {
+            Some(Errno::MFILE | Errno::NFILE) => &self.descriptor_error_count,
+            Some(Errno::ADDRNOTAVAIL) => &self.port_error_count,
+            _ => return,
+        };
+        count.fetch_add(1, Ordering::Relaxed);
     }
 }
 
@@ -177,6 +194,18 @@ mod tests {
             let stream = tokio::io::join(tokio::io::repeat(0).take(1_000_000), tokio::io::sink());
             Box::pin(async move { Ok(Box::new(stream) as _) })
         }
+    }
+
+    #[test]
+    fn reports_exhausted_ports_but_no_refusal() {
+        let links = SharedLinks::default();
+        [Errno::ADDRNOTAVAIL, Errno::CONNREFUSED]
+            .iter()
+            .for_each(|&error| links.record_connect_error(&error.into()));
+        let errors = links.list_resource_errors(7);
+        assert!(
+            matches!(&errors[..], [error] if error.starts_with("1 connections of generator 7 failed for lack of a local port"))
+        );
     }
 
     #[tokio::test(start_paused = true)]

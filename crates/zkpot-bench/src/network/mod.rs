@@ -1,4 +1,4 @@
-//! Simulated network conditions on real TCP connections, beneath TLS.
+//! Network conditions: simulated on the byte streams beneath TLS, or on the packets beneath TCP.
 
 /// Implements the methods of `AsyncWrite` by those of the field `stream`. The method `$after_write`,
 /// if given, is called after each attempt to write.
@@ -42,10 +42,14 @@ macro_rules! forward_writes {
 }
 
 mod bank_link;
+mod client_links;
 mod metered_link;
 mod peer_link;
+mod tcp;
 mod transmitter;
 
-pub use self::bank_link::BankLink;
-pub use self::metered_link::{ByteCounter, MeteredLink, SharedLinks, WriteTimes};
+pub use self::client_links::ClientLinks;
+pub use self::metered_link::{ByteCounter, WriteTimes};
 pub use self::peer_link::{LinkConditions, Network};
+pub use self::tcp::{Switch, enter_namespace, get_validator_address};
+use self::transmitter::Transmitter;

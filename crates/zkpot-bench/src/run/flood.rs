@@ -40,7 +40,8 @@ pub async fn send_flood(session: &Arc<Session>) -> anyhow::Result<usize> {
             connections.spawn(async move {
                 let connect =
                     timeout(CONNECTION_TIMEOUT, TcpStream::connect(address)).await.ok()?;
-                let stream = connect.inspect_err(|error| session.links.record_connect_error(error));
+                let stream =
+                    connect.inspect_err(|error| session.links.shared.record_connect_error(error));
                 // The validator may refuse in any way.
                 let _ = timeout(CONNECTION_TIMEOUT, send_hello(stream.ok()?, &hello)).await;
                 Some(())

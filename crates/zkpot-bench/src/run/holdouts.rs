@@ -54,7 +54,7 @@ async fn release_holdout(
     release_too_early(session, benchmark).await;
 
     session.sleep_until(release_round, release_at).await;
-    let client = session.create_client(key);
+    let client = session.create_client(None, key);
     let curator = key.get_public_key();
     let holdout =
         AnnouncedHoldout { digest, curator, cutoff_round, first_round: Some(first_round) };
@@ -79,7 +79,7 @@ async fn release_too_early(session: &Session, benchmark: &Benchmark) {
     let message = BenchmarkRelease::compute_digest(session.genesis.chain_id, digest);
     let release = BenchmarkRelease { signature: Some(curator_key.sign_digest(&message)) };
     let endpoint = session
-        .create_client(curator_key)
+        .create_client(None, curator_key)
         .get_reader()
         .get_connections()
         .get_endpoint(&session.validators[0]);

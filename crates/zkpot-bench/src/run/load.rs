@@ -1,12 +1,10 @@
 //! Open-loop load: each request starts at its scheduled time, whatever became of the earlier ones.
 
-use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::thread;
 use std::time::Duration;
 
 use futures::future::{try_join_all, try_join3};
-use rustix::process::{Resource, getrlimit};
 use serde::{Deserialize, Serialize};
 use tokio::runtime::Handle;
 use tokio::sync::oneshot;
@@ -14,16 +12,20 @@ use zkpot_api::ErrorCode;
 use zkpot_client::{RequestError, SubmissionMachine, SubmitOutcome, Submitter};
 use zkpot_ledger::Transaction;
 
-use super::agent::{Agent, spawn_agents};
+use super::agent::spawn_agents;
+use super::direct_requests::VoteRequester;
 use super::flood;
+use super::senders::Senders;
 use super::session::{ReadScope, Session, SubmitResult};
 use super::transfers::{self, Transfer};
+use crate::breakdown::{GeneratorObservations, ReceiptPhases};
 use crate::clock::{get_duration_until, get_time_us};
 use crate::network::WriteTimes;
 use crate::requests::Request;
+use crate::sampling::MachineUsage;
 use crate::schedule::{Purpose, ScheduledRequest};
-use crate::usage::Usage;
-use crate::workload::{Connections, TrafficKind};
+use crate::stalls::StallLog;
+use crate::workload::TrafficKind;
 
 const SAVED: &str = "saved";
 
@@ -31,11 +33,16 @@ const SAVED: &str = "saved";
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Measurement {
     pub request: ScheduledRequest,
+    /// For a bank that proves during the run, this is when it had the proof.
     pub scheduled_us: u64,
+    pub proving_us: Option<u64>,
+    pub proof_length: usize,
     /// When the client started. It is later than `scheduled_us` if this process is overloaded, or if the
     /// record that a submission to a holdout signs was not final yet.
     pub start_us: u64,
     pub end_us: u64,
+    /// Only a bank's honest submission has them.
+    pub phases: Option<ReceiptPhases>,
     /// `saved`, `answered`, `unknown`, `unreachable` or an error code.
     pub outcome: String,
     /// Why no validator, or no quorum, could be reached.
@@ -61,10 +68,22 @@ pub struct LoadRecord {
     pub measurements: Vec<Measurement>,
     pub downloads: Vec<Transfer>,
     pub flood_connection_count: usize,
-    /// Indexed by generator.
-    pub generator_usages: Vec<Usage>,
+    pub generators: Vec<GeneratorObservations>,
     /// The limits of a load generator that make the run invalid.
     pub generator_errors: Vec<String>,
+}
+
+impl LoadRecord {
+    /// Adds the record of another generator, whose submissions start at `first_submission_index`.
+    pub fn append_record(&mut self, mut other: Self, first_submission_index: usize) {
+        let indexes = other.measurements.iter_mut().flat_map(|entry| &mut entry.submission_index);
+        indexes.for_each(|index| *index += first_submission_index);
+        self.measurements.extend(other.measurements);
+        self.downloads.extend(other.downloads);
+        self.flood_connection_count += other.flood_connection_count;
+        self.generators.extend(other.generators);
+        self.generator_errors.extend(other.generator_errors);
+    }
 }
 
 /// Sends `requests`, which are in ascending order of time, and the rest of this generator's load.
@@ -72,7 +91,7 @@ pub async fn generate_load(
     session: &Arc<Session>,
     requests: Vec<Request>,
 ) -> anyhow::Result<LoadRecord> {
-    let (mut usage, _agents) = (Usage::default(), spawn_agents(session));
+    let (stalls, _agents) = (StallLog::default(), spawn_agents(session));
     let load = try_join3(
         send_requests(session, requests),
         transfers::download_holdouts(session),
@@ -80,48 +99,25 @@ pub async fn generate_load(
     );
     let (measurements, downloads, flood_connection_count) = tokio::select! {
         result = load => result?,
-        never = usage.sample_own_process() => match never {},
+        never = stalls.probe_runtime() => match never {},
     };
-    usage.finish_own_process();
-    let error_count = session.links.get_descriptor_error_count();
-    let error = (error_count > 0).then(|| {
-        format!(
-            "{error_count} connections of generator {} failed at its limit of {} file descriptors; \
-             raise the limit, or divide the banks with --generator-count",
-            session.shard.index,
-            getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX),
-        )
-    });
-    let (generator_errors, generator_usages) = (Vec::from_iter(error), vec![usage]);
+    let generator = GeneratorObservations {
+        index: session.shard.index,
+        machine: MachineUsage { validators: Default::default(), ..session.sampler.collect_usage() },
+        stalls: stalls.list_stalls(),
+        switch_stalls: session
+            .switch
+            .iter()
+            .flat_map(|switch| switch.stalls.list_stalls())
+            .collect(),
+    };
     Ok(LoadRecord {
         measurements,
         downloads,
         flood_connection_count,
-        generator_usages,
-        generator_errors,
+        generators: vec![generator],
+        generator_errors: session.links.shared.list_resource_errors(session.shard.index),
     })
-}
-
-/// Returns the client of `request`, with its write times unless the request is extra traffic. Those of
-/// `flooders` are by bank and key generation.
-fn select_client(
-    session: &Session,
-    flooders: &mut BTreeMap<(usize, usize), Submitter>,
-    Request { scheduled, key, .. }: &Request,
-) -> (Submitter, Option<WriteTimes>) {
-    if scheduled.is_flood {
-        let entry = flooders.entry((scheduled.bank, scheduled.key_generation));
-        return (entry.or_insert_with(|| session.create_client(key)).clone(), None);
-    }
-    if let Purpose::Extra(_) = scheduled.purpose {
-        return (session.create_client(key), None);
-    }
-    let agent = session.get_agent(scheduled.bank, scheduled.round);
-    let Agent { client, write_times, .. } = match session.scenario.workload.connections {
-        Connections::Connected => agent,
-        Connections::New => session.create_returning_client(key, scheduled.round, &agent.counter),
-    };
-    (client, Some(write_times))
 }
 
 async fn send_requests(
@@ -133,9 +129,9 @@ async fn send_requests(
     // A thread wakes within microseconds of the scheduled time; a Tokio timer takes a millisecond.
     thread::spawn(move || {
         let lead_us = (session.scenario.workload.connect_ahead_seconds * 1e6) as i64;
-        let mut flooders = BTreeMap::new();
+        let mut senders = Senders::default();
         let tasks = requests.into_iter().map(|request| {
-            let client = select_client(&session, &mut flooders, &request);
+            let client = senders.select_client(&session, &request);
             let start_us = session.get_time_us(request.scheduled.offset_us - lead_us);
             thread::sleep(get_duration_until(start_us));
             runtime.spawn(send_request(Arc::clone(&session), client, request))
@@ -149,7 +145,7 @@ async fn send_requests(
 async fn send_request(
     session: Arc<Session>,
     (client, write_times): (Submitter, Option<WriteTimes>),
-    request: Request,
+    mut request: Request,
 ) -> anyhow::Result<Measurement> {
     let (scheduled, workload) = (request.scheduled, &session.scenario.workload);
     let scheduled_us = session.get_time_us(scheduled.offset_us);
@@ -159,10 +155,16 @@ async fn send_request(
         }
         tokio::time::sleep(get_duration_until(scheduled_us)).await;
     }
+    request.run_proving_job(&session.scenario).await?;
     let start_us = get_time_us();
+    let proving_us =
+        scheduled.is_proved_live(workload).then(|| start_us.saturating_sub(scheduled_us));
     let mut measurement = Measurement {
         request: scheduled,
-        scheduled_us,
+        scheduled_us: scheduled_us + proving_us.unwrap_or(0),
+        proving_us,
+        proof_length: request.transaction.as_ref().map_or(0, |transaction| transaction.proof.len()),
+        phases: None,
         start_us,
         end_us: start_us,
         outcome: "answered".into(),
@@ -186,13 +188,14 @@ async fn send_request(
     }
     // The wait for the cut-off's record is lag too.
     measurement.start_us = get_time_us();
-    let SubmitResult { outcome, end_us, submission_index } =
+    let SubmitResult { outcome, end_us, submission_index, phases } =
         send_transaction(&session, &client, &request, transaction).await?;
     if let Some(times) = write_times.as_ref().map(WriteTimes::take_times) {
         let validators = session.validators.iter();
         measurement.notice_times_us =
             validators.map(|validator| times.get(&validator.public_key).copied()).collect();
     }
+    measurement.phases = phases.filter(|_| scheduled.purpose == Purpose::Honest);
     measurement.is_refused = matches!(outcome, SubmitOutcome::Refused(_));
     measurement.outcome = match outcome {
         SubmitOutcome::Saved(_) => SAVED,
@@ -226,10 +229,14 @@ async fn send_transaction(
     request @ Request { scheduled, key, .. }: &Request,
     transaction: &Transaction,
 ) -> anyhow::Result<SubmitResult> {
-    use TrafficKind::{Duplicate, RestartedBank, SingleValidator};
-    if let Purpose::Extra(Duplicate | SingleValidator) = scheduled.purpose {
-        let validator = get_process_index(session, scheduled);
-        return Ok(session.request_single_vote(client, key, transaction, validator).await);
+    use TrafficKind::{Duplicate, RestartedBank, SingleValidator, StallingBank};
+    let requester = VoteRequester::new(session, client.get_reader(), key, transaction);
+    match scheduled.purpose {
+        Purpose::Extra(Duplicate | SingleValidator) => {
+            return Ok(requester.request_single_vote(get_process_index(session, scheduled)).await);
+        }
+        Purpose::Extra(StallingBank) => return Ok(requester.stall_round().await),
+        _ => {}
     }
     let should_stop = |machine: &_| has_bank_stopped(scheduled.purpose, machine);
     let is_authentic = request.is_authentic();
@@ -238,7 +245,7 @@ async fn send_transaction(
     if scheduled.purpose != Purpose::Extra(RestartedBank) {
         return Ok(result);
     }
-    let client = session.create_client(key);
+    let client = session.create_client(Some(scheduled.bank), key);
     session.submit_transaction(&client, key, transaction, is_authentic, |_| false).await
 }
 

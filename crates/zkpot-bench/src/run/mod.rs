@@ -1,18 +1,24 @@
 //! One run of a workload: load, faults and observation at once, then the final reads.
 
 mod agent;
+mod backfill;
+mod collector;
+mod direct_requests;
 mod flood;
 mod governance;
 mod holdouts;
 mod load;
+mod observations;
 mod observer;
 mod round_figures;
+mod senders;
 mod session;
 mod shard;
 mod summary;
 mod trace;
 mod transfers;
 
+use std::collections::BTreeMap;
 use std::sync::{Arc, mpsc};
 use std::thread;
 use std::time::Duration;
@@ -25,15 +31,20 @@ use zkpot_history::History;
 use zkpot_node::run_until_signal;
 
 pub use self::agent::get_agent_count;
+pub use self::collector::{Collector, Destination, ResultSender, RunIdentity};
 pub use self::load::{LoadRecord, Measurement};
+use self::observations::{fetch_host_usages, gather_observations};
+pub use self::observer::list_unready_validators;
 pub use self::session::Session;
-pub use self::shard::{Shard, merge_shards, run_shard};
+pub use self::shard::{Shard, encode_shard, run_shard};
 use self::summary::write_row;
 pub use self::summary::{Summary, write_violations};
 pub use self::trace::write_trace;
-use crate::clock::{SECOND_US, get_duration_until, get_time_us};
-use crate::faults::{InjectionLog, Injector};
-use crate::requests::Request;
+use crate::breakdown::Observations;
+use crate::clock::{SECOND_US, compute_interval_ms, get_duration_until, get_time_us};
+use crate::faults::{InjectedFault, Injector};
+use crate::requests::{Load, Request};
+use crate::sampling::{MachineUsage, ProcessUsage};
 use crate::workload::Workload;
 
 /// How long a fault may outlast the last round, or the start of the last fault.
@@ -45,7 +56,20 @@ const RECOVERY_TIMEOUT: Duration = Duration::from_secs(60);
 pub struct RunRecord {
     pub history: History,
     pub load: LoadRecord,
-    pub injections: InjectionLog,
+    pub faults: Vec<InjectedFault>,
+    /// They end before the final reads.
+    pub observations: Observations,
+    /// The samples of the validators' machines at the end, by name.
+    pub hosts: BTreeMap<String, MachineUsage>,
+}
+
+impl RunRecord {
+    /// Iterates over the process indexes of the validators, with their usage.
+    pub fn iterate_validator_usages(
+        &self,
+    ) -> impl Iterator<Item = (&usize, &ProcessUsage)> + Clone {
+        self.hosts.values().flat_map(|host| &host.validators)
+    }
 }
 
 /// Returns the offset from the opening of round 1 at which the validators must be ready.
@@ -75,37 +99,88 @@ pub fn get_heal_offset_us(workload: &Workload) -> i64 {
     offsets.max().unwrap_or(0)
 }
 
-/// Sends `requests` while `injector` runs. Its validators are killed before this returns.
+/// Sends `load` while `injector` runs. Its validators are killed before this returns. The
+/// observations go to `handle_observations` before the final reads, which can take minutes.
 pub fn execute_workload(
     runtime: &Runtime,
     session: &Arc<Session>,
-    requests: Vec<Request>,
-    mut injector: Injector,
-    supervisor: &mut Supervisor,
+    Load { requests, verification_seconds }: Load,
+    collector: Option<&Collector>,
+    (mut injector, supervisor): (Injector, &mut Supervisor),
+    handle_observations: impl FnOnce(&Observations),
 ) -> anyhow::Result<RunRecord> {
     check_start_time(session)?;
+    let _observers = runtime.block_on(async { spawn_observers(session, collector.cloned()) });
     let heal_us = session.get_time_us(get_heal_offset_us(&session.scenario.workload));
     let (heal_sender, heal_receiver) = mpsc::channel();
-    let load = thread::scope(|scope| {
+    let mut load = thread::scope(|scope| {
         let (injector, supervisor) = (&mut injector, &mut *supervisor);
         let injection =
             scope.spawn(move || injector.inject_faults(supervisor, heal_us, &heal_receiver));
-        let clients = drive_clients(session, requests, heal_us, heal_sender);
-        let result = runtime.block_on(run_until_signal(clients));
+        let result = run_stage(runtime, drive_clients(session, requests, heal_us, heal_sender));
         injection.join().expect("the injector panicked").context("cannot inject a fault")?;
-        result?.context("interrupted")?
+        result?
     })?;
-    let injections = injector.finish(supervisor)?;
+    let faults = injector.list_faults();
+    session.lock_history().faults.extend(faults.iter().map(|entry| entry.fault.clone()));
+    let observations = run_stage(runtime, async {
+        if let Some(collector) = collector {
+            shard::merge_shards(session, collector, &mut load).await;
+        }
+        // The checker reports any validator that is still behind after the timeout.
+        let recovery = observer::wait_for_last_round(session, observer::Coverage::All);
+        let _ = tokio::time::timeout(RECOVERY_TIMEOUT, recovery).await;
+        session.drop_agents();
+        gather_observations(session, &load, &faults, verification_seconds).await
+    })?;
+    handle_observations(&observations);
+    run_stage(runtime, observer::read_whole_ledger(session))??;
+    let mut hosts = observations.hosts.clone();
+    hosts.extend(run_stage(runtime, fetch_host_usages(session))?);
     let mut history = session.lock_history().clone();
-    history.faults.extend(injections.faults.values().map(|entry| entry.fault.clone()));
-    history.failures.extend(injections.exits.iter().cloned());
-    Ok(RunRecord { history, load, injections })
+    history.failures.extend(injector.finish(supervisor)?);
+    Ok(RunRecord { history, load, faults, observations, hosts })
+}
+
+fn run_stage<T>(runtime: &Runtime, stage: impl Future<Output = T>) -> anyhow::Result<T> {
+    runtime.block_on(run_until_signal(stage))?.context("interrupted")
 }
 
 fn check_start_time(session: &Session) -> anyhow::Result<()> {
     let first_us = session.get_time_us(get_start_offset_us(&session.scenario.workload));
-    ensure!(get_time_us() < first_us, "the first event was due before the run could start");
+    let seconds = compute_interval_ms(get_time_us(), first_us) / 1000.0;
+    ensure!(seconds > 0.0, "the first event was due {:.1} s before the run could start", -seconds);
+    eprintln!("the first event is due in {seconds:.1} s");
     Ok(())
+}
+
+/// Dropping the result stops them.
+fn spawn_observers(session: &Arc<Session>, collector: Option<Collector>) -> JoinSet<()> {
+    let mut observers = JoinSet::new();
+    observers.spawn(observer::follow_configurations(Arc::clone(session)));
+    for validator in 0..session.validators.len() {
+        observers.spawn(observer::follow_rounds(Arc::clone(session), validator));
+        observers.spawn(observer::poll_latest_round(Arc::clone(session), validator));
+    }
+    if session.is_remote() {
+        observers.spawn(report_readiness(Arc::clone(session), collector));
+    }
+    observers
+}
+
+/// Says who is missing at the first event, so that a run on many machines can be stopped early.
+async fn report_readiness(session: Arc<Session>, collector: Option<Collector>) {
+    let first_us = session.get_time_us(get_start_offset_us(&session.scenario.workload));
+    tokio::time::sleep(get_duration_until(first_us)).await;
+    let generators = collector.as_ref().map(Collector::list_absent_generators).unwrap_or_default();
+    match (list_unready_validators(&session).await, generators) {
+        (validators, generators) if validators.is_empty() && generators.is_empty() => {
+            eprintln!("the load starts, and no validator or generator is missing");
+        }
+        (validators, generators) => eprintln!(
+            "warning: the load starts without the validators {validators:?} and the generators {generators:?}"
+        ),
+    }
 }
 
 /// Dropping `heal_sender` ends all faults.
@@ -115,12 +190,6 @@ async fn drive_clients(
     heal_us: u64,
     heal_sender: mpsc::Sender<()>,
 ) -> anyhow::Result<LoadRecord> {
-    let mut observers = JoinSet::new();
-    observers.spawn(observer::follow_configurations(Arc::clone(session)));
-    for validator in 0..session.validators.len() {
-        observers.spawn(observer::follow_rounds(Arc::clone(session), validator));
-        observers.spawn(observer::poll_latest_round(Arc::clone(session), validator));
-    }
     let heal = async {
         let faults = session.scenario.workload.faults.iter();
         let last_step_us = faults
@@ -136,7 +205,7 @@ async fn drive_clients(
         };
         let _ = tokio::time::timeout(get_duration_until(heal_us), wait).await;
         let mut faults = session.scenario.workload.faults.iter();
-        if session.is_remote && faults.any(|fault| fault.duration.is_none()) {
+        if session.is_remote() && faults.any(|fault| fault.duration.is_none()) {
             // Nothing can tell the other hosts to end their faults earlier.
             tokio::time::sleep(get_duration_until(heal_us)).await;
         }
@@ -148,11 +217,5 @@ async fn drive_clients(
         governance::submit_changes(session),
         heal,
     );
-    releases.and(changes)?;
-    // The checker reports any validator that is still behind after the timeout.
-    let recovery = observer::wait_for_last_round(session, observer::Coverage::All);
-    let _ = tokio::time::timeout(RECOVERY_TIMEOUT, recovery).await;
-    session.drop_agents();
-    observer::read_whole_ledger(session).await?;
-    load
+    releases.and(changes).and(load)
 }

@@ -6,13 +6,15 @@ use std::time::Duration;
 
 use futures::future::{join_all, try_join_all};
 use rand::seq::IndexedRandom;
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, timeout};
+use zkpot_api::Availability;
 use zkpot_audit::{Source, audit_rounds};
 use zkpot_client::RequestError;
 use zkpot_history::{BalancesEvent, StoredProofEvent};
 use zkpot_ledger::{Domain, Entry, Outcome, compute_hash};
 use zkpot_model::{Model, PrivateModel, Tree};
 
+use super::backfill::BackfillTimeout;
 use super::session::{ReadScope, Session};
 use crate::scenario::create_rng;
 
@@ -22,6 +24,7 @@ const RETRY_DELAY: Duration = Duration::from_millis(50);
 const LATEST_POLL_INTERVAL: Duration = Duration::from_millis(500);
 /// How long the final reads of one validator are retried.
 const FINAL_READ_TIMEOUT: Duration = Duration::from_secs(30);
+const READINESS_TIMEOUT: Duration = Duration::from_secs(2);
 const SAMPLED_PROOF_COUNT: usize = 8;
 /// The number of consecutive weights that a stored proof is searched for.
 const WEIGHT_PATTERN_LENGTH: usize = 16;
@@ -71,6 +74,27 @@ pub async fn follow_configurations(session: Arc<Session>) {
     }
 }
 
+/// Returns the members of round 1 that do not admit transactions now.
+pub async fn list_unready_validators(session: &Session) -> Vec<usize> {
+    let check = async |index: usize| {
+        let endpoint = session.auditor.get_connections().get_endpoint(&session.validators[index]);
+        let status = timeout(READINESS_TIMEOUT, endpoint.fetch_gateway_status()).await;
+        // Only the curator can supply a holdout.
+        let is_ready = status.is_ok_and(|status| {
+            matches!(
+                status.map(|status| status.availability),
+                Ok(Availability::Ready | Availability::NoBenchmark)
+            )
+        });
+        (!is_ready).then_some(index)
+    };
+    join_all((0..session.scenario.workload.validator_count).map(check))
+        .await
+        .into_iter()
+        .flatten()
+        .collect()
+}
+
 /// Which of the final members must have shown a round.
 #[derive(Clone, Copy)]
 pub enum Coverage {
@@ -105,7 +129,7 @@ pub async fn read_whole_ledger(session: &Session) -> anyhow::Result<()> {
     };
     try_join_all(members.iter().map(|&validator| read_proofs(session, validator, &entries)))
         .await?;
-    let client = session.create_client(&session.scenario.consortium.auditor_key);
+    let client = session.create_client(None, &session.scenario.consortium.auditor_key);
     let source = Source::Network(client.get_reader().clone());
     let rounds = 1..=session.scenario.workload.last_round;
     if let Err(error) = audit_rounds(Arc::clone(&session.genesis), source, rounds, |_| {}).await {
@@ -159,12 +183,14 @@ async fn read_balances(session: &Session, validator: usize) {
 async fn read_proofs(session: &Session, validator: usize, entries: &[Entry]) -> anyhow::Result<()> {
     let mut rng = create_rng(session.scenario.workload.seed, "proof samples", validator as u64);
     let endpoint = session.auditor.get_connections().get_endpoint(&session.validators[validator]);
-    let end_time = Instant::now() + FINAL_READ_TIMEOUT;
+    let last_round = session.scenario.workload.last_round;
+    let mut timeout = BackfillTimeout::new(FINAL_READ_TIMEOUT, last_round, entries.len());
     for Entry { header, outcome } in entries.sample(&mut rng, SAMPLED_PROOF_COUNT) {
         let Outcome::Scored { bank, .. } = *outcome else { continue };
         let transaction_id = header.compute_id();
         let fetch = || endpoint.fetch_transaction(header.round, transaction_id);
-        let proof = retry_read(end_time, fetch).await.ok().map(|transaction| transaction.proof);
+        let transaction = timeout.retry_read(fetch, || endpoint.fetch_metrics()).await;
+        let proof = transaction.map(|transaction| transaction.proof);
         let model = session.scenario.train_model(bank as usize, 0)?;
         session.lock_history().stored_proofs.push(StoredProofEvent {
             validator,

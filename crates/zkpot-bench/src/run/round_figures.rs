@@ -10,10 +10,10 @@ use zkpot_ledger::Round;
 use super::transfers::Transfer;
 use super::{Measurement, RunRecord};
 use crate::clock::compute_interval_ms;
+use crate::sampling::ProcessUsage;
 use crate::scenario::Scenario;
 use crate::schedule::Purpose;
 use crate::statistics::{Percentiles, format_value};
-use crate::usage::Usage;
 
 #[derive(Serialize)]
 pub struct RoundFigures {
@@ -113,30 +113,24 @@ impl Burst {
         Some(Self { time: TimeRange { start_us, end_us }, receipt_count: receipts.count() })
     }
 
-    fn compute_cpu_ms_per_receipt(&self, usage: &Usage) -> Option<f64> {
-        Some(1000.0 * usage.compute_cpu_seconds(self.time)? / self.receipt_count as f64)
+    fn compute_cpu_ms_per_receipt(&self, usage: &ProcessUsage) -> f64 {
+        1000.0 * usage.compute_cpu_seconds(self.time) / self.receipt_count as f64
     }
 
     /// Returns one value for each validator that had no fault.
     fn compute_validator_cpu_ms(&self, record: &RunRecord) -> Vec<f64> {
-        let usages = record.injections.usage.lock_entries();
-        let values = usages
-            .iter()
-            .filter(|(index, _)| {
-                record.history.iterate_effects(**index, self.time).next().is_none()
-            })
-            .filter_map(|(_, usage)| self.compute_cpu_ms_per_receipt(usage));
-        values.collect()
+        let usages = record.iterate_validator_usages().filter(|(index, usage)| {
+            usage.series.is_covering(self.time)
+                && record.history.iterate_effects(**index, self.time).next().is_none()
+        });
+        usages.map(|(_, usage)| self.compute_cpu_ms_per_receipt(usage)).collect()
     }
 
     /// Returns the sum over the load generators, whose simulated links and other traffic it includes.
     fn compute_client_cpu_ms(&self, record: &RunRecord) -> Option<f64> {
-        record
-            .load
-            .generator_usages
-            .iter()
-            .map(|usage| self.compute_cpu_ms_per_receipt(usage))
-            .sum()
+        let usages =
+            record.load.generators.iter().map(|generator| generator.machine.generator.as_ref());
+        usages.map(|usage| Some(self.compute_cpu_ms_per_receipt(usage?))).sum()
     }
 }
 

@@ -1,30 +1,33 @@
 //! What all client tasks of a run share.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
 
 use bytes::Bytes;
 use tokio::sync::{OnceCell, watch};
-use zkpot_api::AdmissionProof;
 use zkpot_client::{
-    Answer, ConnectionSet, Connector, LedgerReader, RequestError, RoundSelector, SubmissionMachine,
-    SubmitOptions, SubmitOutcome, Submitter, TcpConnector,
+    Answer, ConnectionSet, LedgerReader, RequestError, RequestRecord, RoundSelector,
+    SubmissionMachine, SubmitOptions, SubmitOutcome, SubmitReport, Submitter,
 };
 use zkpot_history::{
     AttemptAnswer, AttemptEvent, History, ReadAnswer, ReadEvent, SubmissionEvent,
     SubmissionOutcome, TimeRange,
 };
 use zkpot_ledger::{
-    Body, Configuration, DirectRequest, DirectResponse, Nonce, Progress, RecordHash, Round,
-    SecretKey, Transaction, Validator, VoteRequest,
+    Body, Configuration, PublicKey, RecordHash, Round, SecretKey, Transaction, Validator,
+    get_fault_limit, get_quorum_size,
 };
 
 use super::Shard;
 use super::agent::Agent;
+use super::senders::list_other_uploads;
+use crate::breakdown::ReceiptPhases;
 use crate::clock::{convert_instant, get_duration_until, get_time_us};
-use crate::network::{BankLink, ByteCounter, MeteredLink, SharedLinks, WriteTimes};
+use crate::network::{ByteCounter, ClientLinks, Switch, WriteTimes};
+use crate::placement::Placement;
+use crate::sampling::Sampler;
 use crate::scenario::Scenario;
 
 /// The most that the clocks of separate, synchronized hosts are assumed to differ.
@@ -43,6 +46,7 @@ pub struct SubmitResult {
     pub end_us: u64,
     /// The index in the history's submissions.
     pub submission_index: usize,
+    pub phases: Option<ReceiptPhases>,
 }
 
 pub struct Session {
@@ -50,9 +54,13 @@ pub struct Session {
     pub genesis: Arc<Configuration>,
     /// Indexed by process index.
     pub validators: Vec<Validator>,
-    pub is_remote: bool,
+    process_indexes: BTreeMap<PublicKey, usize>,
+    /// The name of each host and the address of its samples. It is empty if the validators run here.
+    pub remote_hosts: Vec<(String, String)>,
     pub shard: Shard,
-    pub links: Arc<SharedLinks>,
+    pub links: ClientLinks,
+    pub switch: Option<Arc<Switch>>,
+    pub sampler: Sampler,
     /// The client of all reads that are not a bank's.
     pub auditor: LedgerReader,
     /// The highest round that each validator has shown.
@@ -67,22 +75,22 @@ pub struct Session {
 impl Session {
     pub fn new(
         scenario: Arc<Scenario>,
-        genesis: Arc<Configuration>,
-        validators: Vec<Validator>,
-        is_remote: bool,
+        Placement { genesis, validators }: Placement,
+        remote_hosts: Vec<(String, String)>,
         shard: Shard,
+        switch: Option<Arc<Switch>>,
     ) -> Self {
         let mut history = History::new(Arc::clone(&genesis), scenario.workload.last_round);
         history.validator_keys = validators.iter().map(|validator| validator.public_key).collect();
-        history.bank_round_trip_us = scenario.workload.get_bank_round_trip().as_micros() as u64;
-        if is_remote {
+        history.bank_round_trip_us = scenario.topology.get_max_bank_round_trip().as_micros() as u64;
+        if !remote_hosts.is_empty() {
             history.clock_tolerance_us = REMOTE_CLOCK_TOLERANCE_US;
         }
-        let link_mbit_s = (scenario.workload.validator_link_mbit_s)
-            .filter(|_| !scenario.workload.has_real_validator_links)
-            .map(|rate| rate / shard.count as f64);
+        let other_uploads = list_other_uploads(&scenario, &genesis, shard);
         Self {
-            links: Arc::new(SharedLinks::new(&validators, link_mbit_s)),
+            process_indexes: history.validator_keys.iter().copied().zip(0..).collect(),
+            links: ClientLinks::new(Arc::clone(&scenario), &validators, shard.count, other_uploads),
+            sampler: Sampler::start(true),
             auditor: LedgerReader::new(
                 Arc::clone(&genesis),
                 ConnectionSet::new(Some(&scenario.consortium.auditor_key)),
@@ -98,9 +106,14 @@ impl Session {
             scenario,
             genesis,
             validators,
-            is_remote,
+            remote_hosts,
             shard,
+            switch,
         }
+    }
+
+    pub fn is_remote(&self) -> bool {
+        !self.remote_hosts.is_empty()
     }
 
     /// Returns the record hash that submissions to `round` sign. It is read once for all banks,
@@ -132,28 +145,25 @@ impl Session {
         tokio::time::sleep(get_duration_until(self.get_round_time_us(round, seconds))).await;
     }
 
-    /// Returns a client with no connection and no knowledge of any validator's state.
+    /// Returns a client, on the link of `bank` if it is one's, with no connection and no knowledge of any validator's state.
     ///
     /// It has the configurations that the auditor knows, as a bank has them in its state directory.
     /// Otherwise this one process would validate every member's key again for every request.
-    pub fn create_client(&self, key: &SecretKey) -> Submitter {
-        self.create_client_with_transitions(key, usize::MAX, &ByteCounter::default()).client
+    pub fn create_client(&self, bank: Option<usize>, key: &SecretKey) -> Submitter {
+        self.create_client_with_transitions(bank, key, usize::MAX, &ByteCounter::default()).client
     }
 
     /// Returns a new client with the key that `bank` has in the open round.
     pub fn create_bank_client(&self, bank: usize, counter: &ByteCounter) -> Submitter {
         let generation = self.scenario.get_key_generation(bank, self.auditor.get_open_round());
         let key = self.scenario.get_bank_key(bank, generation);
-        self.create_client_with_transitions(&key, usize::MAX, counter).client
+        self.create_client_with_transitions(Some(bank), &key, usize::MAX, counter).client
     }
 
     /// Returns the agent that has the key of `bank` in `round`.
     pub fn get_agent(&self, bank: usize, round: Round) -> Agent {
         let generation = self.scenario.get_key_generation(bank, round);
-        let create_agent = || {
-            let key = self.scenario.get_bank_key(bank, generation);
-            self.create_returning_client(&key, round, &ByteCounter::default())
-        };
+        let create_agent = || self.create_returning_client(bank, round, &ByteCounter::default());
         let mut agents = self.agents.lock().expect("no holder panics");
         agents.entry((bank, generation)).or_insert_with(create_agent).clone()
     }
@@ -167,35 +177,24 @@ impl Session {
     /// configuration activates in `round`, the client has to find it, as each real bank does once.
     pub fn create_returning_client(
         &self,
-        key: &SecretKey,
+        bank: usize,
         round: Round,
         counter: &ByteCounter,
     ) -> Agent {
         let known_count = self.scenario.workload.iterate_active_changes(round - 1).count();
-        self.create_client_with_transitions(key, known_count, counter)
+        let key = self.scenario.get_bank_key(bank, self.scenario.get_key_generation(bank, round));
+        self.create_client_with_transitions(Some(bank), &key, known_count, counter)
     }
 
     fn create_client_with_transitions(
         &self,
+        bank: Option<usize>,
         key: &SecretKey,
         max_count: usize,
         counter: &ByteCounter,
     ) -> Agent {
-        let workload = &self.scenario.workload;
-        let (round_trip, uplink_mbit_s) =
-            (workload.get_bank_round_trip(), workload.bank_uplink_mbit_s);
         let write_times = WriteTimes::default();
-        let link = MeteredLink {
-            connector: TcpConnector,
-            links: Arc::clone(&self.links),
-            counter: counter.clone(),
-            write_times: write_times.clone(),
-        };
-        let connector: Arc<dyn Connector> = if round_trip.is_zero() && uplink_mbit_s.is_none() {
-            Arc::new(link)
-        } else {
-            Arc::new(BankLink::new(link, round_trip, uplink_mbit_s))
-        };
+        let connector = self.links.create_connector(bank, counter.clone(), write_times.clone());
         let reader = LedgerReader::new(
             Arc::clone(&self.genesis),
             ConnectionSet::with_connector(Some(key), connector),
@@ -237,11 +236,8 @@ impl Session {
                 && !matches!(report.outcome, SubmitOutcome::Saved(_));
             let end_time = request.end_time.filter(|_| !is_awaited).unwrap_or(report.end_time);
             let [start_us, end_us] = [request.start_time, end_time].map(convert_offset);
-            let mut validators = self.validators.iter();
             AttemptEvent {
-                validator: validators
-                    .position(|validator| validator.public_key == request.validator)
-                    .expect("every validator has a process"),
+                validator: self.process_indexes[&request.validator],
                 time: TimeRange { start_us, end_us },
                 answer,
                 vote_us: request.vote_time.map(convert_offset),
@@ -271,72 +267,44 @@ impl Session {
             has_disclosed_votes: report.requests.iter().any(|request| request.has_witnesses),
             has_crashed: has_crashed.into_inner(),
         };
-        Ok(self.record_submission(event, report.outcome))
+        let phases = self.measure_phases(&report);
+        Ok(SubmitResult { phases, ..self.record_submission(event, report.outcome) })
     }
 
-    /// Asks one validator for its vote, and records the call. A single vote admits nothing, so the
-    /// checker treats the call as refused unless the transaction was already admitted.
-    pub async fn request_single_vote(
-        &self,
-        client: &Submitter,
-        key: &SecretKey,
-        transaction: &Transaction,
-        validator: usize,
-    ) -> SubmitResult {
-        let (recipient, nonce) = (&self.validators[validator], Nonce(rand::random()));
-        let request = VoteRequest::sign(key, transaction.clone(), nonce, recipient.public_key);
-        let (request, start_us) = (DirectRequest::Vote(request), get_time_us());
-        let result = client
-            .get_reader()
-            .get_connections()
-            .get_endpoint(recipient)
-            .send_direct_request(&request)
-            .await;
-        let time = TimeRange { start_us, end_us: get_time_us() };
-        let mut event = SubmissionEvent {
-            header: transaction.get_header().clone(),
-            is_authentic: true,
-            attempts: Vec::new(),
-            outcome: SubmissionOutcome::Refused,
-            refusal: result.as_ref().err().and_then(RequestError::get_code),
-            start_us: None,
-            notice_us: None,
-            certificate_us: None,
-            has_disclosed_votes: false,
-            has_crashed: false,
+    /// Returns `None` unless the call collected votes and a certificate.
+    fn measure_phases(&self, report: &SubmitReport) -> Option<ReceiptPhases> {
+        // Returns the answer that made `count` distinct validators.
+        let find_last = |count: usize, get_time: fn(&RequestRecord) -> Option<Duration>| {
+            let answers =
+                report.requests.iter().filter_map(|each| Some((get_time(each)?, each.validator)));
+            let mut validators = BTreeSet::new();
+            let mut answers =
+                BTreeSet::from_iter(answers).into_iter().filter(|(_, key)| validators.insert(*key));
+            answers.nth(count - 1)
         };
-        let mut attempt =
-            AttemptEvent { validator, time, answer: AttemptAnswer::Accepted, vote_us: None };
-        let mut outcome = SubmitOutcome::Unknown { refusal: None };
-        match result {
-            Ok(DirectResponse::Included(proof)) => {
-                let proof = AdmissionProof::Inclusion(proof);
-                attempt.answer = AttemptAnswer::Saved;
-                event.outcome = SubmissionOutcome::Saved(proof.clone());
-                outcome = SubmitOutcome::Saved(proof);
-            }
-            Ok(DirectResponse::Progress(Progress::Admitted(_))) => {
-                event.outcome = SubmissionOutcome::Unknown;
-                event.certificate_us = Some(time.end_us);
-            }
-            Ok(_) => attempt.vote_us = Some(time.end_us),
-            Err(error @ RequestError::NotSent(_)) => {
-                return self.record_submission(event, SubmitOutcome::Unreachable(error));
-            }
-            Err(RequestError::Api(error)) => {
-                attempt.answer = AttemptAnswer::Error(error.code);
-                outcome = SubmitOutcome::Refused(error);
-            }
-            Err(_) => attempt.answer = AttemptAnswer::Unanswered,
-        }
-        event.attempts.push(attempt);
-        self.record_submission(event, outcome)
+        let validator_count = self.scenario.workload.validator_count;
+        let answers = [
+            find_last(get_quorum_size(validator_count), |request| request.vote_time),
+            find_last(get_fault_limit(validator_count) + 1, |request| request.verified_vote_time),
+            find_last(get_quorum_size(validator_count), |request| request.ack_time),
+        ];
+        let certificate_time = report.certificate_time?;
+        let vote_time = answers[0].map_or(certificate_time, |(time, _)| time.min(certificate_time));
+        Some(ReceiptPhases {
+            end_times_us: [vote_time, certificate_time, report.end_time]
+                .map(|time| convert_instant(report.start_time + time)),
+            last_validators: answers.map(|answer| Some(self.process_indexes[&answer?.1])),
+        })
     }
 
-    fn record_submission(&self, event: SubmissionEvent, outcome: SubmitOutcome) -> SubmitResult {
+    pub fn record_submission(
+        &self,
+        event: SubmissionEvent,
+        outcome: SubmitOutcome,
+    ) -> SubmitResult {
         let (end_us, submissions) = (get_time_us(), &mut self.lock_history().submissions);
         submissions.push(event);
-        SubmitResult { outcome, end_us, submission_index: submissions.len() - 1 }
+        SubmitResult { outcome, end_us, submission_index: submissions.len() - 1, phases: None }
     }
 
     /// Submits an operator's or curator's `body`. It is a failure of the run if that is not saved.
@@ -348,7 +316,7 @@ impl Session {
         body: Body,
     ) -> anyhow::Result<()> {
         let transaction = Transaction::sign(key, self.genesis.chain_id, round, body, Bytes::new());
-        let client = self.create_client(key);
+        let client = self.create_client(None, key);
         let SubmitResult { outcome, .. } =
             self.submit_transaction(&client, key, &transaction, true, |_| false).await?;
         if !matches!(outcome, SubmitOutcome::Saved(_)) {

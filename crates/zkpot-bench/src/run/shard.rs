@@ -1,31 +1,27 @@
 //! A run whose requests come from several load generators, each of which sends for some banks.
 //!
-//! Generator 0 also observes the validators. The others only send, and leave their results in a
-//! file that generator 0 adds to its own, so that one checker sees the whole history.
+//! Generator 0 also observes the validators. The others only send, and deliver their results to
+//! generator 0, so that one checker sees the whole history.
 
-use std::path::Path;
 use std::sync::Arc;
-use std::time::{Duration, Instant};
-use std::{fs, thread};
 
-use anyhow::{Context, ensure};
+use anyhow::{anyhow, ensure};
+use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
-use zkpot_files::{Access, IfExists, write_atomically};
 use zkpot_history::SubmissionEvent;
-use zkpot_ledger::ConfigurationHash;
 
-use super::{LoadRecord, RunRecord, Session, check_start_time, load, observer};
+use super::collector::Collector;
+use super::transfers::get_result_timeout_us;
+use super::{LoadRecord, Session, check_start_time, load, observer};
+use crate::clock::{SECOND_US, get_duration_until};
 use crate::requests::Request;
 
-const VERSION: u32 = 3;
-const FILE_TIMEOUT: Duration = Duration::from_secs(120);
-const POLL_INTERVAL: Duration = Duration::from_millis(200);
+/// The time that a generator needs to deliver its results, after its last read has timed out.
+const DELIVERY_MARGIN_US: u64 = 30 * SECOND_US;
 
 /// What a generator other than 0 sent and received.
 #[derive(Serialize, Deserialize)]
-struct ShardRecord {
-    /// The format version, the genesis and the generator count.
-    identity: (u32, ConfigurationHash, usize),
+pub struct ShardRecord {
     submissions: Vec<SubmissionEvent>,
     load: LoadRecord,
 }
@@ -38,58 +34,63 @@ pub struct Shard {
 }
 
 impl Shard {
+    /// Returns the index of the generator that sends for `bank`.
+    pub fn find_generator(self, bank: usize) -> usize {
+        bank % self.count
+    }
+
     /// Iterates over this generator's banks among the first `bank_count`.
     pub fn iterate_banks(self, bank_count: usize) -> impl Iterator<Item = usize> {
-        (self.index..bank_count).step_by(self.count)
+        (0..bank_count).filter(move |bank| self.find_generator(*bank) == self.index)
     }
 }
 
-/// Sends the requests of a generator other than 0, and writes its file into `directory`.
+/// Sends the requests of a generator other than 0.
 pub async fn run_shard(
     session: &Arc<Session>,
     requests: Vec<Request>,
-    directory: &Path,
-) -> anyhow::Result<()> {
+) -> anyhow::Result<ShardRecord> {
     check_start_time(session)?;
     tokio::spawn(observer::follow_configurations(Arc::clone(session)));
     let load = load::generate_load(session, requests).await?;
-    let submissions = session.lock_history().submissions.clone();
-    let identity = (VERSION, session.genesis.get_hash(), session.shard.count);
-    let bytes = serde_json::to_vec(&ShardRecord { identity, submissions, load })?;
-    let path = directory.join(get_file_name(session.shard.index));
-    Ok(write_atomically(&path, &bytes, Access::Public, IfExists::Replace)?)
+    Ok(ShardRecord { submissions: std::mem::take(&mut session.lock_history().submissions), load })
 }
 
-/// Waits for the file of each other generator in `directory`, and adds it to generator 0's `record`.
-pub fn merge_shards(record: &mut RunRecord, count: usize, directory: &Path) -> anyhow::Result<()> {
-    let expected = (VERSION, record.history.genesis.get_hash(), count);
-    for path in (1..count).map(|index| directory.join(get_file_name(index))) {
-        let start_time = Instant::now();
-        while !path.exists() && start_time.elapsed() < FILE_TIMEOUT {
-            thread::sleep(POLL_INTERVAL);
+/// Returns the bytes that tell generator 0 what this generator did, or why it failed.
+pub fn encode_shard(result: &anyhow::Result<ShardRecord>) -> Vec<u8> {
+    let result = result.as_ref().map_err(|error| format!("{error:#}"));
+    serde_json::to_vec(&result).expect("the keys are scalars")
+}
+
+fn decode_shard(bytes: &[u8], bank_count: usize) -> anyhow::Result<ShardRecord> {
+    let record: ShardRecord =
+        serde_json::from_slice::<Result<_, String>>(bytes)?.map_err(|e| anyhow!(e))?;
+    let is_consistent = record.load.measurements.iter().all(|measurement| {
+        measurement.submission_index.is_none_or(|index| index < record.submissions.len())
+            && (measurement.phases.is_none() || measurement.request.bank < bank_count)
+    });
+    ensure!(is_consistent, "a measurement names an unknown bank or submission");
+    Ok(record)
+}
+
+/// Waits for the other generators, and adds their results to the history and to generator 0's `load`.
+/// The run continues without those that are missing, and fails in the end.
+pub async fn merge_shards(session: &Session, collector: &Collector, load: &mut LoadRecord) {
+    let timeout = get_duration_until(get_result_timeout_us(session) + DELIVERY_MARGIN_US);
+    let results = collector.collect_results(timeout).await.into_par_iter();
+    let bank_count = session.scenario.workload.bank_count;
+    let records: Vec<_> = results.map(|bytes| decode_shard(&bytes?, bank_count)).collect();
+    let mut history = session.lock_history();
+    for (index, record) in (1..).zip(records) {
+        match record {
+            Ok(ShardRecord { submissions, load: other }) => {
+                load.append_record(other, history.submissions.len());
+                history.submissions.extend(submissions);
+            }
+            Err(error) => {
+                load.generator_errors.push(format!("generator {index} has no results: {error:#}"));
+            }
         }
-        let read_file = || anyhow::Ok(serde_json::from_slice(&fs::read(&path)?)?);
-        let ShardRecord { identity, submissions, mut load } =
-            read_file().with_context(|| format!("cannot read {}", path.display()))?;
-        ensure!(
-            identity == expected,
-            "{} is of run {identity:?}, expected {expected:?}",
-            path.display()
-        );
-        let offset = record.history.submissions.len();
-        let indexes = load.measurements.iter_mut().flat_map(|entry| &mut entry.submission_index);
-        indexes.for_each(|index| *index += offset);
-        record.history.submissions.extend(submissions);
-        record.load.measurements.extend(load.measurements);
-        record.load.downloads.extend(load.downloads);
-        record.load.flood_connection_count += load.flood_connection_count;
-        record.load.generator_usages.extend(load.generator_usages);
-        record.load.generator_errors.extend(load.generator_errors);
     }
-    record.load.measurements.sort_by_key(|measurement| measurement.scheduled_us);
-    Ok(())
-}
-
-fn get_file_name(index: usize) -> String {
-    format!("generator-{index}.json")
+    load.measurements.sort_by_key(|measurement| measurement.scheduled_us);
 }

@@ -7,8 +7,10 @@ use serde::Serialize;
 use zkpot_history::{History, TimeRange, Violation, check_history};
 use zkpot_ledger::Round;
 
+use super::observations::list_live_validators;
 use super::round_figures::RoundFigures;
 use super::{LoadRecord, Measurement, RunRecord};
+use crate::breakdown::Breakdown;
 use crate::clock::{SECOND_US, compute_interval_ms};
 use crate::faults::InjectedFault;
 use crate::scenario::Scenario;
@@ -16,8 +18,6 @@ use crate::schedule::Purpose;
 use crate::statistics::{Percentiles, format_value};
 use crate::workload::{Connections, FaultKind};
 
-/// A validator counts towards finality if it has had no fault since this long before the deadline.
-const FAULT_FREE_MARGIN_US: u64 = 5 * SECOND_US;
 const MAX_PRINTED_VIOLATION_COUNT: usize = 20;
 
 #[derive(Serialize)]
@@ -46,6 +46,7 @@ pub struct Summary {
     outcomes: BTreeMap<&'static str, BTreeMap<String, usize>>,
     rounds: Vec<RoundSummary>,
     faults: Vec<FaultSummary>,
+    breakdown: Breakdown,
 }
 
 #[derive(Clone, Copy, Serialize)]
@@ -128,7 +129,7 @@ impl<'a> Sample<'a> {
 
 impl Summary {
     pub fn new(scenario: &Scenario, record: &RunRecord) -> Self {
-        let RunRecord { history, load, injections } = record;
+        let RunRecord { history, load, faults, observations, .. } = record;
         let LoadRecord { measurements, flood_connection_count, generator_errors, .. } = load;
         let (workload, sample) = (&scenario.workload, Sample::new(record));
         let rounds = (1..=workload.last_round).map(|round| {
@@ -161,8 +162,7 @@ impl Summary {
         for cause in measurements.iter().filter_map(|entry| entry.failure_cause.clone()) {
             *failure_causes.entry(cause).or_default() += 1;
         }
-        let usages = injections.usage.lock_entries();
-        let usages = usages.values();
+        let usages = record.iterate_validator_usages().map(|(_, usage)| usage);
         let lags = measurements.iter().map(|m| compute_interval_ms(m.scheduled_us, m.start_us));
         Self {
             name: workload.name.clone(),
@@ -194,11 +194,8 @@ impl Summary {
             round_figures,
             outcomes,
             rounds,
-            faults: injections
-                .faults
-                .values()
-                .map(|fault| summarize_fault(history, fault))
-                .collect(),
+            faults: faults.iter().map(|fault| summarize_fault(history, fault)).collect(),
+            breakdown: Breakdown::new(observations),
         }
     }
 
@@ -222,6 +219,18 @@ fn compute_group_figures(
         let group = sample.filter_by(|entry| scenario.model_indexes[entry.request.bank] == index);
         groups.insert(model.kind.to_string(), group.compute_receipt_ms());
     }
+    let get_site = |entry: &Measurement| scenario.topology.get_site(Some(entry.request.bank));
+    for (index, region) in scenario.workload.regions.iter().enumerate() {
+        let group = sample.filter_by(|entry| get_site(entry).region == index);
+        groups.insert(format!("region {}", region.name), group.compute_receipt_ms());
+    }
+    let processor_count = scenario.topology.processor_sites.len();
+    for processor in (0..processor_count).map(Some).chain((processor_count > 0).then_some(None)) {
+        let group = sample.filter_by(|entry| get_site(entry).processor == processor);
+        let name = processor
+            .map_or_else(|| "independent".to_owned(), |index| format!("processor {index}"));
+        groups.insert(name, group.compute_receipt_ms());
+    }
     let floods = measurements.iter().filter(|measurement| measurement.request.is_flood);
     let flooding_banks: BTreeSet<_> = floods.map(|measurement| measurement.request.bank).collect();
     if !flooding_banks.is_empty() {
@@ -238,14 +247,9 @@ fn find_latest_time(times: impl Iterator<Item = Option<u64>>) -> Option<u64> {
 
 /// Returns `None` if every member had a fault, or if one without a fault never showed the round.
 fn compute_finality_ms(history: &History, round: Round, members: &[usize]) -> Option<f64> {
-    let deadline_us = history.get_deadline_us(round);
-    let report_times = members.iter().filter_map(|&member| {
-        let report_us = history.find_report_us(member, round, 0);
-        let start_us = deadline_us - FAULT_FREE_MARGIN_US;
-        let time = TimeRange { start_us, end_us: report_us.unwrap_or(u64::MAX) };
-        history.iterate_effects(member, time).next().is_none().then_some(report_us)
-    });
-    Some(compute_interval_ms(deadline_us, find_latest_time(report_times)?))
+    let report_times =
+        list_live_validators(history, round, members).into_iter().map(|each| each.report_us);
+    Some(compute_interval_ms(history.get_deadline_us(round), find_latest_time(report_times)?))
 }
 
 fn summarize_fault(history: &History, injected: &InjectedFault) -> FaultSummary {
@@ -318,7 +322,8 @@ impl fmt::Display for Summary {
         write_row("receipt_ms", &self.receipt_ms)?;
         write_row("finality_ms", &self.finality_ms)?;
         write!(formatter, "{}", self.round_figures)?;
-        write_violations(formatter, &self.violations)
+        write_violations(formatter, &self.violations)?;
+        write!(formatter, "\n{}", self.breakdown)
     }
 }
 

@@ -39,17 +39,21 @@ async fn measure_transfer<F: Future<Output = anyhow::Result<()>>>(
     Transfer { round, end_us, failure_count, received_length: counter.take_count() }
 }
 
+/// Returns when a bank stops trying to read its result.
+pub fn get_result_timeout_us(session: &Session) -> u64 {
+    session.get_time_us(get_heal_offset_us(&session.scenario.workload)) + RESULT_TIMEOUT_US
+}
+
 /// Reads the result of a saved submission of `bank`.
 pub async fn read_result(session: &Session, bank: usize, header: &Header) -> Transfer {
     let round = header.round;
     session.sleep_until(round, 0.0).await;
-    let heal_us = session.get_time_us(get_heal_offset_us(&session.scenario.workload));
     // A retired key loses all access.
     let read = || async {
         session.get_agent(bank, session.auditor.get_open_round()).read_result(header).await
     };
     let counter = session.get_agent(bank, round).counter;
-    measure_transfer(round, heal_us + RESULT_TIMEOUT_US, &counter, read).await
+    measure_transfer(round, get_result_timeout_us(session), &counter, read).await
 }
 
 /// Has each bank of this load generator download each holdout, until its first round's deadline.

@@ -9,7 +9,7 @@ mod false_responses;
 
 use std::collections::BTreeMap;
 use std::num::NonZeroU32;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicI64, Ordering};
 use std::time::{Duration, SystemTime};
@@ -25,7 +25,7 @@ use zkpot_node::{Environment, LogFormat, ValidatorConfig, WallClock};
 use self::byzantine::Adversary;
 use self::client_streams::ClientStreams;
 use self::false_responses::ResponseForger;
-use crate::network::{LinkConditions, Network};
+use crate::network::{LinkConditions, Network, enter_namespace};
 use crate::workload::{Behavior, ClientBehavior};
 
 /// The faults that apply inside one validator process.
@@ -33,8 +33,9 @@ use crate::workload::{Behavior, ClientBehavior};
 pub struct Conditions {
     /// The conditions of the bytes that arrive from each peer.
     pub inbound_links: BTreeMap<PublicKey, LinkConditions>,
-    /// Like the next three fields, it applies only when the process starts.
+    /// Like the next four fields, it applies only when the process starts.
     pub has_single_core: bool,
+    pub network_namespace: Option<PathBuf>,
     pub uplink_mbit_s: Option<NonZeroU32>,
     pub log_retention_seconds: Option<u32>,
     pub parameters: Parameters,
@@ -107,6 +108,7 @@ pub fn run_validator(
     if conditions.has_single_core {
         restrict_to_current_core()?;
     }
+    conditions.network_namespace.iter().try_for_each(|path| enter_namespace(path))?;
     let (uplink_mbit_s, parameters) = (conditions.uplink_mbit_s, conditions.parameters.clone());
     let log_retention_seconds = conditions.log_retention_seconds;
     let config = ValidatorConfig { uplink_mbit_s, log_retention_seconds, parameters, ..config };

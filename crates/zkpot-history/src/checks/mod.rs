@@ -14,6 +14,7 @@ mod transaction_facts;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
+use rayon::prelude::*;
 use zkpot_ledger::{
     Committee, Configuration, Ed25519, Record, Round, ScheduledBenchmark, TransactionId,
     ValidatorSignature,
@@ -33,11 +34,16 @@ pub fn check_history(history: &History) -> Vec<Violation> {
     reads::check_reads(history, &ledger, &mut violations);
     entries::check_entries(history, &ledger, &transactions, &mut violations);
     rewards::check_rewards(history, &ledger, &mut violations);
-    for facts in transaction_facts::collect_facts(history, &ledger, &transactions) {
-        admission::check_admission(&facts, &mut violations);
-        refusals::check_refusals(&facts, &mut violations);
-        timeliness::check_timeliness(&facts, &mut violations);
-    }
+    // Most of the time goes to the signatures of the receipts.
+    let facts = transaction_facts::collect_facts(history, &ledger, &transactions);
+    let findings = facts.par_iter().flat_map_iter(|facts| {
+        let mut violations = Violations::default();
+        admission::check_admission(facts, &mut violations);
+        refusals::check_refusals(facts, &mut violations);
+        timeliness::check_timeliness(facts, &mut violations);
+        violations.0
+    });
+    violations.0.par_extend(findings);
     for failure in &history.failures {
         violations.add(Promise::Recovery, failure.clone());
     }

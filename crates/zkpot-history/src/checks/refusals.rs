@@ -30,6 +30,12 @@ pub(super) const INVALIDITY_CODES: [ErrorCode; 11] = [
 pub(super) fn check_refusals(facts: &TransactionFacts, violations: &mut Violations) {
     let (id, round) = (facts.id, facts.committee.get_round());
     for attempt in &facts.attempts {
+        if attempt.answer == AttemptAnswer::FalseEvidence
+            && !facts.has_fault(attempt, FaultEffect::Byzantine)
+        {
+            let finding = format!("got false evidence from validator {}", attempt.validator);
+            facts.report_violation(violations, Promise::ProvenOutcome, &finding);
+        }
         if let AttemptAnswer::Error(code) = attempt.answer
             && !facts.has_fault(attempt, FaultEffect::Byzantine)
             && facts.is_refusal_false(attempt, code)

@@ -212,3 +212,12 @@ fn excuses_a_vote_for_a_late_submission_only_while_it_is_on_time_by_a_slow_clock
         fixture.assert_broken(expected);
     }
 }
+
+#[test]
+fn detects_false_evidence_unless_its_validator_is_byzantine() {
+    let mut fixture = Fixture::new().finalize_rounds();
+    fixture.submit(2, 1, 40, AttemptAnswer::FalseEvidence);
+    fixture.assert_broken(&[Promise::ProvenOutcome]);
+    fixture.add_fault(FaultEffect::Byzantine, &[0]);
+    fixture.assert_broken(&[]);
+}

@@ -1,22 +1,17 @@
 //! The workload file. A time in it is in seconds relative to a round's deadline.
 
-use std::fmt::Debug;
-use std::ops::RangeBounds;
-use std::path::{Path, PathBuf};
-use std::time::Duration;
+mod sites;
+mod validation;
 
-use anyhow::{Context, ensure};
+use std::path::{Path, PathBuf};
+
+use anyhow::Context;
 use serde::{Deserialize, Serialize};
 use zkpot_consensus::Parameters;
-use zkpot_ledger::{ACTIVATION_DELAY, MAX_BANK_COUNT, MAX_VALIDATOR_COUNT, Round};
-use zkpot_model::MAX_ROW_COUNT;
+use zkpot_ledger::{ACTIVATION_DELAY, Round};
 
+pub use self::sites::{Links, Processor, Region};
 use crate::model_kind::ModelShare;
-
-const MAX_SECONDS: f64 = 86_400.0;
-const MAX_DELAY_MS: f64 = 60_000.0;
-const MAX_ROUND_COUNT: Round = 10_000;
-const MAX_REQUEST_COUNT: usize = 1_000_000;
 
 #[derive(Clone, Debug, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -29,6 +24,9 @@ pub struct Workload {
     pub bank_count: usize,
     /// The banks with the lowest ids submit, by default all. The others only download holdouts.
     submitting_banks: Option<usize>,
+    /// The banks with the lowest ids that begin to prove at their arrival time, and then submit.
+    #[serde(default, rename = "proving_banks")]
+    pub proving_bank_count: usize,
     #[serde(rename = "rounds")]
     pub last_round: Round,
     pub round_seconds: f64,
@@ -40,7 +38,17 @@ pub struct Workload {
     #[serde(default)]
     pub round_trip_ms: f64,
     /// By default `round_trip_ms`.
-    bank_round_trip_ms: Option<f64>,
+    pub bank_round_trip_ms: Option<f64>,
+    /// They replace the two round trips above.
+    #[serde(default)]
+    pub regions: Vec<Region>,
+    #[serde(default)]
+    pub processors: Vec<Processor>,
+    #[serde(default)]
+    pub links: Links,
+    /// The kernel's name for the algorithm of `Links::Tcp`, by default `cubic`.
+    pub congestion_control: Option<String>,
+    /// The uplink of each bank that no processor hosts.
     pub bank_uplink_mbit_s: Option<f64>,
     /// The rate at which each validator can send to the banks.
     pub validator_link_mbit_s: Option<f64>,
@@ -59,6 +67,9 @@ pub struct Workload {
     pub connect_ahead_seconds: f64,
     #[serde(default)]
     pub loss_percent: f64,
+    /// The packets that are lost in each direction between a bank and a validator.
+    #[serde(default)]
+    pub bank_loss_percent: f64,
     /// The setting of the genesis.
     pub period_round_count: Option<u32>,
     /// The setting of every validator.
@@ -146,6 +157,8 @@ pub enum TrafficKind {
     /// A crashed bank that sends the same transaction again.
     RestartedBank,
     WithheldCertificate,
+    /// A resubmission whose votes the bank renews, without a certificate, until the round has ended.
+    StallingBank,
     /// Another bank's commitment, score and proof, signed by the sender.
     CopiedProof,
     /// The sender's proof for another round, signed for this one.
@@ -171,6 +184,8 @@ pub struct FaultSpec {
     pub delay_ms: Option<f64>,
     pub offset_seconds: Option<f64>,
     pub loss_percent: Option<f64>,
+    /// The share of one core that a validator under a CPU quota gets.
+    pub percent: Option<f64>,
     pub behavior: Option<Behavior>,
     pub client_behavior: Option<ClientBehavior>,
 }
@@ -191,6 +206,7 @@ pub enum FaultKind {
     Wipe,
     Rollback,
     Slow,
+    CpuQuota,
     ClockSkew,
     CutInbound,
     CutOutbound,
@@ -325,11 +341,6 @@ impl Workload {
         (self.round_seconds * 1000.0).round() as u64
     }
 
-    /// Returns the round trip that is added between a bank and each validator.
-    pub fn get_bank_round_trip(&self) -> Duration {
-        Duration::from_secs_f64(self.bank_round_trip_ms.unwrap_or(self.round_trip_ms) / 1000.0)
-    }
-
     /// Returns the number of validator processes: those of the genesis, then their replacements.
     pub fn get_process_count(&self) -> usize {
         self.validator_count
@@ -352,131 +363,6 @@ impl Workload {
         }
         processes
     }
-
-    fn validate_settings(&self) -> anyhow::Result<()> {
-        check_range("validators", self.validator_count, 1..=MAX_VALIDATOR_COUNT)?;
-        check_range("banks", self.bank_count, 1..=MAX_BANK_COUNT)?;
-        check_range("rounds", self.last_round, 1..=MAX_ROUND_COUNT)?;
-        check_range("round_seconds", self.round_seconds, 1.0..=MAX_SECONDS)?;
-        check_range("benchmark_rows", self.benchmark_rows, 1..=MAX_ROW_COUNT)?;
-        check_range("gateway_zipf", self.gateway_zipf, 0.0..=20.0)?;
-        check_range("round_trip_ms", self.round_trip_ms, 0.0..=MAX_DELAY_MS)?;
-        let bank_round_trip_ms = self.bank_round_trip_ms.unwrap_or(0.0);
-        check_range("bank_round_trip_ms", bank_round_trip_ms, 0.0..=MAX_DELAY_MS)?;
-        check_range("bank_uplink_mbit_s", self.bank_uplink_mbit_s.unwrap_or(1.0), 0.01..=1e6)?;
-        let link_mbit_s = self.validator_link_mbit_s.unwrap_or(1.0);
-        check_range("validator_link_mbit_s", link_mbit_s, 0.01..=1e6)?;
-        check_range("submitting_banks", self.get_submitting_bank_count(), 1..=self.bank_count)?;
-        for &index in &self.single_core_validators {
-            check_range("single_core_validators", index, 0..self.get_process_count())?;
-        }
-        if let Some(ConnectionFlood { validator, rate, from, to }) = self.connection_flood {
-            check_range("connection_flood.validator", validator, 0..self.get_process_count())?;
-            check_range("connection_flood.rate", rate, 1.0..=1e6)?;
-            check_window(from, to).context("connection_flood")?;
-        }
-        check_range("connect_ahead_seconds", self.connect_ahead_seconds, 0.0..=MAX_SECONDS)?;
-        check_range("loss_percent", self.loss_percent, 0.0..100.0)?;
-        check_shares("models", self.models.iter().map(|model| model.share))?;
-        check_shares("arrivals", self.arrivals.iter().map(|arrival| arrival.share))?;
-        check_entries("models", &self.models, |model| {
-            model.kind.to_shape(self.feature_count).map(drop)
-        })?;
-        check_entries("arrivals", &self.arrivals, |entry| check_window(entry.from, entry.to))?;
-        check_entries("traffic", &self.traffic, |traffic| self.validate_traffic(traffic))?;
-        check_entries("faults", &self.faults, |fault| self.validate_fault(fault))?;
-        if let Some(holdout @ Holdout { first_round, release_at, is_rolling }) = self.holdout {
-            let first_rounds = holdout.get_cutoff_distance() + 1..=self.last_round;
-            check_range("holdout.first_round", first_round, first_rounds)?;
-            let earliest = -self.round_seconds * if is_rolling { 1.0 } else { 2.0 };
-            check_range("holdout.release_at", release_at, earliest..0.0)?;
-        }
-        let mut first_round = 1;
-        check_entries("changes", &self.changes, |change| {
-            // A change edits the configuration that its predecessor activated.
-            check_range("round", change.round, first_round..=self.last_round)?;
-            first_round = change.round + ACTIVATION_DELAY;
-            check_range("at", change.at, -self.round_seconds..0.0)?;
-            check_range("replace_validators", change.replace_validators, 0..=self.validator_count)?;
-            check_range("rotate_bank_keys", change.rotate_bank_keys, 0..=self.bank_count)
-        })
-    }
-
-    fn validate_traffic(&self, traffic: &Traffic) -> anyhow::Result<()> {
-        check_range("count", traffic.count, 0..=MAX_REQUEST_COUNT)?;
-        check_range("bank_zipf", traffic.bank_zipf, 0.0..=20.0)?;
-        check_range("banks", traffic.flooding_bank_count.unwrap_or(1), 1..=self.bank_count)?;
-        ensure!(
-            traffic.kind != TrafficKind::CopiedProof || self.bank_count > 1,
-            "copied_proof needs at least 2 banks"
-        );
-        check_window(traffic.from, traffic.to)
-    }
-
-    fn validate_fault(&self, fault: &FaultSpec) -> anyhow::Result<()> {
-        check_range("round", fault.round, 1..=self.last_round)?;
-        check_range("at", fault.at, -MAX_SECONDS..=MAX_SECONDS)?;
-        check_range("duration", fault.duration.unwrap_or(0.0), 0.0..=MAX_SECONDS)?;
-        if let Selection::Indexes(indexes) = &fault.select {
-            let count = indexes.len();
-            check_range("count", fault.count.unwrap_or(count), count..=count)?;
-            for &index in indexes {
-                check_range("a validator index", index, 0..self.get_process_count())?;
-            }
-        } else {
-            check_range(
-                "count",
-                fault.count.context("count is missing")?,
-                0..=self.validator_count,
-            )?;
-        }
-        for (key, value, kind, range) in [
-            ("delay_ms", fault.delay_ms, FaultKind::Slow, 0.0..MAX_DELAY_MS),
-            ("offset_seconds", fault.offset_seconds, FaultKind::ClockSkew, -1e9..1e9),
-            ("loss_percent", fault.loss_percent, FaultKind::PacketLoss, 0.0..100.0),
-        ] {
-            let is_consistent = value.is_some() == (fault.kind == kind);
-            ensure!(is_consistent, "{key} is required for the kind {kind}, and only for it");
-            check_range(key, value.unwrap_or(0.0), range)?;
-        }
-        let has_behavior = fault.behavior.is_some() || fault.client_behavior.is_some();
-        ensure!(
-            !has_behavior || fault.kind == FaultKind::Byzantine,
-            "behavior and client_behavior are only for the kind byzantine"
-        );
-        Ok(())
-    }
-}
-
-fn check_range<T: PartialOrd + Debug>(
-    key: &str,
-    value: T,
-    range: impl RangeBounds<T> + Debug,
-) -> anyhow::Result<()> {
-    ensure!(range.contains(&value), "{key} is {value:?}, expected {range:?}");
-    Ok(())
-}
-
-fn check_window(from: f64, to: f64) -> anyhow::Result<()> {
-    check_range("from", from, -MAX_SECONDS..=MAX_SECONDS)?;
-    check_range("to", to, from..=MAX_SECONDS)
-}
-
-fn check_shares(table: &str, shares: impl Iterator<Item = f64> + Clone) -> anyhow::Result<()> {
-    shares.clone().try_for_each(|share| check_range("a share", share, 0.0..=1.0))?;
-    let total: f64 = shares.sum();
-    ensure!((total - 1.0).abs() < 0.011, "the shares of {table} add up to {total}, expected 1");
-    Ok(())
-}
-
-fn check_entries<T>(
-    table: &str,
-    entries: &[T],
-    mut check_entry: impl FnMut(&T) -> anyhow::Result<()>,
-) -> anyhow::Result<()> {
-    (1..).zip(entries).try_for_each(|(number, entry)| {
-        check_entry(entry).with_context(|| format!("entry {number} of [[{table}]]"))
-    })
 }
 
 #[cfg(test)]
@@ -507,6 +393,12 @@ pub mod tests {
     #[test]
     fn names_the_cause_of_an_invalid_workload() {
         let fault = |keys| format!("faults = [{{ round = 1, at = 0, {keys} }}]");
+        let regions = |first, second| {
+            format!(
+                "regions = [{{ name = 'a', share = 0.5, round_trip_ms = {{ {first} }} }}, \
+                 {{ name = 'b', share = 0.5, round_trip_ms = {{ {second} }} }}]"
+            )
+        };
         for (keys, expected) in [
             ("round_trip = 1".into(), "unknown field `round_trip`"),
             ("round_trip_ms = nan".into(), "round_trip_ms is NaN"),
@@ -515,6 +407,17 @@ pub mod tests {
             (fault("kind = 'kill', select = 'first'"), "or a list of validator indexes"),
             (fault("kind = 'kill', select = [7]"), "index is 7, expected 0..7"),
             (fault("kind = 'slow', select = [1]"), "delay_ms is required"),
+            (fault("kind = 'cpu_quota', select = [1]"), "percent is required"),
+            (fault("kind = 'cpu_quota', select = [1], percent = 0"), "percent is 0.0"),
+            ("bank_loss_percent = 1".into(), "bank_loss_percent needs links = \"tcp\""),
+            ("links = 'tcp'\ncongestion_control = 'a b'".into(), "congestion_control is \"a b\""),
+            ("proving_banks = 101".into(), "proving_banks is 101"),
+            ("processors = [{ share = 0.6, count = 2 }, { share = 0.5 }]".into(), "add up to 1.1"),
+            ("processors = [{ share = 0.5, region = 'a' }]".into(), "there is no region \"a\""),
+            (regions("a = 1, b = 2", "a = 3, b = 1"), "both 2 and 3"),
+            (regions("a = 1", "b = 1"), "between \"a\" and \"b\" is missing"),
+            (regions("a = 1, b = 2, c = 3", "b = 1"), "there is no region \"c\""),
+            (regions("a = 1, b = 2", "b = 1") + "\nround_trip_ms = 1", "regions replace"),
             ("changes = [{ round = 1, at = -1 }, { round = 2, at = -1 }]".into(), "round is 2"),
         ] {
             let message = format!("{:#}", parse_workload(&keys).unwrap_err());
