@@ -305,12 +305,17 @@ impl Assembly<'_> {
             metrics: Arc::clone(&node.metrics),
         };
         node.workers.start_threads(context, config.create_core_pinning(), &node.supervisor)?;
+        let renewal_counter = node.metrics.secret_renewals.clone();
+        let renew_secrets = move || {
+            zkpot_proof::renew_secrets();
+            renewal_counter.inc();
+        };
         TableService::start(
             config.get_worker_settings(),
             Arc::clone(&self.benchmarks),
             Arc::clone(&self.view),
             zkpot_proof::SECRET_RENEWAL_INTERVAL,
-            node.metrics.secret_renewals.clone(),
+            renew_secrets,
             &node.supervisor,
         )
     }

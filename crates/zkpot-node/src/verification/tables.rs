@@ -5,7 +5,6 @@ use std::sync::Arc;
 use std::sync::mpsc::{self, Receiver, RecvTimeoutError, Sender, SyncSender};
 use std::time::{Duration, Instant};
 
-use prometheus_client::metrics::counter::Counter;
 use rayon::{ThreadPool, ThreadPoolBuilder};
 use zkpot_ledger::BenchmarkDigest;
 use zkpot_proof::ProofVersion;
@@ -34,17 +33,18 @@ struct TableBuilder {
     background_pool: ThreadPool,
     /// Wakes the thread that computes the tables of benchmarks whose rounds are not open yet.
     upcoming_requests: SyncSender<()>,
-    renewal_counter: Counter,
+    renew_secrets: Arc<dyn Fn() + Send + Sync>,
 }
 
 impl TableService {
-    /// Prepares the benchmarks of the next rounds, and then marks `view` as warmed up.
+    /// Prepares the benchmarks of the next rounds, and then marks `view` as warmed up. It calls
+    /// `renew_secrets` in the background, once per `renewal_interval`.
     pub fn start(
         settings: WorkerSettings,
         benchmarks: Arc<BenchmarkStore>,
         view: Arc<ReplicaView>,
         renewal_interval: Duration,
-        renewal_counter: Counter,
+        renew_secrets: impl Fn() + Send + Sync + 'static,
         supervisor: &Supervisor,
     ) -> Result<Self, NodeError> {
         benchmarks.follow_schedule(&view.get_ledger_view().ledger);
@@ -66,7 +66,7 @@ impl TableService {
             pool: create_pool(settings)?,
             background_pool,
             upcoming_requests,
-            renewal_counter,
+            renew_secrets: Arc::new(renew_secrets),
         };
         let (sender, digests) = mpsc::channel();
         supervisor.spawn_thread(THREAD_NAME, move || {
@@ -129,11 +129,8 @@ impl TableBuilder {
     }
 
     fn renew_secrets(&self) {
-        let renewal_counter = self.renewal_counter.clone();
-        self.background_pool.spawn(move || {
-            zkpot_proof::renew_secrets();
-            renewal_counter.inc();
-        });
+        let renew_secrets = Arc::clone(&self.renew_secrets);
+        self.background_pool.spawn(move || renew_secrets());
     }
 }
 
@@ -148,6 +145,7 @@ fn create_pool(settings: WorkerSettings) -> Result<ThreadPool, NodeError> {
 
 #[cfg(test)]
 mod tests {
+    use prometheus_client::metrics::counter::Counter;
     use zkpot_files::{FileFormat, IfExists};
     use zkpot_proof::testing::{ValueDistribution, generate_benchmark};
 
@@ -173,13 +171,15 @@ mod tests {
         assert!(!view.is_warmed_up());
 
         let settings = WorkerSettings { thread_count: 1, niceness: 0, prefaults_heap: false };
-        let (interval, counter) = (Duration::from_millis(500), Counter::default());
+        let (interval, counter) = (Duration::from_millis(500), Counter::<u64>::default());
+        // A real renewal would rebuild the keys of all other tests in this process.
+        let renewal_counter = counter.clone();
         let service = TableService::start(
             settings,
             store.into(),
             view.clone(),
             interval,
-            counter.clone(),
+            move || _ = renewal_counter.inc(),
             &supervisor,
         )
         .unwrap();
