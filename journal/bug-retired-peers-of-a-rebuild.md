@@ -11,6 +11,9 @@
 **Test.** `a_retired_validator_that_is_still_a_peer_gets_no_benchmark`.
 
 **Undone.** We also dropped those peers once a quorum announced their rounds. `an_empty_validator_follows_changes_until_one_genesis_validator_is_left` requires them until the validator holds those rounds itself, and failed.
-So they can still read records and proofs from a rebuilding validator, which `a_rebuilding_validator_drops_a_retired_one_before_its_own_backfill_ends` shows as an expected failure.
+So they could still read records and proofs from a rebuilding validator.
+
+**Second fix.** They stay peers, because they may be the only holders of old rounds, but are served nothing after their last round and the two that let them learn of its finality. That covers records, transactions,
+the admissions of active rounds, states and recovery answers. `a_rebuilding_validator_serves_a_retired_one_nothing_after_two_rounds_past_its_last` sends each request as a retired validator and as a member, and failed before.
 
 **Cost.** A retired validator that lacks the benchmark of its last round can no longer fetch it from the members.

@@ -22,7 +22,7 @@ A test of that wait got "cannot be withdrawn" for a withdrawn holdout, which a l
 `a_withdrawal_succeeds_although_a_later_release_removes_the_holdout_from_the_queue` fails without that. It repeats its scenario until that release is in the round for which the command waits.
 
 A model-run test of the operator's tools deleted the file from `accepted/`, so `withdrawn/` stayed empty, and a restored backup released the holdout. The command itself now writes a marker to the input directory's
-`.withdrawn/`, whose path the history stores, so no curator need run in between. `a_withdrawal_holds_for_a_backup_although_no_curator_has_completed_it` fails without that. A withdrawal is still lost if both directories are restored, because the ledger has no record of it. `a_withdrawal_holds_if_both_directories_are_restored` is its expected failure.
+`.withdrawn/`, whose path the history stores, so no curator need run in between. `a_withdrawal_holds_for_a_backup_although_no_curator_has_completed_it` fails without that. A withdrawal was still lost if both directories were restored, until [the ledger recorded it](holdout-withdrawals.md).
 A later test ran the command as root, which created a `.withdrawn/` that the service could not write. The curator now creates it at its start.
 The same test could not withdraw an approved file by its original name, because it had two prefixes. `withdraws_an_approved_file_by_the_name_with_which_it_arrived` shows that.
 

@@ -28,7 +28,7 @@ pub struct Read(pub(crate) Query);
 pub(crate) enum Query {
     Records {
         peer: PublicKey,
-        first_round: Round,
+        rounds: RangeInclusive<Round>,
     },
     Transactions {
         peer: PublicKey,
@@ -112,8 +112,8 @@ impl Read {
     /// Performs the read.
     pub fn execute(self, history: &impl History) -> ReadResult {
         ReadResult(match self.0 {
-            Query::Records { peer, first_round } => {
-                let records = (first_round..=Round::MAX).map_while(|r| history.read_record(r));
+            Query::Records { peer, rounds } => {
+                let records = rounds.map_while(|r| history.read_record(r));
                 let records = records.take(MAX_RECORDS_PER_READ).map(Arc::unwrap_or_clone);
                 QueryResult::Reply(peer, Box::new(Message::Records(collect_reply(records))))
             }

@@ -1,6 +1,7 @@
 //! The state machine of one validator: it routes each input, and then advances every part.
 
 mod deferred_requests;
+mod read_access;
 mod records;
 mod synchronization;
 mod timelines;
@@ -267,6 +268,9 @@ impl Replica {
     }
 
     fn route_input(&mut self, input: Input, arrival: Timestamp) -> Result<(), InvalidMessage> {
+        if matches!(&input, Input::Round(peer, round, _) if !self.may_read_round(peer, *round)) {
+            return Ok(());
+        }
         let context = &mut self.context;
         self.timeline_recorder.record_input(&input, arrival, context);
         match input {
@@ -352,6 +356,9 @@ impl Replica {
     }
 
     fn route_message(&mut self, peer: PublicKey, message: Message) -> Result<(), InvalidMessage> {
+        if !self.may_send(&peer, &message) {
+            return Ok(());
+        }
         let (now, context) = (self.context.clock.get_time(), &mut self.context);
         match message {
             Message::Heartbeat(heartbeat) => {
@@ -367,7 +374,8 @@ impl Replica {
                 context.peers.set_write_latency(peer, Duration::from_millis(latency_ms.into()));
             }
             Message::RecordRequest(first_round) => {
-                self.start_read(peer, Query::Records { peer, first_round });
+                let last_round = self.reporter.get_last_readable_round(&peer, &self.ledger);
+                self.start_read(peer, Query::Records { peer, rounds: first_round..=last_round });
             }
             // Rule R11 [M]: retired keys could certify them.
             Message::Records(_) if self.state_fetcher.is_active() => {}

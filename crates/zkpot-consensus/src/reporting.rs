@@ -4,7 +4,9 @@ use std::collections::BTreeMap;
 use std::mem;
 use std::sync::Arc;
 
-use zkpot_ledger::{Committee, FinalRecord, LedgerState, Outcome, Round, TransactionId, Validator};
+use zkpot_ledger::{
+    Committee, FinalRecord, LedgerState, Outcome, PublicKey, Round, TransactionId, Validator,
+};
 
 use crate::backfill::Backfill;
 use crate::context::Context;
@@ -15,6 +17,8 @@ use crate::{Effect, JournalEntry, ReportingState, Write};
 /// The most former ports of one validator that stay among its addresses (rule V4). It may still
 /// listen on one, because nobody can check a new port before it is used.
 pub const MAX_FORMER_PORT_COUNT: usize = 3;
+/// The rounds after its last that let a retired validator learn that its last round is final.
+const RETIREMENT_MARGIN: Round = 2;
 
 #[derive(Debug)]
 pub(crate) struct Reporter {
@@ -90,6 +94,20 @@ impl Reporter {
         let peers: BTreeMap<_, _> =
             validators.map(|entry| ((entry.public_key, &entry.peer_address), entry)).collect();
         peers.into_values().cloned().collect()
+    }
+
+    /// Returns the last round of which `peer` may read anything (rule V3). A retired validator is a peer
+    /// for much longer if this validator is rebuilding its history.
+    pub fn get_last_readable_round(&self, peer: &PublicKey, ledger: &LedgerState) -> Round {
+        let retired = self.current.retired_validators.iter();
+        let last_rounds = retired.filter(|(_, entry)| entry.public_key == *peer);
+        let Some(last_round) = last_rounds.map(|(round, _)| *round).max() else {
+            return Round::MAX;
+        };
+        let is_member = [ledger.get_configuration(), ledger.get_newest_configuration()]
+            .iter()
+            .any(|configuration| configuration.find_validator_index(peer).is_some());
+        if is_member { Round::MAX } else { last_round + RETIREMENT_MARGIN }
     }
 
     /// Notes that the round of `committee` has become final, and that `next` follows it.
@@ -220,15 +238,16 @@ impl Reporter {
             let own_round = self.current.backfilled_round;
             let held_round =
                 find_quorum_round(next, own_round, Peer::get_backfilled_round, context);
-            // The margin lets a retired validator learn that its last round is final.
             let mut port_counts = BTreeMap::new();
             let retired = &mut self.current.retired_validators;
             // A validator that leaves may still listen on a former port.
-            let leaving = retired.iter().filter(|(last_round, _)| held_round < last_round + 2);
+            let leaving = retired
+                .iter()
+                .filter(|(last_round, _)| held_round < last_round + RETIREMENT_MARGIN);
             let leaving_keys = Vec::from_iter(leaving.map(|(_, entry)| entry.public_key));
             retired.reverse();
             retired.retain(|(last_round, entry)| {
-                held_round < last_round + 2 || {
+                held_round < last_round + RETIREMENT_MARGIN || {
                     let count = port_counts.entry(entry.public_key).or_insert(0);
                     *count += 1;
                     *count <= MAX_FORMER_PORT_COUNT

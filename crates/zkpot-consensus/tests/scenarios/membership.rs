@@ -1,7 +1,12 @@
 //! Changes of the validator set (rules V1 to V3).
 
+use std::cell::RefCell;
+use std::rc::Rc;
+use std::time::Duration;
+
 use zkpot_consensus::{
-    DataOrigin, History, MemoryStorage, Message, Refusal, Response, RollbackSuspicion,
+    DataOrigin, Event, History, MemoryStorage, Message, RecoveryRequest, Refusal, Response,
+    RollbackSuspicion, RoundMessage, StateQuery,
 };
 use zkpot_ledger::testing::{derive_key, describe_validator};
 use zkpot_ledger::{Body, Change, Edit, Round, SignedChange, Transaction};
@@ -116,22 +121,68 @@ fn a_restart_before_a_change_takes_effect_needs_only_the_quorum_of_each_round() 
     cluster.save(&transaction);
 }
 
-/// A known issue: see `journal/bug-retired-peers-of-a-rebuild.md`.
+/// Returns the replies of validator 1 to `request` from the stopped validator `sender`.
+fn collect_replies(cluster: &mut Cluster, sender: usize, request: Message) -> Vec<Message> {
+    let replies = Rc::new(RefCell::new(Vec::new()));
+    let recorded_replies = Rc::clone(&replies);
+    cluster.drop_messages(move |from, to, message| {
+        if (from, to) == (1, sender) && !matches!(message, Message::Heartbeat(_)) {
+            recorded_replies.borrow_mut().push(message.clone());
+        }
+        // The backfill of round 1 does not end.
+        matches!(message, Message::Transactions(1, _))
+    });
+    cluster.deliver(1, Event::Message(cluster.get_key(sender), request));
+    cluster.run_for(Duration::from_millis(100));
+    replies.take()
+}
+
+/// The last round of validator 0 is 2.
 #[test]
-#[should_panic(expected = "the retired validator is a peer")]
-fn a_rebuilding_validator_drops_a_retired_one_before_its_own_backfill_ends() {
+fn a_rebuilding_validator_serves_a_retired_one_nothing_after_two_rounds_past_its_last() {
     let mut cluster = Cluster::start(4);
     cluster.save(&cluster.sign_submission(0, 1));
     replace_validators(&mut cluster, 1);
     cluster.wait_for_report(2, 3 * ROUND_DURATION);
     cluster.stop(0);
     cluster.wait_for_report(5, 4 * ROUND_DURATION);
-    cluster.drop_messages(|_, _, message| matches!(message, Message::Transactions(..)));
+    cluster.drop_messages(|_, _, message| matches!(message, Message::Transactions(1, _)));
     cluster.wipe(1);
+    cluster.run_for(seconds(5));
+    let recorded_id = cluster.save(&cluster.sign_submission(0, 6));
     cluster.wait_for_report(6, 2 * ROUND_DURATION);
+    let open_id = cluster.save(&cluster.sign_submission(0, 7));
+    cluster.run_for(seconds(1));
+    cluster.stop(2);
     assert_eq!(cluster.get_status(1).backfilled_round, 0);
-    assert!(
-        !cluster.nodes[1].peer_keys.contains(&cluster.get_key(0)),
-        "the retired validator is a peer"
-    );
+    assert!(cluster.nodes[1].peer_keys.contains(&cluster.get_key(0)));
+
+    let (challenge, record_hash) = ([1; 32].into(), cluster.genesis.get_hash().0.into());
+    let (responder, boot_id) = (cluster.get_key(1), cluster.get_boot_id(1));
+    for (sender, is_member) in [(0, false), (2, true)] {
+        let requester = cluster.get_key(sender);
+        for request in [
+            Message::RecordRequest(5),
+            Message::HistoryRequest(5, 6),
+            Message::TransactionRequest(6, vec![recorded_id]),
+            Message::TransactionRequest(7, vec![open_id]),
+            Message::Round(7, RoundMessage::AdmissionRequest(vec![open_id])),
+            Message::StateQuery(StateQuery {
+                challenge,
+                final_round: 0,
+                record_hash,
+                min_round: 1,
+            }),
+            Message::SnapshotRequest(1),
+            Message::RecoveryRequest(RecoveryRequest { requester, boot_id, responder }),
+        ] {
+            let replies = collect_replies(&mut cluster, sender, request.clone());
+            assert_eq!(!replies.is_empty(), is_member, "{request:?} got {replies:?}");
+        }
+    }
+    let replies = collect_replies(&mut cluster, 0, Message::RecordRequest(1));
+    let [Message::Records(records)] = &replies[..] else { panic!("{replies:?}") };
+    assert!(records.iter().map(|record| record.record.header.round).eq(1..=4));
+    let replies = collect_replies(&mut cluster, 0, Message::HistoryRequest(1, 4));
+    assert!(matches!(replies[..], [Message::History(_)]), "{replies:?}");
 }
