@@ -1,4 +1,4 @@
-"""Runs the script of each open bug in the README's known issues, which is expected to fail.
+"""Runs the script of each open bug in docs/known-issues.md, which is expected to fail.
 
 A script takes the zkpot binary, and 400 ports from BASE_PORT. It prints `BUG: ` and exits with 1 if its bug shows,
 and exits with 0 if not, with 2 if its harness failed, and with 77 if it lacks a privilege. `--control` leaves its trigger out.
