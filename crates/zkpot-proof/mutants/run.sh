@@ -9,6 +9,8 @@ trap 'rm -rf "$copy_directory"' EXIT
 tar -c --exclude=target .cargo Cargo.toml Cargo.lock crates docs | tar -x -C "$copy_directory"
 source_directory=$PWD/crates/zkpot-proof/src
 cd "$copy_directory/crates/zkpot-proof/src"
+# With thin LTO, each edit would recompile most of the crate.
+export CARGO_PROFILE_DEV_LTO=off CARGO_PROFILE_DEV_DEBUG=0
 is_dry_run=false
 if [[ ${1:-} == --dry-run ]]; then
   is_dry_run=true
@@ -233,7 +235,7 @@ run_case forest-padding-rows rejects_padding_row_that "$accepted" \
 one_half='ONE / (ONE + ONE)'
 run_case forest-tau margins_whose_errors_cancel_across "$accepted" \
   "$shared" 'let margin_sum = sumcheck' "challenges.tau.fill($one_half); let margin_sum = sumcheck" \
-  prover/forest/v3/mod.rs 'let row_weights' "use crate::field::ONE; let tau = vec![$one_half; tau.len()]; let row_weights" \
+  prover/forest/v3/mod.rs 'let challenges = ' "use crate::field::ONE; let tau = vec![$one_half; tau.len()]; let challenges = " \
   "$forest" 'let mut margin_sum' "challenges.tau.fill($one_half); let mut margin_sum" \
   prover/forest/mod.rs 'let row_weights' "use crate::field::ONE; let tau = vec![$one_half; tau.len()]; let row_weights"
 run_case forest-gamma rejects_false_factors_whose "$accepted" \
