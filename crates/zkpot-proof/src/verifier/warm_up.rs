@@ -45,11 +45,14 @@ impl Verifier {
     /// Returns a job that equals [`warm_up`](Self::warm_up) for
     /// [`verify_with_dalek`](Self::verify_with_dalek), and that checks the present tables on dalek.
     /// It may wait long for a core, so it keeps nothing alive: it skips what has been dropped.
+    ///
+    /// Dalek's key costs 7 times as much and no receipt waits for it, so it covers only the columns that
+    /// the benchmark's size can cause. On up to 2,048 rows, the first forest with more builds the rest.
     pub fn create_dalek_warm_up(
         &self,
         version: ProofVersion,
     ) -> impl FnOnce() -> Result<(), TableError> + Send + use<> {
-        let column_bits = self.get_max_column_bits(version);
+        let column_bits = self.get_benchmark_column_bits(version);
         let benchmark = Arc::downgrade(&self.benchmark);
         let projected_benchmark = Arc::downgrade(&self.projected_benchmark);
         let tables: Vec<_> = self.tables.list_tables().iter().map(Arc::downgrade).collect();
@@ -92,6 +95,12 @@ impl Verifier {
     }
 
     fn get_max_column_bits(&self, version: ProofVersion) -> usize {
+        let forest_bits = if version.has_tables() { MAX_FOREST_COLUMN_BITS } else { 0 };
+        self.get_benchmark_column_bits(version).max(forest_bits)
+    }
+
+    /// Returns the column bits of the largest network or table. Only a forest's own size can exceed them.
+    fn get_benchmark_column_bits(&self, version: ProofVersion) -> usize {
         let (format, benchmark) = (ProofFormat::new(version), &*self.benchmark);
         let widths = [MAX_LAYER_WIDTH; MAX_HIDDEN_LAYER_COUNT];
         let input_count = MAX_FORMAT_1_FEATURE_COUNT;
@@ -102,9 +111,7 @@ impl Verifier {
         }
         let kinds = TableKind::list_for_schema(benchmark.get_schema()).into_iter();
         let layouts = kinds.flat_map(|kind| TableLayout::from_benchmark(kind, benchmark));
-        layouts
-            .map(|layout| layout.column_bits)
-            .fold(network_bits.max(MAX_FOREST_COLUMN_BITS), usize::max)
+        layouts.map(|layout| layout.column_bits).fold(network_bits, usize::max)
     }
 
     fn get_column_bits(&self, shape: &ModelShape, format: ProofFormat) -> usize {
@@ -142,6 +149,17 @@ mod tests {
 
     use super::*;
     use crate::testing::{ValueDistribution, generate_benchmark, list_forest_shapes};
+
+    #[test]
+    fn dalek_warm_up_grows_with_the_benchmark_and_covers_every_shape_above_2048_rows() {
+        for (row_count, expected) in [(64, [12, 16]), (1024, [14, 16]), (2049, [16, 16])] {
+            let benchmark = generate_benchmark(row_count, 1, ValueDistribution::Zero, 1);
+            let verifier = Verifier::new(benchmark.into());
+            let actual = [Verifier::get_benchmark_column_bits, Verifier::get_max_column_bits]
+                .map(|get_bits| get_bits(&verifier, ProofVersion::V3));
+            assert_eq!(actual, expected, "{row_count} rows");
+        }
+    }
 
     #[test]
     fn warm_up_covers_the_columns_of_every_shape() {
