@@ -42,7 +42,7 @@ A batch of version 1 proofs takes about 1.4 times as long. With more than 64 fea
 
 ```sh
 cargo run --release -p zkpot-bench -- proof --model FILE --benchmark FILE --threads 1
-cargo run --release -p zkpot-proof --example time_forest_prover -- 50000 30 100x31d14 1
+cargo run --release -p zkpot-proof --example profile_prover -- 2 50000 30 100x31d14
 ```
 
 Zen 5 proves real models on 50,000 rows of the credit card data. `time_verifier` verifies synthetic forests of the same size classes. The load average was 60 to 130, and

@@ -29,6 +29,10 @@ pub enum ProgressEvent {
     Proving { round: Round, row_count: usize },
     #[strum(to_string = "Proved in {duration:.2?}")]
     Proved { duration: Duration },
+    #[strum(
+        to_string = "Sending in {duration:.1?}, so that the time does not show the forest's size"
+    )]
+    Delaying { duration: Duration },
     #[strum(to_string = "The proof is too late for round {round}")]
     ProofTooLate { round: Round },
     #[strum(to_string = "Round {round} closed before the submission arrived")]

@@ -4,18 +4,20 @@ use std::hint::black_box;
 
 use rustix::process::{Resource, getrlimit};
 use sysinfo::{ProcessRefreshKind, ProcessesToUpdate, System};
-use zkpot_model::ModelShape;
 use zkpot_proof::estimate_prover_memory;
 
 use crate::BankError;
+use crate::proving_time::ProofSize;
 
-/// The generators and other tables that the prover's estimate leaves out.
+/// The stacks and small tables that the prover's estimate leaves out.
 const FIXED_BYTES: u64 = 64 << 20;
 
-/// Fails if a proof for `shape` on `row_count` rows needs more memory than is available.
-pub(crate) fn check_prover_memory(shape: &ModelShape, row_count: usize) -> Result<(), BankError> {
+/// Fails if a proof of `size` needs more memory than is available.
+pub(crate) fn check_prover_memory(size: &ProofSize) -> Result<(), BankError> {
+    let row_count = size.row_count;
     // The estimate counts live allocations. A quarter more covers the allocator's overhead.
-    let required_bytes = estimate_prover_memory(shape, row_count) / 4 * 5 + FIXED_BYTES;
+    let required_bytes =
+        estimate_prover_memory(&size.shape, row_count, size.version) / 4 * 5 + FIXED_BYTES;
     let available_bytes = read_limits().map_or(u64::MAX, |limits| limits.get_available_bytes());
     if required_bytes > available_bytes {
         return Err(BankError::OutOfMemory { row_count, required_bytes, available_bytes });

@@ -18,6 +18,7 @@ use zkpot_model::{Benchmark, ModelShape, PrivateModel, ProofVersion};
 use zkpot_proof::{CancellationGuard, Prover, TableKind};
 
 use crate::memory::check_prover_memory;
+use crate::proving_time::ProofSize;
 use crate::round_choice::prove_before_deadline;
 use crate::{Bank, BankError, Phase, ProgressEvent};
 
@@ -118,9 +119,12 @@ impl Bank {
                 },
             );
         if opening_time <= Instant::now() {
-            self.phases
-                .measure_phase(round, Phase::Delay, sleep_until(release_time.min(last_time)))
-                .await;
+            let send_time = release_time.min(last_time);
+            let duration = send_time.saturating_duration_since(Instant::now());
+            if !duration.is_zero() {
+                (self.report_progress)(ProgressEvent::Delaying { duration });
+            }
+            self.phases.measure_phase(round, Phase::Delay, sleep_until(send_time)).await;
         }
         Ok(transaction)
     }
@@ -205,13 +209,15 @@ impl Bank {
         let prover = self.create_prover(round, benchmark, &shape);
         let prover = self.phases.measure_phase(round, Phase::Download, prover).await;
         let start_time = Instant::now();
-        let (guard, timer) = self.prover_lock.start_proof(shape, row_count).await;
+        let version = self.get_reader().get_configuration(round).get_proof_version();
+        let size = ProofSize { shape, row_count, version };
+        let (guard, timer) = self.prover_lock.start_proof(size.clone()).await;
         let (bank, model) = (self.clone(), model.clone());
         let cancellation = CancellationGuard::default();
         let token = cancellation.create_token();
         let proof = spawn_blocking(move || {
             let _guard = guard;
-            token.run_cancellable(|| bank.run_prover(round, &prover, &model))
+            token.run_cancellable(|| bank.run_prover(round, &prover, &model, &size))
         });
         let result = proof.await.unwrap_or_else(|error| resume_unwind(error.into_panic()))?;
         let transaction = result.expect("only dropping this future cancels the proof")?;
@@ -249,9 +255,10 @@ impl Bank {
         round: Round,
         prover: &Prover,
         model: &PrivateModel,
+        size: &ProofSize,
     ) -> Result<Transaction, BankError> {
-        let (key, row_count) = (self.session.get_key()?, prover.get_benchmark().get_row_count());
-        check_prover_memory(&model.model.get_shape(), row_count)?;
+        let (key, row_count) = (self.session.get_key()?, size.row_count);
+        check_prover_memory(size)?;
         (self.report_progress)(ProgressEvent::Proving { round, row_count });
         let start_time = Instant::now();
         let configuration = self.get_reader().get_configuration(round);

@@ -3,7 +3,7 @@
 use std::borrow::Cow;
 use std::ops::Range;
 
-use zkpot_model::{Benchmark, InputOptions, NetworkInputs};
+use zkpot_model::{Architecture, Benchmark, InputOptions, NetworkInputs};
 
 use crate::benchmark_sums::{BLOCK_BITS, BenchmarkSums, compute_input_limbs, sum_columns};
 use crate::field::Field;
@@ -53,6 +53,15 @@ pub(crate) struct InputCache {
 }
 
 impl InputCache {
+    /// Returns about the most bytes of the cache, and of one strip beyond its limit.
+    pub fn bound_bytes(architecture: &Architecture, row_count: usize) -> usize {
+        let limb_count = 1 + usize::from(architecture.get_input_options().is_wide);
+        let (input_count, input_bytes) =
+            (architecture.get_input_count(), size_of::<i16>() * limb_count * row_count);
+        (input_count * input_bytes)
+            .min(MAX_CACHED_INPUT_LENGTH + 3 * INPUT_STRIP_WIDTH * input_bytes)
+    }
+
     /// Returns the cache, and the result of `BenchmarkSums::sum_features`.
     pub fn sum_features(
         benchmark: &Benchmark,

@@ -80,7 +80,7 @@ fn join_limbs(limbs: &Limbs) -> Field {
 pub(crate) fn pack_code_bits(benchmark: &Benchmark) -> BitColumns {
     let bitmaps = CodeBitmaps::new(benchmark);
     let get_words = |column: usize, tile: usize| {
-        let bitmap = &bitmaps.get_bits(tile, column / CODE_BITS)[column % CODE_BITS];
+        let bitmap = bitmaps.get_bitmap(tile, column / CODE_BITS, column % CODE_BITS);
         std::array::from_fn(|word| u32::from_le_bytes(bitmap.as_chunks().0[word]))
     };
     let dimensions = [benchmark.get_feature_count(), CODE_BITS];

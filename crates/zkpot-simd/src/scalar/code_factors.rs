@@ -21,6 +21,8 @@ const CODE_COUNT: usize = 1 << 14;
 
 /// The number of rows whose sums stay in the L1 cache.
 const BLOCK_LENGTH: usize = 256;
+/// The number of lookups between the load and the store of a sum.
+const TABLES_PER_STRIP: usize = 4;
 const BLOCKS_PER_TASK: usize = 32;
 /// A sum of more table entries could reach `15 l`, so it needs a Montgomery reduction.
 const MAX_UNREDUCED_TERM_COUNT: usize = 14;
@@ -228,7 +230,7 @@ impl FoldedFactors {
         block: usize,
         outputs: impl Iterator<Item = &'a mut PackedField<W>>,
     ) {
-        let (tables, shift) = (&self.tables[digit], DIGIT_BITS * digit);
+        let tables = &self.tables[digit];
         W::run(
             #[inline(always)]
             || {
@@ -236,25 +238,23 @@ impl FoldedFactors {
                 let padding_sum = padding_tables
                     .fold(Lanes::default(), |sum, table| W::add_lanes(&sum, &table[0]));
                 let mut sums = [padding_sum; BLOCK_LENGTH];
-                let mut indexes = [0; BLOCK_LENGTH];
-                for (table, columns) in tables.iter().zip(columns.chunks(2)) {
-                    let (first, second) =
-                        (get_block(columns.first(), block), get_block(columns.get(1), block));
-                    // The passes over the digits share the prefetches of the next block.
-                    for codes in [first, second] {
-                        for line in [2 * digit, 2 * digit + 1] {
-                            W::prefetch_address(
-                                codes.as_ptr().wrapping_add(BLOCK_LENGTH + 32 * line).cast(),
-                            );
-                        }
-                    }
-                    for ((index, first), second) in indexes.iter_mut().zip(first).zip(second) {
-                        *index = first >> shift & DIGIT_MASK
-                            | (second >> shift & DIGIT_MASK) << DIGIT_BITS;
-                    }
-                    for (sum, &index) in sums.iter_mut().zip(&indexes) {
-                        *sum = W::add_lanes(sum, &table[usize::from(index) % table.len()]);
-                    }
+                let (mut tables_left, mut columns) =
+                    (&tables[..columns.len().div_ceil(2)], columns);
+                while let Some((strip, others)) =
+                    tables_left.split_first_chunk::<TABLES_PER_STRIP>()
+                {
+                    add_strip::<W, _>(&mut sums, strip, columns, digit, block);
+                    (tables_left, columns) =
+                        (others, columns.get(2 * TABLES_PER_STRIP..).unwrap_or_default());
+                }
+                for (table, columns) in tables_left.iter().zip(columns.chunks(2)) {
+                    add_strip::<W, _>(
+                        &mut sums,
+                        std::array::from_ref(table),
+                        columns,
+                        digit,
+                        block,
+                    );
                 }
                 for (output, sums) in outputs.zip(sums.chunks_exact(W::LANE_COUNT)) {
                     let words = W::gather(|lane| &sums[lane]);
@@ -267,5 +267,36 @@ impl FoldedFactors {
                 }
             },
         );
+    }
+}
+
+/// Adds the entries of `tables` for `digit` of the first pairs of `columns`.
+#[inline(always)]
+fn add_strip<W: Word, const N: usize>(
+    sums: &mut [Lanes; BLOCK_LENGTH],
+    tables: &[PairTable; N],
+    columns: &[Vec<u16>],
+    digit: usize,
+    block: usize,
+) {
+    let (mut indexes, shift) = ([[0; BLOCK_LENGTH]; N], DIGIT_BITS * digit);
+    for (indexes, columns) in indexes.iter_mut().zip(columns.chunks(2)) {
+        let (first, second) = (get_block(columns.first(), block), get_block(columns.get(1), block));
+        // The passes over the digits share the prefetches of the next block.
+        for codes in [first, second] {
+            for line in [2 * digit, 2 * digit + 1] {
+                W::prefetch_address(codes.as_ptr().wrapping_add(BLOCK_LENGTH + 32 * line).cast());
+            }
+        }
+        for ((index, first), second) in indexes.iter_mut().zip(first).zip(second) {
+            *index = first >> shift & DIGIT_MASK | (second >> shift & DIGIT_MASK) << DIGIT_BITS;
+        }
+    }
+    for (row, stored) in sums.iter_mut().enumerate() {
+        let mut sum = *stored;
+        for (table, indexes) in tables.iter().zip(&indexes) {
+            sum = W::add_lanes(&sum, &table[usize::from(indexes[row]) % table.len()]);
+        }
+        *stored = sum;
     }
 }

@@ -1,42 +1,43 @@
 //! Sums of weighted lookups over lists of rows, with one multiplication for each listed row. They are
 //! for lists that are too short to share the products of all rows.
 
+use std::ops::Range;
+
 use super::lookups::{Addend, LookupSum, LookupTable};
 use super::packed::{MAX_TERM_COUNT, PackedField, ProductSum};
 use super::{Field, FieldVector};
 use crate::backend::{Backend, MAX_LANE_COUNT, Word, build_array, dispatch};
-
-/// The most lookup sums that [`FieldVector::sum_listed_lookups`] accepts.
-pub const MAX_LOOKUP_COUNT: usize = MAX_LANE_COUNT;
+use crate::row_lists::BLOCK_LENGTH;
 
 impl FieldVector {
     /// Returns `sum_row self[row] * lookups[k](row)` over each of `list_count` lists of rows, for each
-    /// `k < 8`. Each of `blocks` has its first row, and each list's rows relative to that.
+    /// `k < 8`. For each of at most 256 `blocks`, `visit_lists` calls its second argument with the
+    /// indexes of lists and their rows in the block.
     ///
     /// There must be 1 to 8 `lookups`, with one table. Their scales must be prefixes of those of the first.
-    /// The sums for a missing one are zero. The blocks must have at most 2^19 rows in total, and there
-    /// must be at most 2,048.
-    pub fn sum_listed_lookups<'a, const LENGTH: usize>(
+    /// The sums for a missing one are zero.
+    pub fn sum_listed_lookups(
         &self,
         lookups: &[LookupSum],
         list_count: usize,
-        blocks: impl Iterator<Item = (usize, impl Iterator<Item = &'a [u16]>)>,
-    ) -> Vec<[Field; MAX_LOOKUP_COUNT]> {
-        let mut sums = vec![[Field::default(); MAX_LOOKUP_COUNT]; list_count];
+        blocks: Range<usize>,
+        mut visit_lists: impl FnMut(usize, &mut dyn FnMut(usize, &[u16])),
+    ) -> Vec<[Field; MAX_LANE_COUNT]> {
+        assert!(blocks.len() <= 256, "{} blocks exceed the limit", blocks.len());
+        let mut sums = vec![[Field::default(); MAX_LANE_COUNT]; list_count];
         dispatch!(self.backend, W => {
             let part_count = lookups.len().div_ceil(W::LANE_COUNT);
             let mut totals = vec![ProductSum::<W>::zero(); list_count * part_count];
-            for (first_row, lists) in blocks {
-                let weights = &self.get_chunks::<W>().0[first_row / W::LANE_COUNT..];
-                let blocks = lookups.chunks(W::LANE_COUNT).map(|part| BlockLookups::<LENGTH>::new(part, first_row));
-                let blocks = Vec::from_iter(blocks);
-                for (rows, totals) in lists.zip(totals.chunks_mut(part_count)) {
+            for block in blocks {
+                let weights = &self.get_chunks::<W>().0[block * BLOCK_LENGTH / W::LANE_COUNT..];
+                let parts = Vec::from_iter(lookups.chunks(W::LANE_COUNT).map(|part| BlockLookups::new(part, block)));
+                visit_lists(block, &mut |list, rows| {
                     for rows in rows.chunks(MAX_TERM_COUNT) {
-                        for (block, total) in blocks.iter().zip(&mut *totals) {
-                            block.add_rows(total, weights, rows);
+                        for (part, total) in parts.iter().zip(&mut totals[list * part_count..]) {
+                            part.add_rows(total, weights, rows);
                         }
                     }
-                }
+                });
             }
             for (sums, totals) in sums.iter_mut().zip(totals.chunks(part_count)) {
                 let values = totals.iter().flat_map(ProductSum::convert_elements);
@@ -48,21 +49,21 @@ impl FieldVector {
 }
 
 /// One block of the columns of one lookup sum for each lane.
-struct BlockLookups<'a, const LENGTH: usize> {
+struct BlockLookups<'a> {
     first: &'a LookupSum<'a>,
     /// For each scale, the codes of each lane, and the lanes that have no such column.
-    columns: Vec<([&'a [u16; LENGTH]; MAX_LANE_COUNT], u8)>,
+    columns: Vec<([&'a [u16; BLOCK_LENGTH]; MAX_LANE_COUNT], u8)>,
 }
 
-impl<'a, const LENGTH: usize> BlockLookups<'a, LENGTH> {
-    fn new(lookups: &'a [LookupSum<'a>], first_row: usize) -> Self {
+impl<'a> BlockLookups<'a> {
+    fn new(lookups: &'a [LookupSum<'a>], block: usize) -> Self {
         let list_columns = |index: usize| {
             let mut missing_lanes = 0;
             let columns = std::array::from_fn(|lane| {
                 let column = lookups.get(lane).and_then(|lookups| lookups.columns.get(index));
                 missing_lanes |= u8::from(column.is_none()) << lane;
                 let column = column.unwrap_or(&lookups[0].columns[0]);
-                column[first_row..].first_chunk().expect("a column has whole blocks")
+                &column.as_chunks().0[block]
             });
             (columns, missing_lanes)
         };
@@ -85,7 +86,7 @@ impl<'a, const LENGTH: usize> BlockLookups<'a, LENGTH> {
                 weights,
                 rows,
                 #[inline(always)]
-                |row| table.gather_codes(|lane| columns[lane][row % LENGTH]),
+                |row| table.gather_codes(|lane| columns[lane][row % BLOCK_LENGTH]),
             )
         } else {
             sum_rows(
@@ -99,7 +100,7 @@ impl<'a, const LENGTH: usize> BlockLookups<'a, LENGTH> {
                     {
                         let scale = build_array!(5, |i| W::splat(scale[i])
                             .blend(*missing_lanes, W::splat(0)));
-                        let values = table.gather_codes(|lane| columns[lane][row % LENGTH]);
+                        let values = table.gather_codes(|lane| columns[lane][row % BLOCK_LENGTH]);
                         sum.add_product(values, PackedField(scale));
                     }
                     sum.reduce()

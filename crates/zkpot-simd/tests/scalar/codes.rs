@@ -3,13 +3,12 @@
 use ark_ff::{AdditiveGroup, Field as _};
 use rand::RngExt;
 use zkpot_simd::{
-    Addend, AddendSum, Backend, CODE_DIGIT_WIDTHS, Field, FieldVector, FoldedFactors, LookupSum,
-    LookupTable,
+    Addend, AddendSum, BLOCK_LENGTH, Backend, CODE_DIGIT_WIDTHS, Field, FieldVector, FoldedFactors,
+    LookupSum, LookupTable, RowListBuffer,
 };
 
 use crate::{LENGTHS, Sampler, assert_elements, get_padded, run_on_each_configuration};
 
-const BLOCK_LENGTH: usize = 512;
 const TABLE_LENGTH: usize = 64;
 
 impl Sampler {
@@ -75,8 +74,50 @@ fn lookups_and_addends_match() {
 }
 
 #[test]
+fn multiples_of_sums_match() {
+    run_on_each_configuration(|backend, sampler| {
+        let (values, factor, mut addends) =
+            (sampler.sample_fields(BLOCK_LENGTH), sampler.sample_field(), Vec::new());
+        FieldVector::from_fields(backend, &values).convert_to_addends(BLOCK_LENGTH, &mut addends);
+        let rows = Vec::from_iter((0..5000).map(|index| index * 3 % 512));
+        let (mut sums, mut expected) = ([AddendSum::default(); 4], [Field::ZERO; 4]);
+        AddendSum::add_listed_rows::<4, 512>(
+            backend,
+            &mut sums,
+            &rows,
+            addends.as_chunks().0.try_into().unwrap(),
+        );
+        for (row, digit) in
+            rows.iter().flat_map(|&row| (0..4).map(move |digit| (usize::from(row), digit)))
+        {
+            expected[digit] += factor * values[4 * row + digit];
+        }
+        assert_eq!(AddendSum::convert_multiples(backend, &sums, factor), expected, "{backend:?}");
+    });
+}
+
+#[test]
+fn a_row_list_has_the_set_bits_of_its_bitmap() {
+    run_on_each_configuration(|backend, sampler| {
+        let mut buffer = RowListBuffer::default();
+        for density in [0.0, 0.002, 0.1, 0.5, 0.99, 1.0] {
+            let expected = Vec::from_iter(
+                (0..BLOCK_LENGTH as u16).filter(|_| sampler.rng.random_bool(density)),
+            );
+            let mut bitmap = [0; BLOCK_LENGTH / 64];
+            expected.iter().for_each(|row| bitmap[usize::from(row / 64)] |= 1 << (row % 64));
+            assert_eq!(
+                buffer.list_rows(backend, &bitmap.map(u64::to_ne_bytes)),
+                expected,
+                "{backend:?}"
+            );
+        }
+    });
+}
+
+#[test]
 fn listed_lookups_match() {
-    let lists = [vec![], vec![511], Vec::from_iter(0..512), Vec::from_iter((0..512).step_by(3))];
+    let lists = [vec![], vec![2047], Vec::from_iter(0..600), Vec::from_iter((0..2048).step_by(7))];
     run_on_each_configuration(|backend, sampler| {
         let ((entries, table), weights) =
             (sampler.sample_table(backend), sampler.sample_fields(2 * BLOCK_LENGTH));
@@ -92,13 +133,9 @@ fn listed_lookups_match() {
             let groups = Vec::from_iter(columns.chunks(group_length));
             let lookups =
                 Vec::from_iter(groups.iter().map(|group| LookupSum::new(&table, group, &scales)));
-            let blocks =
-                [0, BLOCK_LENGTH].map(|first_row| (first_row, lists.iter().map(Vec::as_slice)));
-            let actual = vector.sum_listed_lookups::<BLOCK_LENGTH>(
-                &lookups,
-                lists.len(),
-                blocks.into_iter(),
-            );
+            let actual = vector.sum_listed_lookups(&lookups, lists.len(), 0..2, |_, add_rows| {
+                lists.iter().enumerate().for_each(|(list, rows)| add_rows(list, rows));
+            });
             let expected = lists.each_ref().map(|rows| {
                 std::array::from_fn(|index| {
                     let group = groups.get(index).copied().unwrap_or_default();

@@ -7,7 +7,9 @@ use std::time::Instant;
 use serde_json::{Map, Value};
 use zkpot_bank::{Agent, Bank, ProgressEvent};
 use zkpot_devnet::{Consortium, KeySource};
+use zkpot_files::FileFormat;
 use zkpot_ledger::ModelLimit;
+use zkpot_train::ModelFile;
 
 use crate::agent::wait_for_event;
 use crate::cluster::{AUDITOR, Cluster, Workspace, find_entry, select_bank};
@@ -65,6 +67,26 @@ fn agent_proves_a_forest_before_its_round_opens() {
     assert_eq!(proofs, [(round - 1, round)]);
     let result = last_event.unwrap();
     assert_eq!((&result["round"], &result["status"]), (&round.into(), &"included".into()));
+}
+
+#[test]
+fn a_forest_reports_the_delay_of_its_submission_and_a_network_has_none() {
+    let cluster = Cluster::start_with(create_workspace(), 1, |consortium| {
+        consortium.settings.timing.round_duration_ms = 600_000;
+    });
+    for (name, expected_count) in [("model-0", 0), ("trees", 1)] {
+        let (sender, receiver) = mpsc::channel();
+        let bank = Bank::open(&cluster.get_path("bank-0/bank.toml")).unwrap();
+        let bank = bank.with_progress(move |progress| {
+            if matches!(progress, ProgressEvent::Delaying { .. }) {
+                sender.send(()).unwrap();
+            }
+        });
+        let model = ModelFile::read_file(&cluster.get_path(name)).unwrap().into_private_model();
+        let runtime = tokio::runtime::Runtime::new().unwrap();
+        runtime.block_on(bank.submit_model(&model, &Default::default())).unwrap();
+        assert_eq!(receiver.try_iter().count(), expected_count, "{name}");
+    }
 }
 
 #[test]

@@ -231,5 +231,8 @@ fn iter_leaf_terms(
     slot_count: usize,
 ) -> impl Iterator<Item = (usize, bool)> {
     let constant = (leaf.left_levels >> level & 1 == 0).then_some((slot_count, false));
-    leaf.path.iter().map(move |&(slot, sign)| (slot_count - 1 - slot, sign < 0)).chain(constant)
+    leaf.path
+        .iter()
+        .map(move |&(slot, sign)| (slot_count - 1 - usize::from(slot), sign < 0))
+        .chain(constant)
 }

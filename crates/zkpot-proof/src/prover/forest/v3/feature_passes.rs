@@ -1,18 +1,17 @@
 //! The passes of a level that bind the bits of the feature's index, at most three at a time. Each sums,
-//! over each term's rows, the weighted lookups of the features that differ from the term's in one digit.
+//! over each branch's rows, the weighted lookups of the features that differ from the branch's in one digit.
 
-use std::iter::once;
 use std::ops::Range;
 
 use rayon::prelude::*;
-use zkpot_simd::{Addend, AddendSum, Backend, FieldVector, LookupSum, MAX_LOOKUP_COUNT};
+use zkpot_simd::{Addend, AddendSum, Backend, FieldVector, LookupSum, RowListBuffer};
 
+use super::branches::{Branch, BranchRun, LevelBranches, RunLimits};
 use super::level_messages::LevelMessages;
-use super::row_lists::BLOCK_LENGTH;
-use super::terms::{LevelTerms, Term, TermRun, add_multiple};
+use crate::constraints::add_scaled;
 use crate::field::{Field, compute_inner_product};
+use crate::forest::code_bitmaps::BLOCK_LENGTH;
 use crate::forest::layout::CODE_BITS;
-use crate::prover::cancellation::check_cancellation;
 use crate::prover::channel::Channel;
 use crate::prover::forest::rounds::add_polynomials;
 
@@ -30,7 +29,7 @@ pub(super) enum GroupLookups<'a> {
 
 /// Binds the next `width` bits of the feature's index, at most 3.
 pub(super) fn run_feature_pass(
-    level_terms: &mut LevelTerms,
+    level_branches: &mut LevelBranches,
     weights: &FieldVector,
     lookups: GroupLookups,
     width: usize,
@@ -38,15 +37,13 @@ pub(super) fn run_feature_pass(
     channel: &mut dyn Channel,
 ) {
     let (shift, length) = (messages.point.len() - CODE_BITS, 1 << width);
-    let get_digit = |term: &Term| usize::from(term.predicate.feature_index >> shift) % length;
-    let sum_rows = |run: &TermRun| {
-        let first_group =
-            usize::from(run.terms[0].predicate.feature_index) >> (shift + width) << width;
-        let is_sparse = run.estimate_density() < MAX_SPARSE_DENSITIES[shift.min(1)];
+    let get_digit = |branch: &Branch| (branch.feature >> shift) % length;
+    let sum_rows = |run: &BranchRun| {
+        let first_group = run.branches[0].feature >> (shift + width) << width;
+        let is_sparse = run.get_density() < MAX_SPARSE_DENSITIES[shift.min(1)];
         let task = FeatureTask { run, weights, first_group };
         let sum_blocks = |first_block: usize| {
-            check_cancellation();
-            let blocks = first_block..run.lists.len().min(first_block + BLOCKS_PER_TASK);
+            let blocks = first_block..run.count_blocks().min(first_block + BLOCKS_PER_TASK);
             match (lookups, width) {
                 (GroupLookups::Computed(lookups), _) if is_sparse => {
                     task.sum_sparse_blocks(lookups, length, blocks)
@@ -57,57 +54,61 @@ pub(super) fn run_feature_pass(
                 _ => task.sum_blocks::<8>(lookups, blocks),
             }
         };
-        let first_blocks = (0..run.lists.len()).into_par_iter().step_by(BLOCKS_PER_TASK);
+        let first_blocks = (0..run.count_blocks()).into_par_iter().step_by(BLOCKS_PER_TASK);
         first_blocks.map(sum_blocks).reduce(Vec::new, add_polynomials)
     };
-    let add_terms = |matrix: &mut [Field], terms: &mut [Term], sums: Vec<Field>| {
-        let (totals, sums) = sums.split_at(length);
-        for (term, sums) in terms.iter_mut().zip(sums.chunks(length)) {
-            term.digit_sums = sums.to_vec();
-            if term.is_complement {
-                term.digit_sums
+    let add_branches = |matrix: &mut [Field], branches: &mut [Branch], sums: Vec<Field>| {
+        let (sums, totals) = sums.split_at(branches.len() * length);
+        for (branch, sums) in branches.iter_mut().zip(sums.chunks(length)) {
+            branch.digit_sums = sums.to_vec();
+            if branch.is_complement {
+                branch
+                    .digit_sums
                     .iter_mut()
                     .zip(totals)
                     .for_each(|(sum, total)| *sum = *total - *sum);
             }
-            add_multiple(&mut matrix[get_digit(term) * length..], term.value, &term.digit_sums);
+            add_scaled(
+                &mut matrix[get_digit(branch) * length..],
+                branch.value,
+                branch.digit_sums.iter().copied(),
+            );
         }
     };
-    let matrix =
-        level_terms.sum_matrix(length * length, (shift + width, usize::MAX), sum_rows, add_terms);
+    let matrix = level_branches.sum_matrix(
+        length * length,
+        RunLimits { feature_bits: shift + width, max_weight: usize::MAX, weigh_branch: |_| 1 },
+        sum_rows,
+        add_branches,
+    );
     let eq_table = messages.send_matrix(matrix, &[width], channel);
     let row_eq_table = Vec::from_iter(eq_table.iter().rev().copied());
-    level_terms.terms.par_iter_mut().for_each(|term| {
-        term.value *= eq_table[get_digit(term)];
-        term.lookup_sum = compute_inner_product(&term.digit_sums, &row_eq_table);
+    level_branches.branches.par_iter_mut().for_each(|branch| {
+        branch.value *= eq_table[get_digit(branch)];
+        branch.lookup_sum = compute_inner_product(&branch.digit_sums, &row_eq_table);
     });
 }
 
-/// The terms of a feature pass whose features differ only in bound bits and in the pass's digit.
+/// The branches of a feature pass whose features differ only in bound bits and in the pass's digit.
 ///
-/// Its methods return a sum of weighted lookups for each value of the digit: first those over all rows
-/// if a term lists a complement, and otherwise zeros, then those over each term's listed rows.
+/// Its methods return a sum of weighted lookups for each list of the run and each value of the digit.
 struct FeatureTask<'a> {
-    run: &'a TermRun<'a>,
+    run: &'a BranchRun<'a>,
     weights: &'a FieldVector,
     first_group: usize,
 }
 
 impl FeatureTask<'_> {
-    fn iter_lists(&self, block: usize, has_complement: bool) -> impl Iterator<Item = &[u16]> {
-        let all_rows = if has_complement { self.run.get_all_rows(block) } else { &[] };
-        once(all_rows).chain(self.run.lists[block].iter_rows(self.run.first_term))
-    }
-
     fn sum_blocks<const LENGTH: usize>(
         &self,
         lookups: GroupLookups,
         blocks: Range<usize>,
     ) -> Vec<Field> {
-        let mut sums = vec![[AddendSum::default(); LENGTH]; 1 + self.run.terms.len()];
-        let (backend, has_complement) = (Backend::select(), self.run.has_complement());
+        let mut sums = vec![[AddendSum::default(); LENGTH]; self.run.count_lists()];
+        let backend = Backend::select();
         #[allow(clippy::useless_vec, reason = "up to 512 KiB must not be on the stack")]
         let mut products = vec![[Addend::default(); LENGTH]; BLOCK_LENGTH];
+        let mut buffer = RowListBuffer::default();
         for block in blocks {
             for (digit, group) in (self.first_group..).take(LENGTH).enumerate() {
                 let (first_row, outputs) = (block * BLOCK_LENGTH, products.as_flattened_mut());
@@ -132,12 +133,9 @@ impl FeatureTask<'_> {
                 }
             }
             let products: &[_; BLOCK_LENGTH] = products.first_chunk().expect("it has one block");
-            AddendSum::add_listed_rows(
-                backend,
-                &mut sums,
-                self.iter_lists(block, has_complement),
-                products,
-            );
+            self.run.visit_lists(block..block + 1, &mut buffer, |list, _, rows| {
+                AddendSum::add_listed_rows(backend, &mut sums[list], rows, products);
+            });
         }
         AddendSum::convert_sums(backend, sums.as_flattened())
     }
@@ -149,11 +147,17 @@ impl FeatureTask<'_> {
         blocks: Range<usize>,
     ) -> Vec<Field> {
         let lookups = &lookups[self.first_group..lookups.len().min(self.first_group + length)];
-        let (has_complement, list_count) = (self.run.has_complement(), 1 + self.run.terms.len());
-        let blocks =
-            blocks.map(|block| (block * BLOCK_LENGTH, self.iter_lists(block, has_complement)));
-        let sums: Vec<[Field; MAX_LOOKUP_COUNT]> =
-            self.weights.sum_listed_lookups::<BLOCK_LENGTH>(lookups, list_count, blocks);
+        let mut buffer = RowListBuffer::default();
+        let sums = self.weights.sum_listed_lookups(
+            lookups,
+            self.run.count_lists(),
+            blocks,
+            |block, add_rows| {
+                self.run.visit_lists(block..block + 1, &mut buffer, |list, _, rows| {
+                    add_rows(list, rows)
+                });
+            },
+        );
         sums.iter().flat_map(|sums| &sums[..length]).copied().collect()
     }
 }
