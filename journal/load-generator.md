@@ -20,6 +20,8 @@ Each proof also had its own prover and verifier, which under proof version 3 wou
 Training takes about 12 ms of a proof's 4.8 s. Two proofs of one bank can now be of different weights, if they were made on different processors without the `models` directory. That matters only for a holdout's
 registration, so the generator compares their commitments.
 
+At the target's size, a host's validator has its tables 4.3 s after the command starts, on four cores. A generator with one forest is ready after 2.4 s with AVX2, and has 162 MB.
+
 A proof's length follows the forest's padded shape. Two trained trees and 998 empty ones on 256 rows give 14.5 KB for 0.7 CPU-s.
 
 ## The breakdown
@@ -51,15 +53,21 @@ A rehearsal with 12,000 banks, 40 generators and 4 validators on loopback addres
 The kernel at hand has no `netem`. One namespace with an address-swapping delay line, as in the prototype, cannot tell which validator sent a packet, so it has no regions and no partitions. Each validator therefore has
 its own namespace and TUN device. Banks still use the swap, which lets them keep the product's connector and gives each its own address.
 
-Each row is a request and then a certificate, at 250 ms with CUBIC. The prototype's figures span three runs with TLS and a validator. The switch's are of plain TCP, with five runs of the last row, on a busy machine: `cargo test --release -p zkpot-bench -- --ignored --nocapture`.
+Each row is a request and then a certificate, at 250 ms with CUBIC. The prototype's figures span three runs with TLS and a validator. The switch's are of plain TCP, from
+`cargo test --release -p zkpot-bench -- --ignored --nocapture`, on four cores of a machine with a load average of about 100.
 
 | p50 / p99, ms | Prototype | Switch |
 | --- | --- | --- |
-| 13.5 KB | 508 to 510 / 514 to 517 | 504 |
-| 15 KB | 759 to 760 / 767 to 772 | 756 |
-| 600 submissions in 2 s, in batches of 10 on one connection | 1,574 to 2,340 / 2,342 to 3,218 | 1,560 to 2,544 / 2,436 to 3,444 |
+| 13.5 KB | 508 to 510 / 514 to 517 | 504 and 513, one request each |
+| 15 KB | 759 to 760 / 767 to 772 | 756 and 762, one request each |
+| 600 submissions in 2 s, in batches of 10 on one connection | 1,574 to 2,340 / 2,342 to 3,218 | 1,779 / 2,541, the medians of 17 runs |
 
-**Wrong guess:** that a new namespace uses CUBIC. It inherits the machine's algorithm, which was BBR. With it, proofs of 16.7 KB on connections that had carried a few requests had a median of only 567 ms. The routes now name the algorithm.
+Fourteen of those 17 runs were within 20% of the prototype's range. The others had a p99 of 4.2, 9.5 and 10.7 s. With the product's client and four validators, `slow-start.toml` has a median of 515 ms for proofs of 4.6 KB,
+and 771 ms for those of mostly 16.7 KB.
+
+- **Wrong guess:** that the slow runs were CUBIC leaving slow start because of the switch's jitter. A higher priority for its threads did not remove them. In three runs of 2.9 to 3.7 s, `ss` showed an untouched slow-start
+  threshold, and the sender limited by the *receive* window for 39 to 62% of the time. So a processor's shared connection also needs a large receive buffer at the validator from the start. The slowest runs were not inspected.
+- **Wrong guess:** that a new namespace uses CUBIC. It inherits the machine's algorithm, which was BBR. With it, those proofs of 16.7 KB had a median of only 567 ms. The routes now name the algorithm.
 
 ## Two false alarms
 
@@ -68,6 +76,11 @@ backfilled round advances. They do not restart once it claims to be complete, or
 
 **A request to a single validator recorded any inclusion proof as `saved`,** so a liar's corrupted one was a violation of the client. Ignoring bad evidence would have hidden a correct validator that serves it. It is now
 recorded as `false_evidence`, which is a violation unless that validator is Byzantine. An `Admitted` certificate, which had excused the call from the check of refusals, is verified too.
+
+| One run each, on four validators | Violations with release 0.4.2 | Now |
+| --- | --- | --- |
+| One misses a round of 6,000 proofs, and backfills it at a round trip of 1 s | 4 | 0, after final reads of 62 s |
+| 200 duplicates after the record is final, of which 50 reach a validator with `corrupt_reads` | 50 | 0 |
 
 ## CPU quota
 

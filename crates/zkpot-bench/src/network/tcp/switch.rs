@@ -24,7 +24,7 @@ use crate::stalls::StallLog;
 const MAX_BURST_LENGTH: usize = 64;
 /// An uplink's buffer holds this much, and drops further packets.
 const MAX_QUEUE_DELAY: Duration = Duration::from_millis(250);
-/// CUBIC takes the jitter of a late thread for a queue, and leaves slow start early.
+/// A late thread would add jitter to every link.
 const NICENESS: i32 = -20;
 /// How often an idle thread checks whether the switch was dropped.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(1);

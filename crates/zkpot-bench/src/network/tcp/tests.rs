@@ -96,12 +96,14 @@ fn a_request_beyond_the_initial_window_takes_another_round_trip() {
     assert_within_a_fifth(measure_receipts_ms("", 15_000, 1).max, 759.0..=760.0);
 }
 
+/// The kernel's tuning of the receive window makes some runs several times slower than the median.
 #[test]
 #[ignore = "needs network namespaces"]
 fn batches_on_one_connection_wait_for_slow_start() {
-    let Quantiles { p50, p99, .. } = measure_receipts_ms("", 122_810 - CERTIFICATE_LENGTH, 60);
-    assert_within_a_fifth(p50, 1574.0..=2340.0);
-    assert_within_a_fifth(p99, 2342.0..=3218.0);
+    let runs = [(); 9].map(|()| measure_receipts_ms("", 122_810 - CERTIFICATE_LENGTH, 60));
+    let find_median = |values: [f64; 9]| Quantiles::new(values).unwrap().p50;
+    assert_within_a_fifth(find_median(runs.map(|run| run.p50)), 1574.0..=2340.0);
+    assert_within_a_fifth(find_median(runs.map(|run| run.p99)), 2342.0..=3218.0);
 }
 
 /// The two messages take 240 ms at this rate.
