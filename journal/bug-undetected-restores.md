@@ -41,7 +41,7 @@ Asking 2f + 1 validators would outvote the Byzantine ones of the last case. But 
 For the other cases, a longer wait only moves the limit of 10 minutes. An unlimited one makes every such reboot or pause need operators. What could tell the runs apart is a counter that no snapshot includes, such as a TPM's,
 which not every machine has. `a_quorum_on_undetected_snapshots_does_not_decide_a_round_again` is expected to fail.
 
-## Open: two empty directories block an upgrade from release 0.2
+## Two empty directories block an upgrade from release 0.2
 
 **Found by** a model-run test that upgraded seven validators at once, two of them on empty directories. All wait for confirmations, where release 0.3 continued.
 
@@ -53,4 +53,4 @@ An independent, model-run test then lost all seven disks, restored five backups 
 **No fix is safe.** Release 0.2 wrote nothing that tells a directory from its backup. So five directories that are upgraded after an outage, and five backups from the start of that outage, have the same bytes.
 The empty directories, the clocks and the messages are the same too, and any rule that continues in the first run replaces reported rounds in the second. Only an operator can tell them apart, with `validator confirm`.
 
-**Tests.** `a_quorum_on_copies_of_release_0_2_beside_f_empty_validators_decides_no_round_again` is the second run. `a_quorum_of_release_0_2_continues_beside_f_empty_validators` is the first, and is expected to fail.
+**Removed.** Once release 0.4.2 was the oldest supported peer, the special wait went. Such a directory is now a copy like any other: it opens beside f + 1 running validators, or after `validator confirm`.

@@ -269,7 +269,8 @@ pub struct AnswerContext {
     pub wall_ms: u64,
     /// Whether its disk was empty, and only that clock says that round 1 has yet to open (rule R8).
     pub is_provisional: bool,
-    /// Whether it is in its first recovery on a directory of release 0.1 or 0.2, which may be a copy.
+    /// Release 0.4.2 sets it during its first recovery on a directory of release 0.1 or 0.2, which may be a
+    /// copy. The answer is then discarded.
     pub is_legacy: bool,
 }
 

@@ -50,8 +50,6 @@ struct ReceivedAnswer {
     time: Option<Timestamp>,
     /// Whether the responder was provisional (rule R8).
     is_provisional: bool,
-    /// See [`AnswerContext::is_legacy`].
-    is_legacy: bool,
     /// The last round whose recovery had ended when it arrived. Its summaries up to that are ignored.
     recovered_round: Round,
     /// For each of its rounds that has been adopted, the hashes of the id sets to obtain.
@@ -129,6 +127,10 @@ impl Recovery {
     ) -> Result<(), InvalidMessage> {
         let RecoveryRequest { boot_id, responder, .. } = answer.request;
         let answer_context = self.answer_contexts.remove(&source).filter(|_| source == responder);
+        // Rule R8: like a restored validator, the responder may have forgotten a reported round.
+        if answer_context.is_some_and(|each| each.is_legacy) {
+            return Ok(());
+        }
         // Rule R4: an answer to an earlier boot may predate what this validator has forgotten.
         if boot_id != context.identity.boot_id
             || context.peers.get(&responder).is_none()
@@ -159,7 +161,6 @@ impl Recovery {
             time: answer_context
                 .map(|AnswerContext { wall_ms, .. }| Timestamp { monotonic, wall_ms }),
             is_provisional,
-            is_legacy: answer_context.is_some_and(|each| each.is_legacy),
             recovered_round: self.recovered_round,
             content_hashes: BTreeMap::new(),
         };
@@ -196,9 +197,7 @@ impl Recovery {
         let complete_answers = self.answers.iter().filter(|(_, each)| each.is_complete(rounds));
         let times: AnswerTimes = complete_answers.map(|(key, each)| (*key, each.time)).collect();
         if context.is_recovering {
-            let is_legacy =
-                |key: &PublicKey| self.answers.get(key).is_some_and(|each| each.is_legacy);
-            guard.update_suspicion(&times, is_legacy, scope, context);
+            guard.update_suspicion(&times, scope, context);
         }
         if !context.is_recovering || may_finish && guard.get_suspicion().is_none() {
             let is_finished =
@@ -213,11 +212,9 @@ impl Recovery {
         if is_retry_due {
             self.last_relay = context.peers.select_next(self.last_relay, |_| true);
             let peers = context.peers.iter().filter(|(key, peer)| {
-                times.get(key).is_none_or(|time| {
-                    peer.is_reachable()
-                        && (guard.needs_later_answer(*time)
-                            || guard.is_restored() && self.answers[key].is_legacy)
-                })
+                times
+                    .get(key)
+                    .is_none_or(|time| peer.is_reachable() && guard.needs_later_answer(*time))
             });
             let peers: Vec<_> = peers.map(|(key, peer)| (key, peer.is_reachable())).collect();
             for (responder, is_reachable) in peers {
@@ -279,9 +276,8 @@ pub(crate) fn serve_request(
     context: &mut Context,
 ) {
     let (is_direct, is_provisional) = (request.requester == peer, guard.is_provisional());
-    let is_legacy = guard.is_legacy();
     // A relayed answer has no context, which would mark it.
-    let may_answer = guard.may_answer() && (is_direct || !(is_provisional || is_legacy));
+    let may_answer = guard.may_answer() && (is_direct || !is_provisional);
     if request.responder == context.own_key && may_answer && context.charge_request(peer) {
         let answer = RecoveryAnswer {
             request,
@@ -293,7 +289,7 @@ pub(crate) fn serve_request(
         if is_direct {
             let wall_ms = context.clock.get_wall_ms();
             let message =
-                Message::AnswerContext(AnswerContext { wall_ms, is_provisional, is_legacy });
+                Message::AnswerContext(AnswerContext { wall_ms, is_provisional, is_legacy: false });
             context.effects.send_when_durable([peer], message);
         }
         let is_early = is_provisional || is_clock_early(&rounds.get_next().scope, context);

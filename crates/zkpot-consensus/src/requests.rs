@@ -33,7 +33,7 @@ pub(crate) struct RequestRouter {
 
 impl RequestRouter {
     pub fn new(origin: DataOrigin, now: Timestamp) -> Self {
-        let is_restored = !matches!(origin, DataOrigin::Original | DataOrigin::Legacy);
+        let is_restored = origin != DataOrigin::Original;
         Self { restored_at_ms: is_restored.then_some(now.wall_ms), ..Self::default() }
     }
 

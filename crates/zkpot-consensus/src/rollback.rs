@@ -33,8 +33,6 @@ pub(crate) struct RollbackGuard {
     is_provisional: bool,
     /// Whether the operator's confirmation exempts the current recovery.
     is_confirmed: bool,
-    /// Whether the current recovery is that of a [`DataOrigin::Legacy`], and so has no timeout.
-    is_legacy: bool,
     /// Recovery does not end before this round is final.
     max_reported_round: Round,
     started_at: Duration,
@@ -52,9 +50,7 @@ pub(crate) struct RollbackGuard {
 impl RollbackGuard {
     pub fn new(state: &DurableState, now: Timestamp) -> Self {
         let (is_restored, directory_age) = match state.origin {
-            DataOrigin::Original | DataOrigin::Legacy | DataOrigin::Confirmed => {
-                (false, Duration::ZERO)
-            }
+            DataOrigin::Original | DataOrigin::Confirmed => (false, Duration::ZERO),
             DataOrigin::Restored => (true, Duration::ZERO),
             DataOrigin::Empty { age } => (true, age),
         };
@@ -64,7 +60,6 @@ impl RollbackGuard {
                 && state.ledger.get_round().max(state.max_reported_round) == 0
                 && now.wall_ms < state.ledger.get_configuration().timing.start_time_ms,
             is_confirmed: state.origin == DataOrigin::Confirmed,
-            is_legacy: state.origin == DataOrigin::Legacy,
             max_reported_round: state.max_reported_round,
             started_at: now.monotonic,
             directory_age,
@@ -85,10 +80,6 @@ impl RollbackGuard {
 
     pub fn is_provisional(&self) -> bool {
         self.is_provisional
-    }
-
-    pub fn is_legacy(&self) -> bool {
-        self.is_legacy
     }
 
     /// Returns false while there is evidence that an answer could omit a reported round.
@@ -130,7 +121,6 @@ impl RollbackGuard {
         let expected_ms = previous.project_to(now).wall_ms;
         let has_jumped =
             wall_ms.saturating_sub(expected_ms) > convert_to_ms(context.parameters.max_clock_skew);
-        self.is_legacy &= context.is_recovering;
         // Rule R9: a process that is resumed from a snapshot of its memory sees no start.
         let is_resumed = is_long_gap(previous.wall_ms, wall_ms, scope);
         if is_resumed {
@@ -165,11 +155,10 @@ impl RollbackGuard {
         must_recover
     }
 
-    /// `is_legacy` tells the responders that may run on a copy of release 0.2. `scope` is the next round's.
+    /// `scope` is the next round's.
     pub fn update_suspicion(
         &mut self,
         answers: &AnswerTimes,
-        is_legacy: impl Fn(&PublicKey) -> bool,
         scope: &RoundScope,
         context: &mut Context,
     ) {
@@ -181,12 +170,10 @@ impl RollbackGuard {
         let is_counted = |key: &PublicKey| key == own_key || has_answered(key);
 
         let have_all_answered = scope.validators.iter().all(is_counted);
-        let is_trusted =
-            |key: &PublicKey| has_answered(key) && (have_all_answered || !is_legacy(key));
 
         // Rule R8 [M]: any f validators may all have missed a reported round.
         if self.is_restored && !self.is_provisional {
-            self.is_restored = scope.count_validators(is_trusted) <= fault_limit
+            self.is_restored = scope.count_validators(has_answered) <= fault_limit
                 && !self.is_older_than_deadline(answers, scope, context);
         }
 
@@ -205,7 +192,7 @@ impl RollbackGuard {
         let is_outage_accepted = self.is_confirmed
             || have_all_answered
             || scope.count_validators(has_recovered) > fault_limit
-            || !self.is_legacy && self.has_waited(lag, context);
+            || self.has_waited(lag, context);
 
         self.suspicion = if self.is_restored && !self.is_provisional {
             Some(RollbackSuspicion::Restored)

@@ -120,9 +120,6 @@ pub enum DataOrigin {
         /// The time since the first start on it.
         age: Duration,
     },
-    /// Release 0.1 or 0.2 wrote the disk, so a copy cannot be detected. It counts as a snapshot after a
-    /// long outage.
-    Legacy,
     /// The operator has confirmed that no round after `max_reported_round` was reported.
     Confirmed,
 }

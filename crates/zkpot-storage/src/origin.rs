@@ -16,11 +16,8 @@ use zkpot_ledger::Round;
 
 use super::StorageError;
 use super::directory::WATERMARK_FILE;
-use super::log::WATERMARK_LENGTH;
 
 pub(super) const ORIGIN_FILE: &str = "origin";
-/// One byte after the watermark shows that the directory has had the file, which a backup can omit.
-const MARKED_WATERMARK_LENGTH: u64 = WATERMARK_LENGTH as u64 + 1;
 
 /// Where the content of a data directory comes from. It becomes `Original` when a recovery ends.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -35,8 +32,6 @@ pub enum Origin {
     Original,
     /// The directory was empty at a start at this Unix time in milliseconds.
     EmptyAt(u64),
-    /// Release 0.1 or 0.2 wrote the directory, so nothing shows whether it is a copy.
-    Legacy,
 }
 
 #[derive(BorshSerialize, BorshDeserialize)]
@@ -69,12 +64,8 @@ impl OriginFile {
     /// Returns the origin of a directory whose log has `log_length` bytes.
     pub fn detect_origin(&self, log_length: u64) -> Result<Origin, StorageError> {
         if !fs::exists(&self.path)? {
-            return Ok(match self.read_watermark_length() {
-                _ if log_length == 0 => Origin::Empty,
-                // Releases up to 0.2 did not write the file.
-                Some(..MARKED_WATERMARK_LENGTH) => Origin::Legacy,
-                _ => Origin::Copied,
-            });
+            // Releases up to 0.2 did not write the file, so nothing tells their directories from copies.
+            return Ok(if log_length == 0 { Origin::Empty } else { Origin::Copied });
         }
         let file_id = compute_file_id(&fs::metadata(&self.path)?);
         Ok(match OriginRecord::read_file(&self.path) {
@@ -100,18 +91,7 @@ impl OriginFile {
             let file_id = compute_file_id(&file.metadata()?);
             Ok(OriginRecord { origin, file_id, log_length }.encode_file())
         };
-        write_atomically_with(&self.path, encode_record, Access::OwnerOnly, IfExists::Replace)?;
-        if self.read_watermark_length().is_some_and(|length| length < MARKED_WATERMARK_LENGTH) {
-            File::options()
-                .write(true)
-                .open(&self.watermark_path)?
-                .set_len(MARKED_WATERMARK_LENGTH)?;
-        }
-        Ok(())
-    }
-
-    fn read_watermark_length(&self) -> Option<u64> {
-        fs::metadata(&self.watermark_path).ok().map(|metadata| metadata.len())
+        Ok(write_atomically_with(&self.path, encode_record, Access::OwnerOnly, IfExists::Replace)?)
     }
 }
 

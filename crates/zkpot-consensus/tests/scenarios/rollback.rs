@@ -4,7 +4,9 @@ use std::ops::Range;
 use std::time::Duration;
 
 use zkpot_consensus::DataOrigin::{self, Confirmed, Original, Restored};
-use zkpot_consensus::{DurableState, History, MemoryStorage, RollbackSuspicion};
+use zkpot_consensus::{
+    AnswerContext, DurableState, Event, History, MemoryStorage, Message, RollbackSuspicion,
+};
 use zkpot_ledger::testing::TestConsortium;
 use zkpot_ledger::{Edit, Round};
 
@@ -82,82 +84,27 @@ fn a_restored_quorum_does_not_decide_a_round_again_that_all_others_missed() {
 }
 
 #[test]
-fn a_quorum_on_copies_of_release_0_2_waits_for_all_validators_without_a_timeout() {
-    let mut cluster = roll_back_disks(6, Duration::ZERO);
-    start_validators(&mut cluster, 0..6, DataOrigin::Legacy);
-    assert_blocked(&mut cluster, 0..6, 2 * LONG_OUTAGE, RollbackSuspicion::MissedDeadline);
-    start_validators(&mut cluster, 6..7, DataOrigin::Legacy);
-    cluster.wait_for_report(LAST_ROUND + 1, seconds(20));
-}
-
-#[test]
-fn a_copy_of_release_0_2_releases_a_restored_validator_only_with_all_others() {
-    let mut cluster = roll_back_disks(5, Duration::ZERO);
-    start_validators(&mut cluster, 0..1, DataOrigin::Legacy);
-    start_validators(&mut cluster, 1..3, Original);
-    start_validators(&mut cluster, 3..5, Restored);
-    assert_blocked(&mut cluster, 3..5, LONG_OUTAGE, RollbackSuspicion::Restored);
-    start_validators(&mut cluster, 5..7, Original);
-    cluster.wait_for_report(LAST_ROUND + 1, seconds(20));
-
-    (0..7).for_each(|index| cluster.stop(index));
-    start_validators(&mut cluster, 0..6, DataOrigin::Legacy);
-    start_validators(&mut cluster, 6..7, Restored);
-    cluster.run_until(seconds(20), |cluster| (0..7).all(|i| cluster.get_status(i).has_quorum));
-}
-
-fn start_empty_validators(cluster: &mut Cluster, indexes: Range<usize>) {
-    for index in indexes.clone() {
-        cluster.nodes[index].disk = MemoryStorage::new(cluster.genesis.clone());
+fn answers_that_release_0_4_2_marks_as_from_a_possible_copy_release_no_restored_validator() {
+    for is_legacy in [false, true] {
+        let mut cluster = roll_back_disks(0, Duration::ZERO);
+        start_validators(&mut cluster, 0..6, Original);
+        cluster.drop_messages(|_, to, message| {
+            to == 6 && matches!(message, Message::AnswerContext(_))
+        });
+        start_validators(&mut cluster, 6..7, Restored);
+        // Each answer then follows a context from this loop.
+        for _ in 0..20_000 {
+            for peer in 0..6 {
+                let context = AnswerContext { wall_ms: u64::MAX, is_provisional: false, is_legacy };
+                cluster.deliver(
+                    6,
+                    Event::Message(cluster.get_key(peer), Message::AnswerContext(context)),
+                );
+            }
+            cluster.run_for(Duration::from_micros(500));
+        }
+        assert_eq!(cluster.get_status(6).is_restored, is_legacy);
     }
-    start_validators(cluster, indexes, Restored);
-}
-
-/// Expected to fail: the validators cannot tell this from the next test. See `journal/bug-undetected-restores.md`.
-#[test]
-#[should_panic(expected = "the upgrade waits for confirmations")]
-fn a_quorum_of_release_0_2_continues_beside_f_empty_validators() {
-    let mut cluster = roll_back_disks(0, Duration::ZERO);
-    start_validators(&mut cluster, 0..5, DataOrigin::Legacy);
-    start_empty_validators(&mut cluster, 5..7);
-    cluster.run_for(seconds(20));
-    let has_continued = (0..7).all(|index| cluster.get_status(index).has_quorum);
-    assert!(has_continued, "the upgrade waits for confirmations");
-}
-
-#[test]
-fn a_quorum_on_copies_of_release_0_2_beside_f_empty_validators_decides_no_round_again() {
-    let mut cluster = roll_back_disks(5, Duration::ZERO);
-    start_validators(&mut cluster, 0..5, DataOrigin::Legacy);
-    start_empty_validators(&mut cluster, 5..7);
-    assert_blocked(&mut cluster, 5..7, LONG_OUTAGE, RollbackSuspicion::Restored);
-    assert!((0..7).all(|index| cluster.get_status(index).final_round == 1));
-}
-
-#[test]
-fn copies_of_release_0_2_release_no_empty_validator_without_a_quorum_and_all_others() {
-    // The last validator is absent, or else the copies are no quorum.
-    for (copy_count, empty_end) in [(5, 6), (4, 6), (4, 7)] {
-        let mut cluster = roll_back_disks(copy_count, Duration::ZERO);
-        start_validators(&mut cluster, 0..copy_count, DataOrigin::Legacy);
-        start_empty_validators(&mut cluster, copy_count..empty_end);
-        let suspicion = RollbackSuspicion::Restored;
-        assert_blocked(&mut cluster, copy_count..empty_end, LONG_OUTAGE, suspicion);
-    }
-}
-
-#[test]
-fn copies_of_release_0_2_release_no_empty_validator_while_another_lacks_a_reported_record() {
-    let mut cluster = roll_back_disks(7, Duration::ZERO);
-    start_validators(&mut cluster, 0..5, DataOrigin::Legacy);
-    start_empty_validators(&mut cluster, 5..6);
-    let state = cluster.nodes[6].disk.load_state();
-    cluster.restart_from(
-        6,
-        DurableState { origin: Restored, max_reported_round: LAST_ROUND, ..state },
-    );
-    assert_blocked(&mut cluster, 5..6, LONG_OUTAGE, RollbackSuspicion::Restored);
-    assert!((0..7).all(|index| cluster.get_status(index).final_round == 1));
 }
 
 /// Expected to fail: see `journal/bug-undetected-restores.md`.

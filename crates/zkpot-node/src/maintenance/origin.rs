@@ -34,7 +34,7 @@ impl OriginTracker {
         let log_length = store.get_log_length();
         let origin = match (file.detect_origin(log_length)?, timing.get_round_at(wall_ms)) {
             // Like a copy, it has forgotten what it signed. A repair of the log hides that.
-            (Origin::Original | Origin::Legacy, _) if store.has_lost_journal_entries() => {
+            (Origin::Original, _) if store.has_lost_journal_entries() => {
                 file.write_origin(Origin::Copied, log_length)?;
                 Origin::Copied
             }
@@ -62,7 +62,6 @@ impl OriginTracker {
                 state.origin = DataOrigin::Confirmed;
                 state.max_reported_round = state.max_reported_round.max(round);
             }
-            Origin::Legacy => state.origin = DataOrigin::Legacy,
             Origin::Empty | Origin::Copied => state.origin = DataOrigin::Restored,
             Origin::EmptyAt(time_ms) => {
                 state.origin =

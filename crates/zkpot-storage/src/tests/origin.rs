@@ -81,6 +81,6 @@ fn trusts_neither_a_directory_of_release_0_2_nor_its_backup() {
         "rm -r data snapshot/origin; truncate -s 12 snapshot/watermark; mv snapshot data",
         "rm -r data snapshot/origin; truncate -s 12 snapshot/watermark; cp -r snapshot data",
     ] {
-        assert_eq!(detect_after_script(script), Origin::Legacy, "{script}");
+        assert_eq!(detect_after_script(script), Origin::Copied, "{script}");
     }
 }

@@ -78,6 +78,7 @@ fn check_packing(
         Value::from_iter(fields.map(|field| (field, report[field].clone())))
     };
 
+    fixture.confirm_ledger(workspace, genesis, 1);
     let nodes = ledger.start_nodes();
     ledger.wait_for_round(RESUMED_ROUND - 1);
     let expected_audit = run_audit("first-auditor");
@@ -140,11 +141,7 @@ fn resume_packed_ledger(fixture: &Fixture) -> ResumedLedger {
     let ledger = ResumedLedger::new(fixture, |text| {
         text.replace("log_retention", "# log_retention").replace("parameters.", "# parameters.")
     });
-    // An extracted data directory is a copy (rule R8).
-    for index in 0..2 {
-        let command = format!("validator confirm --config validator-{index}.toml --last-round 7");
-        ledger.workspace.run_command(command).unwrap();
-    }
+    fixture.confirm_ledger(&ledger.workspace, &ledger.genesis, 7);
     ledger
 }
 

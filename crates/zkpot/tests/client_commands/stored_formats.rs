@@ -14,7 +14,7 @@ use zkpot_bank::Bank;
 use zkpot_client::{Endpoint, RoundSelector, Session, StoredReceipt, verify_admission};
 use zkpot_devnet::PortLease;
 use zkpot_files::{FileFormat, list_directory};
-use zkpot_ledger::{Configuration, ConfigurationChain, Transaction};
+use zkpot_ledger::{Configuration, ConfigurationChain, Round, Transaction, get_fault_limit};
 use zkpot_secrets::{Keyring, SecretDirectory};
 use zkpot_train::ModelFile;
 
@@ -127,11 +127,27 @@ impl Fixture {
         configured.collect()
     }
 
+    /// Confirms `last_round` on f + 1 validators, because an extracted data directory is a copy (rule R8).
+    pub fn confirm_ledger(
+        &self,
+        workspace: &Workspace,
+        genesis: &Configuration,
+        last_round: Round,
+    ) {
+        for index in 0..=get_fault_limit(genesis.validators.len()) {
+            let path = self.validator_config_path.replace("{}", &index.to_string());
+            workspace
+                .run_command(format!("validator confirm --config {path} --last-round {last_round}"))
+                .unwrap();
+        }
+    }
+
     /// Every validator must serve each saved transaction, also those of the interrupted round.
     fn check_validators(&self) {
         let workspace = extract_archive(self.archive_name);
         let genesis = Configuration::read_file(&workspace.get_path("genesis.zkc")).unwrap();
         let validators = self.configure_validators(&workspace, &genesis);
+        self.confirm_ledger(&workspace, &genesis, 1);
         let start = |(_, path, _): &(_, String, _)| {
             workspace.spawn_command(format!("validator --config {path}"))
         };
