@@ -19,7 +19,7 @@ use crate::context::Context;
 use crate::event::{Effect, Priority};
 use crate::message::{MAX_TRANSACTIONS_PER_REQUEST, Message};
 use crate::reads::{Query, Read};
-use crate::round::RoundScope;
+use crate::round_scope::RoundScope;
 use crate::storage::MissingIds;
 use crate::timer::Timer;
 use crate::verification::Job;
@@ -105,7 +105,7 @@ impl Backfill {
         self.rounds.get(&round).is_some_and(|missing| missing.ids.contains_key(id))
     }
 
-    /// Returns whether a quorum of an open round lacks the transaction `id`, as this validator does, and
+    /// Returns whether a quorum of an active round lacks the transaction `id`, as this validator does, and
     /// every member that it has heard. A slow or restarting survivor may be the only holder (rule S6).
     pub fn is_lost(&self, id: &TransactionId, scope: &RoundScope, context: &Context) -> bool {
         let missing = self.rounds.get(&scope.get_round());
@@ -130,7 +130,7 @@ impl Backfill {
             || self.rounds.get(&round).is_some_and(|missing| missing.ids.is_empty())
     }
 
-    /// Fetches an open round's admitted transaction from `due_at` on, unless it arrives first.
+    /// Fetches an active round's admitted transaction from `due_at` on, unless it arrives first.
     pub fn add_missing_id(
         &mut self,
         round: Round,
@@ -172,8 +172,8 @@ impl Backfill {
         self.advance_backfilled_round();
     }
 
-    /// Forgets the open rounds' transactions, because an adopted state skips their records.
-    pub fn discard_open_rounds(&mut self) {
+    /// Forgets the active rounds' transactions, because an adopted state skips their records.
+    pub fn discard_active_rounds(&mut self) {
         self.rounds.retain(|round, _| *round <= self.final_round);
     }
 

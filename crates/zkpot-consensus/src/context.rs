@@ -4,14 +4,14 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use zkpot_ledger::{
-    BenchmarkDigest, BootId, CertificateError, Claim, Committee, PublicKey, RecordError, Round,
-    SignatureScheme, Signed, Signer,
+    BenchmarkDigest, BootId, Claim, Committee, PublicKey, Round, SignatureScheme, Signed, Signer,
 };
 use zkpot_model::Statement;
 
 use crate::clock::{Clock, Timeout};
 use crate::effects::EffectQueue;
 use crate::peers::Peers;
+use crate::phase::ReplicaPhase;
 use crate::verification::Verifications;
 use crate::{Checker, Parameters, Priority, Timestamp};
 
@@ -26,35 +26,6 @@ pub struct Identity {
     pub boot_id: BootId,
 }
 
-/// Why a peer's message was discarded. No correct validator sends such a message.
-#[derive(Debug, thiserror::Error)]
-pub(crate) enum InvalidMessage {
-    #[error(transparent)]
-    Certificate(#[from] CertificateError),
-    #[error(transparent)]
-    Record(#[from] RecordError),
-    #[error("the message is that of {actual}, but it came from {expected}")]
-    WrongSender { expected: PublicKey, actual: PublicKey },
-    #[error("the sender is not in the round's committee")]
-    NotInCommittee,
-    #[error("the certificate is not about the {0} that it accompanies")]
-    MismatchedCertificate(&'static str),
-    #[error("the message has {actual} ids, over the limit of {max}")]
-    TooManyIds { actual: usize, max: usize },
-    #[error("the message has {actual} bytes, over the limit of {max}")]
-    TooLong { actual: usize, max: usize },
-}
-
-impl InvalidMessage {
-    pub fn check_sender(expected: PublicKey, actual: PublicKey) -> Result<(), Self> {
-        (actual == expected).then_some(()).ok_or(Self::WrongSender { expected, actual })
-    }
-
-    pub fn check_id_count(actual: usize, max: usize) -> Result<(), Self> {
-        (actual <= max).then_some(()).ok_or(Self::TooManyIds { actual, max })
-    }
-}
-
 pub(crate) struct Context {
     pub identity: Identity,
     pub own_key: PublicKey,
@@ -64,8 +35,7 @@ pub(crate) struct Context {
     pub effects: EffectQueue,
     pub peers: Peers,
     pub verifications: Verifications,
-    /// Whether the recovery of the first open round is under way.
-    pub is_recovering: bool,
+    pub phase: ReplicaPhase,
     /// The last round that this validator may sign for once it is not recovering (rules R4 and R8).
     pub max_signing_round: Round,
     /// The arrival time of the oldest client request that the host has yet to pass.
@@ -86,7 +56,7 @@ impl Context {
             effects: EffectQueue::new(own_key),
             peers: Peers::new(own_key, identity.boot_id, &parameters),
             verifications: Verifications::default(),
-            is_recovering: true,
+            phase: ReplicaPhase::Recovering,
             max_signing_round: 0,
             request_backlog: None,
             is_proof_length_valid: Box::new(|_, _, _| true),
@@ -97,7 +67,7 @@ impl Context {
 
     /// Returns whether the recovery of `round` has ended.
     pub fn has_recovered(&self, round: Round) -> bool {
-        !self.is_recovering && round <= self.max_signing_round
+        !self.phase.is_recovering() && round <= self.max_signing_round
     }
 
     /// Signs `claim`, unless this validator is recovering (rule R3) or outside `committee` (V2).

@@ -67,7 +67,7 @@ pub enum Event {
 }
 
 impl Event {
-    /// Returns the round whose rules check it, if it is a request or a message about an open round.
+    /// Returns the round whose rules check it, if it is a request or a message about an active round.
     pub(crate) fn get_round(&self) -> Option<Round> {
         match self {
             Self::Request { request, .. } => Some(request.get_round()),

@@ -9,7 +9,7 @@ use std::sync::Arc;
 
 use zkpot_ledger::{ConfigurationChain, FinalHeader, PublicKey, Round, SignatureScheme};
 
-use crate::History;
+use crate::HistoryReader;
 use crate::storage::read_round_settings;
 
 /// How a peer's header relates to the stored one of its round.
@@ -25,7 +25,7 @@ pub enum HeaderComparison {
 
 /// Returns `None` if the round of `other` cannot be read. It blocks.
 pub fn compare_header(
-    history: &dyn History,
+    history: &dyn HistoryReader,
     other: FinalHeader,
     scheme: &'static dyn SignatureScheme,
 ) -> Option<HeaderComparison> {

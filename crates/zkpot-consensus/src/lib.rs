@@ -22,14 +22,17 @@ mod catch_up;
 mod checker;
 mod clock;
 mod context;
+mod coverage;
 mod effects;
 mod event;
 mod fork_search;
 mod id_set;
+mod invalid_message;
 mod memory_storage;
 mod message;
 mod parameters;
 mod peers;
+mod phase;
 mod readiness;
 mod reads;
 mod recovery;
@@ -39,6 +42,7 @@ mod reporting;
 mod requests;
 mod rollback;
 mod round;
+mod round_scope;
 mod sources;
 mod status;
 mod storage;
@@ -52,26 +56,27 @@ mod verification;
 pub use agreement::{Agreement, Ballot, Justification};
 pub use checker::{CheckedEvent, Checker};
 pub use context::Identity;
+pub use coverage::HistoryCoverage;
 pub use event::{Effect, Event, Priority, RequestId, Response, StreamId, Verdict, VerificationJob};
 pub use fork_search::{HeaderComparison, compare_header};
 pub use id_set::IdSet;
 pub use memory_storage::MemoryStorage;
 pub use message::{
-    Announcement, AnswerContext, BallotCertificate, Heartbeat, MAX_RECENT_HASH_COUNT,
+    AnswerContext, BallotCertificate, ClosingAnnouncement, Heartbeat, MAX_RECENT_HASH_COUNT,
     MAX_TRANSACTIONS_PER_REQUEST, Message, NEWEST_WIRE_VERSION, Proposal, RecoveryAnswer,
     RecoveryRequest, RoundMessage, RoundSummary, SignedBallot, StateQuery, TrafficClass,
     WIRE_VERSION,
 };
 pub use parameters::{InvalidParameters, Parameters};
-pub use reads::{Read, ReadResult};
+pub use reads::{HistoryPage, Read, ReadResult, find_committee_change};
 pub use refusal::Refusal;
 pub use replica::Replica;
 pub use reporting::MAX_FORMER_PORT_COUNT;
 pub use status::{PeerStatus, Phase, RollbackSuspicion, RoundStatus, Status};
 pub use storage::{
-    DataOrigin, DurableState, History, JournalEntry, ReportingState, TransientReadError, Write,
+    DataOrigin, DurableState, HistoryReader, JournalEntry, ReportingState, TransientReadError,
+    Write,
 };
-pub use sync::{HistoryCoverage, HistoryPage, find_committee_change};
 pub use timestamp::Timestamp;
 pub use token_bucket::TokenBucket;
 pub use zkpot_ledger::Admission;

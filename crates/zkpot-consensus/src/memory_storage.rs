@@ -9,7 +9,7 @@ use zkpot_ledger::{
 };
 
 use crate::{
-    DataOrigin, DurableState, History, HistoryCoverage, JournalEntry, ReportingState, Write,
+    DataOrigin, DurableState, HistoryCoverage, HistoryReader, JournalEntry, ReportingState, Write,
 };
 
 /// Storage in memory, for simulations and as the reference for what each [`Write`] means.
@@ -106,7 +106,7 @@ impl MemoryStorage {
     }
 }
 
-impl History for MemoryStorage {
+impl HistoryReader for MemoryStorage {
     fn read_record(&self, round: Round) -> Option<Arc<FinalRecord>> {
         self.records.get(&round).cloned()
     }

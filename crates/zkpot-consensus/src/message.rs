@@ -29,7 +29,7 @@ pub(crate) const MAX_ADMISSIONS_PER_REQUEST: usize = 256;
 pub enum TrafficClass {
     /// Heartbeats, requests, ballots and certificates.
     Control,
-    /// The admissions and id sets of open rounds.
+    /// The admissions and id sets of active rounds.
     Bulk,
     /// History, and state for a peer that was absent.
     CatchUp,
@@ -59,7 +59,7 @@ impl TrafficClass {
 pub enum Message {
     /// The sender is alive.
     Heartbeat(Heartbeat),
-    /// A message about one open round.
+    /// A message about one active round.
     Round(Round, RoundMessage),
     /// Asks for the final records from this round on.
     RecordRequest(Round),
@@ -138,8 +138,8 @@ pub struct Heartbeat {
     pub final_round: Round,
     /// The sender holds every transaction up to this round.
     pub backfilled_round: Round,
-    /// Whether the sender is still recovering or its disk has stalled, and therefore signs nothing.
-    pub is_recovering: bool,
+    /// Whether the sender is still recovering or its disk has stalled.
+    pub is_unable_to_sign: bool,
     /// Whether the sender has recently heard from the recipient.
     pub is_receiving: bool,
     /// The sender's monotonic clock, in microseconds.
@@ -157,7 +157,7 @@ impl Heartbeat {
     }
 }
 
-/// A message about one open round.
+/// A message about one active round.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 #[borsh(use_discriminant = true)]
 #[repr(u8)]
@@ -189,12 +189,12 @@ pub enum RoundMessage {
     /// The deadline has not passed for the sender, which withdraws its `Closed`.
     Reopened = 22,
     /// What the sender has admitted. It precedes `Closed`.
-    Announcement(Announcement) = 23,
+    Announcement(ClosingAnnouncement) = 23,
 }
 
 /// What a validator has admitted when it closes a round (rule S2).
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub struct Announcement {
+pub struct ClosingAnnouncement {
     /// The hash of the admitted ids, which the recipient fetches before it seals.
     pub content_hash: Digest,
     /// Whether they include every transaction that was on time at the sender, except invalid ones.
@@ -282,10 +282,10 @@ pub struct RecoveryAnswer {
     /// The responder's last final round.
     pub final_round: Round,
     /// The state of rounds `final_round + 1` and `final_round + 2`.
-    pub open_rounds: [RoundSummary; 2],
+    pub active_rounds: [RoundSummary; 2],
 }
 
-/// The part of a [`RecoveryAnswer`] about one open round.
+/// The part of a [`RecoveryAnswer`] about one active round.
 #[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct RoundSummary {
     /// The transactions that the responder has admitted.

@@ -136,7 +136,7 @@ impl Parameters {
                 self.max_pending_proof_bytes >= 2 * MAX_PROOF_LENGTH,
                 "max_pending_proof_bytes holds two proofs of the greatest length",
             ),
-            (self.max_replay_round_count >= 2, "max_replay_round_count >= 2, the open rounds"),
+            (self.max_replay_round_count >= 2, "max_replay_round_count >= 2, the active rounds"),
         ];
         relations.into_iter().try_for_each(|(is_satisfied, relation)| {
             is_satisfied.then_some(()).ok_or(InvalidParameters(relation))

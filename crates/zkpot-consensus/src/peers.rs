@@ -32,7 +32,7 @@ const MIN_ANNOUNCED_WRITE_LATENCY: Duration = Duration::from_millis(100);
 pub(crate) struct OwnState {
     pub final_round: Round,
     pub backfilled_round: Round,
-    pub is_recovering: bool,
+    pub is_unable_to_sign: bool,
 }
 
 #[derive(Debug, Default)]
@@ -79,12 +79,12 @@ impl Peer {
         self.heartbeat.map_or(0, |(last, _)| last.backfilled_round)
     }
 
-    fn is_recovering(&self) -> bool {
-        self.heartbeat.is_some_and(|(last, _)| last.is_recovering)
+    fn is_unable_to_sign(&self) -> bool {
+        self.heartbeat.is_some_and(|(last, _)| last.is_unable_to_sign)
     }
 
     fn update_suspicion(&mut self, now: Duration) {
-        if !self.is_reachable() || self.is_recovering() {
+        if !self.is_reachable() || self.is_unable_to_sign() {
             self.suspected_since.get_or_insert(now);
         } else if self.suspected_since.take().is_some() {
             self.needs_resend = true;
@@ -181,7 +181,7 @@ impl Peers {
         let statuses = self.iter().map(|(public_key, peer)| PeerStatus {
             public_key,
             is_suspected: peer.suspected_since.is_some(),
-            is_recovering: peer.is_recovering(),
+            is_unable_to_sign: peer.is_unable_to_sign(),
             round_trip: peer.round_trip.get(),
             final_round: peer.get_final_round(),
         });
@@ -312,7 +312,7 @@ impl Peers {
     }
 
     /// Suspects the peers that have become silent (rule F2), and returns those to which the state
-    /// of the open rounds must be sent again (rule R1).
+    /// of the active rounds must be sent again (rule R1).
     pub fn detect_changes(
         &mut self,
         clock: &mut Clock,
@@ -372,7 +372,7 @@ impl Peers {
                 link_epoch: peer.link_epoch,
                 final_round: state.final_round,
                 backfilled_round: state.backfilled_round,
-                is_recovering: state.is_recovering,
+                is_unable_to_sign: state.is_unable_to_sign,
                 is_receiving: peer.last_heard_at.is_some(),
                 sent_at_us: convert_to_us(now),
                 echo: peer.heartbeat.map(|(last, arrived_at)| {

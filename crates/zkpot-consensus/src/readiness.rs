@@ -6,7 +6,7 @@ use zkpot_ledger::{Round, TransactionId};
 use crate::backfill::Backfill;
 use crate::context::Context;
 use crate::effects::LocalEvent;
-use crate::round::OpenRounds;
+use crate::round::ActiveRounds;
 
 #[derive(Debug, Default)]
 pub(crate) struct Readiness {
@@ -21,8 +21,8 @@ impl Readiness {
         !self.awaited_ids.is_empty() || self.pending_event_count > 0
     }
 
-    /// Awaits the admitted transactions of the open rounds that are not stored.
-    pub fn handle_recovery_ended(&mut self, rounds: &OpenRounds) {
+    /// Awaits the admitted transactions of the active rounds that are not stored.
+    pub fn handle_recovery_ended(&mut self, rounds: &ActiveRounds) {
         for round in rounds.iter() {
             let number = round.scope.get_round();
             self.awaited_ids.extend(round.iterate_unstored_ids().map(|id| (number, id)));
@@ -37,7 +37,7 @@ impl Readiness {
     /// Before the last final round, the backfilled round shows what is missing.
     pub fn update_progress(
         &mut self,
-        rounds: &OpenRounds,
+        rounds: &ActiveRounds,
         backfill: &Backfill,
         context: &mut Context,
     ) {

@@ -1,5 +1,7 @@
 //! The reads and checks that a replica asks its host to run on another thread.
 
+mod replies;
+
 use std::ops::RangeInclusive;
 use std::sync::Arc;
 
@@ -10,17 +12,17 @@ use zkpot_ledger::{
     SignatureScheme, StateSnapshot, Transaction, TransactionId,
 };
 
+pub(crate) use self::replies::EarlierRecord;
+pub use self::replies::{HistoryPage, find_committee_change};
+use self::replies::{build_history_page, build_snapshot, check_history_page, list_recent_hashes};
 use crate::fork_search::{HeaderComparison, compare_header};
 use crate::storage::{
-    History, MAX_RECORDS_PER_READ, MissingIds, collect_reply, list_transactions,
+    HistoryReader, MAX_RECORDS_PER_READ, MissingIds, collect_reply, list_transactions,
     read_round_settings,
-};
-use crate::sync::{
-    EarlierRecord, build_history_page, build_snapshot, check_history_page, list_recent_hashes,
 };
 use crate::{Message, StateQuery};
 
-/// A read of the [`History`], which may block and so runs outside the replica.
+/// A read of the [`HistoryReader`], which may block and so runs outside the replica.
 #[derive(Clone, Debug)]
 pub struct Read(pub(crate) Query);
 
@@ -110,7 +112,7 @@ pub(crate) enum QueryResult {
 
 impl Read {
     /// Performs the read.
-    pub fn execute(self, history: &impl History) -> ReadResult {
+    pub fn execute(self, history: &impl HistoryReader) -> ReadResult {
         ReadResult(match self.0 {
             Query::Records { peer, rounds } => {
                 let records = rounds.map_while(|r| history.read_record(r));
@@ -124,7 +126,7 @@ impl Read {
                     has_failed |= result.is_err();
                     result.ok()?
                 }));
-                // Rule S6 takes an empty reply for an open round as evidence that they are not stored.
+                // Rule S6 takes an empty reply for an active round as evidence that they are not stored.
                 if has_failed && !is_final && transactions.is_empty() {
                     QueryResult::Failed(peer)
                 } else {
@@ -187,7 +189,7 @@ fn encode_reply(content: impl BorshSerialize) -> Bytes {
 }
 
 fn find_next_transactions(
-    history: &impl History,
+    history: &impl HistoryReader,
     first_round: Round,
     last_round: Round,
 ) -> Option<(Round, MissingIds)> {
@@ -213,7 +215,7 @@ mod tests {
     /// Holds nothing, and fails every read of a transaction of round 1.
     struct FailingHistory;
 
-    impl History for FailingHistory {
+    impl HistoryReader for FailingHistory {
         fn read_record(&self, _: Round) -> Option<Arc<FinalRecord>> {
             None
         }

@@ -10,9 +10,10 @@ use zkpot_ledger::{
 };
 
 use crate::clock::Backoff;
-use crate::context::{Context, InvalidMessage};
+use crate::context::Context;
+use crate::invalid_message::InvalidMessage;
 use crate::rollback::{AnswerTimes, RollbackGuard, is_clock_early};
-use crate::round::{OpenRound, OpenRounds};
+use crate::round::{ActiveRound, ActiveRounds};
 use crate::{AnswerContext, Message, RecoveryAnswer, RecoveryRequest, RoundSummary, Timestamp};
 
 /// Bounds the ballots and certificates of a summary: about 5,000 views of 31 validators.
@@ -26,8 +27,8 @@ impl RecoveryAnswer {
 
     /// Checks the length before the answer is hashed, kept or relayed (rule R7). An answer about a
     /// later and larger configuration is requested again once this validator has caught up.
-    pub(crate) fn check_length(&self, rounds: &OpenRounds) -> Result<(), InvalidMessage> {
-        let get_max_length = |round: &OpenRound| {
+    pub(crate) fn check_length(&self, rounds: &ActiveRounds) -> Result<(), InvalidMessage> {
+        let get_max_length = |round: &ActiveRound| {
             // A summary has up to three id sets.
             3 * round.get_max_id_count() * size_of::<TransactionId>() + MAX_AGREEMENT_LENGTH
         };
@@ -37,7 +38,7 @@ impl RecoveryAnswer {
     }
 
     fn iterate_summaries(&self) -> impl Iterator<Item = (Round, &RoundSummary)> {
-        (1..).map(|offset| self.final_round.saturating_add(offset)).zip(&self.open_rounds)
+        (1..).map(|offset| self.final_round.saturating_add(offset)).zip(&self.active_rounds)
     }
 }
 
@@ -60,7 +61,7 @@ impl ReceivedAnswer {
     fn adopt_answer(
         &mut self,
         responder: PublicKey,
-        rounds: &mut OpenRounds,
+        rounds: &mut ActiveRounds,
         context: &mut Context,
     ) -> Result<(), InvalidMessage> {
         for (number, summary) in self.answer.iterate_summaries() {
@@ -76,8 +77,8 @@ impl ReceivedAnswer {
 
     /// Returns whether this validator now holds all that the answer lists. A false answer never
     /// becomes complete, so it does not count, and blocks nothing.
-    fn is_complete(&self, rounds: &OpenRounds) -> bool {
-        let has_contents = |round: &OpenRound| {
+    fn is_complete(&self, rounds: &ActiveRounds) -> bool {
+        let has_contents = |round: &ActiveRound| {
             let hashes = self.content_hashes.get(&round.scope.get_round());
             hashes.is_some_and(|hashes| hashes.iter().all(|hash| round.has_content(hash)))
         };
@@ -122,7 +123,7 @@ impl Recovery {
         &mut self,
         source: PublicKey,
         (answer, signature): (RecoveryAnswer, Signature),
-        rounds: &OpenRounds,
+        rounds: &ActiveRounds,
         context: &Context,
     ) -> Result<(), InvalidMessage> {
         let RecoveryRequest { boot_id, responder, .. } = answer.request;
@@ -169,7 +170,7 @@ impl Recovery {
     }
 
     /// Adopts each part of an answer once its round is open here (rule R5).
-    pub fn adopt_answers(&mut self, rounds: &mut OpenRounds, context: &mut Context) {
+    pub fn adopt_answers(&mut self, rounds: &mut ActiveRounds, context: &mut Context) {
         self.answers.retain(|responder, received| {
             let result = received.adopt_answer(*responder, rounds, context);
             result
@@ -178,14 +179,14 @@ impl Recovery {
         });
     }
 
-    /// Ends the recovery of each open round, in order, in which this validator and the complete
+    /// Ends the recovery of each active round, in order, in which this validator and the complete
     /// answers make a quorum. The first one also needs `may_finish` and `guard`. Returns true once
     /// both have ended, and otherwise repeats the requests that are due.
     pub fn try_finish(
         &mut self,
         may_finish: bool,
         guard: &mut RollbackGuard,
-        rounds: &mut OpenRounds,
+        rounds: &mut ActiveRounds,
         context: &mut Context,
     ) -> bool {
         let scope = &rounds.get_next().scope;
@@ -196,10 +197,10 @@ impl Recovery {
         self.answers.retain(|_, received| is_before_first_round || !received.is_provisional);
         let complete_answers = self.answers.iter().filter(|(_, each)| each.is_complete(rounds));
         let times: AnswerTimes = complete_answers.map(|(key, each)| (*key, each.time)).collect();
-        if context.is_recovering {
+        if context.phase.is_recovering() {
             guard.update_suspicion(&times, scope, context);
         }
-        if !context.is_recovering || may_finish && guard.get_suspicion().is_none() {
+        if !context.phase.is_recovering() || may_finish && guard.get_suspicion().is_none() {
             let is_finished =
                 rounds.iter_mut().all(|round| self.try_finish_round(&times, round, context));
             if is_finished {
@@ -233,7 +234,7 @@ impl Recovery {
     fn try_finish_round(
         &mut self,
         times: &AnswerTimes,
-        round: &mut OpenRound,
+        round: &mut ActiveRound,
         context: &mut Context,
     ) -> bool {
         let number = round.scope.get_round();
@@ -247,7 +248,7 @@ impl Recovery {
             for manifest in summaries.filter_map(|(_, summary)| summary.manifest.clone()) {
                 round.adopt_manifest(manifest, context);
             }
-            if !context.is_recovering {
+            if !context.phase.is_recovering() {
                 round
                     .scope
                     .peers
@@ -272,7 +273,7 @@ pub(crate) fn serve_request(
     peer: PublicKey,
     request: RecoveryRequest,
     guard: &RollbackGuard,
-    rounds: &OpenRounds,
+    rounds: &ActiveRounds,
     context: &mut Context,
 ) {
     let (is_direct, is_provisional) = (request.requester == peer, guard.is_provisional());
@@ -282,7 +283,7 @@ pub(crate) fn serve_request(
         let answer = RecoveryAnswer {
             request,
             final_round: rounds.get_next().scope.get_round() - 1,
-            open_rounds: rounds.build_summaries(&request.requester),
+            active_rounds: rounds.build_summaries(&request.requester),
         };
         let digest = answer.compute_digest(rounds.get_chain_id());
         let signature = context.identity.signer.sign_digest(&digest);
@@ -312,7 +313,7 @@ pub(crate) fn serve_request(
 pub(crate) fn relay_answer(
     peer: PublicKey,
     (answer, signature): (RecoveryAnswer, Signature),
-    rounds: &mut OpenRounds,
+    rounds: &mut ActiveRounds,
     context: &mut Context,
 ) -> Result<(), InvalidMessage> {
     let RecoveryRequest { requester, responder, .. } = answer.request;

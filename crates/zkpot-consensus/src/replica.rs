@@ -18,17 +18,19 @@ use self::deferred_requests::DeferredRequest;
 use crate::backfill::Backfill;
 use crate::catch_up::CatchUp;
 use crate::checker::Input;
-use crate::context::{Context, InvalidMessage};
+use crate::context::Context;
 use crate::effects::LocalEvent;
 use crate::fork_search::ForkSearch;
+use crate::invalid_message::InvalidMessage;
 use crate::peers::OwnState;
+use crate::phase::ReplicaPhase;
 use crate::readiness::Readiness;
 use crate::reads::{Query, QueryResult};
 use crate::recovery::{self, Recovery};
 use crate::reporting::Reporter;
 use crate::requests::{RequestHeader, RequestRouter};
 use crate::rollback::{RollbackGuard, is_resumption_suspected};
-use crate::round::OpenRounds;
+use crate::round::ActiveRounds;
 use crate::sync::{HistoryFetcher, StateFetcher};
 use crate::timeline::TimelineRecorder;
 use crate::verification::Job;
@@ -46,8 +48,8 @@ use crate::{
 pub struct Replica {
     context: Context,
     ledger: LedgerState,
-    rounds: OpenRounds,
-    /// `None` once the recovery of both open rounds has ended.
+    rounds: ActiveRounds,
+    /// `None` once the recovery of both active rounds has ended.
     recovery: Option<Recovery>,
     rollback_guard: RollbackGuard,
     fork_search: ForkSearch,
@@ -81,7 +83,7 @@ impl Replica {
         let (final_round, reported_round) = (ledger.get_round(), reporting_state.reported_round);
         let context = Context::new(identity, parameters, now);
         let mut replica = Self {
-            rounds: OpenRounds::new(&ledger, &context),
+            rounds: ActiveRounds::new(&ledger, &context),
             recovery: Some(Recovery::default()),
             rollback_guard,
             fork_search: ForkSearch::default(),
@@ -141,7 +143,7 @@ impl Replica {
         self.host_backlog = oldest_arrival;
     }
 
-    /// Notes that the host holds the benchmark `digest` durably. The open rounds that use it can then
+    /// Notes that the host holds the benchmark `digest` durably. The active rounds that use it can then
     /// give unverified votes before their first verdict (rule A4).
     pub fn set_benchmark_stored(&mut self, digest: BenchmarkDigest) {
         self.rounds.iter_mut().for_each(|round| round.handle_stored_benchmark(digest));
@@ -195,13 +197,13 @@ impl Replica {
         let current_round =
             self.rounds.iter().find(|round| is_current(round.scope.get_deadline_ms()));
         Status {
-            is_recovering: !reporter.is_serving(),
+            is_recovering: !context.phase.is_serving(),
             is_fetching_transactions: self.readiness.is_fetching_transactions(),
             rollback_suspicion: self.rollback_guard.get_suspicion(),
             is_restored: self.rollback_guard.is_restored(),
             conflicting_header: self.conflicting_header.clone(),
             is_disk_stalled: context.is_disk_stalled(),
-            has_quorum: reporter.is_serving()
+            has_quorum: context.phase.is_serving()
                 && !context.is_disk_stalled()
                 && current_round.is_some_and(|round| {
                     round.scope.get_round() <= self.get_recovered_round()
@@ -215,7 +217,7 @@ impl Replica {
             pending_verification_count: context.verifications.get_count(),
             missing_transaction_count: self.backfill.count_missing_transactions(),
             invalid_admission: reporter.get_invalid_admission(),
-            open_rounds: self.rounds.iter().map(|round| round.get_status(&self.ledger)).collect(),
+            active_rounds: self.rounds.iter().map(|round| round.get_status(&self.ledger)).collect(),
             peers: context.peers.get_statuses(),
         }
     }
@@ -251,8 +253,7 @@ impl Replica {
         let elapsed = self.context.clock.advance_to(now);
         if self.rollback_guard.handle_time(previous, scope, &mut self.context) {
             self.recovery = Some(Recovery::default());
-            self.context.is_recovering = true;
-            self.reporter.handle_recovery_started();
+            self.context.phase = ReplicaPhase::Recovering;
         }
         self.update_signing_limit();
         self.context.peers.discount_own_stall(elapsed);
@@ -441,10 +442,11 @@ impl Replica {
             return;
         };
         let round = transaction.get_header().round;
-        let open_round = self.rounds.get_mut(round);
+        let active_round = self.rounds.get_mut(round);
         match verdict {
             Verdict::Valid => {
-                let is_needed = self.backfill.remove_missing_id(round, &id) || open_round.is_some();
+                let is_needed =
+                    self.backfill.remove_missing_id(round, &id) || active_round.is_some();
                 if is_needed && !is_stored {
                     effects.queue_write(Write::Transaction(round, id, transaction));
                 }
@@ -452,15 +454,15 @@ impl Replica {
             Verdict::Invalid if self.backfill.is_missing(round, &id) => {
                 self.stop_reporting(round, id, (!is_stored).then_some(transaction));
             }
-            Verdict::Invalid if !is_stored && let Some(open_round) = open_round => {
-                open_round.keep_rejected(id, transaction);
+            Verdict::Invalid if !is_stored && let Some(active_round) = active_round => {
+                active_round.keep_rejected(id, transaction);
             }
             Verdict::Failed => self.backfill.retry_transaction(round, id, &self.context),
             _ => {}
         }
         self.timeline_recorder.record_verdict(round, &self.context);
-        if let Some(open_round) = self.rounds.get_mut(round) {
-            open_round.handle_verdict(id, verdict, &mut self.context);
+        if let Some(active_round) = self.rounds.get_mut(round) {
+            active_round.handle_verdict(id, verdict, &mut self.context);
         }
     }
 
@@ -493,12 +495,13 @@ impl Replica {
                 break;
             }
         }
-        let is_recovering = self.context.is_recovering || self.context.is_disk_stalled();
+        let is_unable_to_sign =
+            self.context.phase.is_recovering() || self.context.is_disk_stalled();
         let Context { peers, clock, effects, .. } = &mut self.context;
         let state = OwnState {
             final_round: self.reporter.stored_round,
             backfilled_round: self.reporter.stored.backfilled_round,
-            is_recovering,
+            is_unable_to_sign,
         };
         peers.send_heartbeats(state, clock, effects);
     }
@@ -557,7 +560,7 @@ impl Replica {
         let is_due = !self.rounds.get_next().scope.wait_for_own_deadline(context);
         if is_due
             && is_stored
-            && !(is_seeking_state && context.is_recovering)
+            && !(is_seeking_state && context.phase.is_recovering())
             && let Some((record, state)) = self.rounds.take_decided_record(&self.ledger)
         {
             self.apply_record(record, state);
@@ -569,16 +572,18 @@ impl Replica {
             self.recovery.take_if(|state| state.try_finish(may_finish, guard, rounds, context));
         }
         let has_new_limit = self.update_signing_limit();
-        let has_recovered = self.context.is_recovering && self.get_recovered_round() > final_round;
+        let has_recovered =
+            self.context.phase.is_recovering() && self.get_recovered_round() > final_round;
         let context = &mut self.context;
         if has_recovered {
             tracing::info!(final_round, "recovered");
-            context.is_recovering = false;
+            context.phase = ReplicaPhase::Reporting { round: final_round };
+            context.phase.handle_report(self.reporter.stored.reported_round);
             context.peers.restart_grace_periods(context.clock.get_time());
             self.reporter.handle_recovery_ended(final_round);
         }
         // After a change of the validators, the second round's recovery can end later.
-        if has_recovered || has_new_limit && !context.is_recovering {
+        if has_recovered || has_new_limit && !context.phase.is_recovering() {
             self.readiness.handle_recovery_ended(&self.rounds);
         }
         self.readiness.update_progress(&self.rounds, &self.backfill, context);

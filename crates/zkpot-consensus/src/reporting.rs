@@ -33,7 +33,7 @@ pub(crate) struct Reporter {
     /// The last final round if its rewards are unconfirmed, with its record until the host has it.
     unconfirmed_round: Option<(Round, Option<Arc<FinalRecord>>)>,
     /// The round whose journal holds the invalid admissions and the disputed proof.
-    first_open_round: Round,
+    first_active_round: Round,
     /// The last reporting state that was queued for writing.
     written: ReportingState,
     current: ReportingState,
@@ -41,8 +41,6 @@ pub(crate) struct Reporter {
     last_committee: Option<Committee>,
     /// The last final round when the first recovery ended. It and all earlier rounds count as missed.
     missed_round: Option<Round>,
-    /// The last final round when the latest recovery ended.
-    recovered_round: Option<Round>,
 }
 
 impl Reporter {
@@ -65,16 +63,15 @@ impl Reporter {
             invalid_admissions: invalid_admissions.collect(),
             disputed_proof: disputed_proofs.min(),
             unconfirmed_round: None,
-            first_open_round: stored_round + 1,
+            first_active_round: stored_round + 1,
             written: reporting_state.clone(),
             current: reporting_state,
             last_committee: None,
             missed_round: None,
-            recovered_round: None,
         }
     }
 
-    /// Returns the validators of both open rounds, the retired ones and `newer`, without this one.
+    /// Returns the validators of both active rounds, the retired ones and `newer`, without this one.
     pub fn list_peers(
         &self,
         ledger: &LedgerState,
@@ -117,7 +114,7 @@ impl Reporter {
         next: &Committee,
         effects: &mut EffectQueue,
     ) {
-        self.first_open_round = next.get_round();
+        self.first_active_round = next.get_round();
         for (round, id) in mem::take(&mut self.invalid_admissions) {
             self.stop_reporting(round, id, effects);
         }
@@ -153,7 +150,7 @@ impl Reporter {
     pub fn stop_reporting(&mut self, round: Round, id: TransactionId, effects: &mut EffectQueue) {
         self.invalid_admissions.entry(round).or_insert_with(|| {
             let entry = JournalEntry::InvalidAdmission(round, id);
-            effects.queue_write(Write::Journal(self.first_open_round, entry));
+            effects.queue_write(Write::Journal(self.first_active_round, entry));
             id
         });
     }
@@ -176,7 +173,7 @@ impl Reporter {
         if self.disputed_proof.is_none_or(|(earliest_round, _)| round < earliest_round) {
             self.disputed_proof = Some((round, id));
             let entry = JournalEntry::DisputedProof(round, id);
-            effects.queue_write(Write::Journal(self.first_open_round, entry));
+            effects.queue_write(Write::Journal(self.first_active_round, entry));
         }
     }
 
@@ -190,19 +187,8 @@ impl Reporter {
         self.current.reported_round
     }
 
-    pub fn handle_recovery_started(&mut self) {
-        self.recovered_round = None;
-    }
-
     pub fn handle_recovery_ended(&mut self, final_round: Round) {
         self.missed_round.get_or_insert(final_round);
-        self.recovered_round = Some(final_round);
-    }
-
-    /// Returns whether to answer clients: recovery has ended, and every round that this validator
-    /// can have shown before it lost its disk is reported again (rule P3).
-    pub fn is_serving(&self) -> bool {
-        self.recovered_round.is_some_and(|round| round <= self.stored.reported_round)
     }
 
     pub fn handle_state_stored(&mut self, reporting_state: ReportingState, context: &mut Context) {
@@ -210,10 +196,11 @@ impl Reporter {
         if reporting_state.reported_round > self.stored.reported_round {
             context.effects.emit_effect(Effect::Report(reporting_state.reported_round));
         }
+        context.phase.handle_report(reporting_state.reported_round);
         self.stored = reporting_state;
     }
 
-    /// `next` is the committee of the first open round. Returns whether a retired validator has
+    /// `next` is the committee of the first active round. Returns whether a retired validator has
     /// ceased to be a peer.
     pub fn advance_reporting(
         &mut self,
@@ -228,7 +215,7 @@ impl Reporter {
         {
             context.effects.emit_when_durable(Effect::ConfirmRewards(record));
         }
-        if !context.is_recovering && self.current.reported_round < self.stored_round {
+        if !context.phase.is_recovering() && self.current.reported_round < self.stored_round {
             let round = self.find_reportable_round(next, backfill, context);
             self.current.reported_round = self.current.reported_round.max(round);
         }

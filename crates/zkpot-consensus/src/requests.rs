@@ -10,7 +10,7 @@ use crate::context::Context;
 use crate::event::{Effect, Requester, Response};
 use crate::id_set::IdSet;
 use crate::refusal::Refusal;
-use crate::round::OpenRounds;
+use crate::round::ActiveRounds;
 use crate::timestamp::Timestamp;
 
 /// What every kind of request has.
@@ -46,7 +46,7 @@ impl RequestRouter {
         &self,
         header: RequestHeader,
         request: Request,
-        rounds: Option<&mut OpenRounds>,
+        rounds: Option<&mut ActiveRounds>,
         context: &mut Context,
     ) {
         let RequestHeader { requester, round, arrival, .. } = header;
@@ -104,7 +104,7 @@ impl RequestRouter {
         &self,
         RequestHeader { round, transaction_id, arrival, .. }: RequestHeader,
         is_vote_request: bool,
-        rounds: &OpenRounds,
+        rounds: &ActiveRounds,
         context: &Context,
     ) -> Response {
         let next = &rounds.get_next().scope;

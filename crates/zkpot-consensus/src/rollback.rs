@@ -12,7 +12,7 @@ use std::time::Duration;
 use zkpot_ledger::{PublicKey, Round, get_quorum_size};
 
 use crate::context::Context;
-use crate::round::RoundScope;
+use crate::round_scope::RoundScope;
 use crate::timer::Timer;
 use crate::timestamp::convert_to_ms;
 use crate::{DataOrigin, DurableState, RollbackSuspicion, Timestamp};
@@ -25,14 +25,22 @@ const MAX_RESTART_LAG: Duration = Duration::from_secs(10 * 60);
 /// the responder's wall clock.
 pub(crate) type AnswerTimes = BTreeMap<PublicKey, Option<Timestamp>>;
 
+/// Whether the disk can have lost a record (rule R8).
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum DiskState {
+    /// Nothing shows that it has, or enough validators have answered since.
+    Original,
+    /// The operator's confirmation exempts the current recovery.
+    Confirmed,
+    /// It is a copy or was empty, and the validator waits for answers.
+    Restored,
+    /// It is restored, but the clock and the ledger say that round 1 has yet to open.
+    Provisional,
+}
+
 #[derive(Debug)]
 pub(crate) struct RollbackGuard {
-    /// Whether rule R8 still waits for answers.
-    is_restored: bool,
-    /// Whether it is restored, but its clock and its ledger say that round 1 has yet to open.
-    is_provisional: bool,
-    /// Whether the operator's confirmation exempts the current recovery.
-    is_confirmed: bool,
+    disk: DiskState,
     /// Recovery does not end before this round is final.
     max_reported_round: Round,
     started_at: Duration,
@@ -49,17 +57,18 @@ pub(crate) struct RollbackGuard {
 
 impl RollbackGuard {
     pub fn new(state: &DurableState, now: Timestamp) -> Self {
-        let (is_restored, directory_age) = match state.origin {
-            DataOrigin::Original | DataOrigin::Confirmed => (false, Duration::ZERO),
-            DataOrigin::Restored => (true, Duration::ZERO),
-            DataOrigin::Empty { age } => (true, age),
+        let is_before_first_round = state.ledger.get_round().max(state.max_reported_round) == 0
+            && now.wall_ms < state.ledger.get_configuration().timing.start_time_ms;
+        let restored =
+            if is_before_first_round { DiskState::Provisional } else { DiskState::Restored };
+        let (disk, directory_age) = match state.origin {
+            DataOrigin::Original => (DiskState::Original, Duration::ZERO),
+            DataOrigin::Confirmed => (DiskState::Confirmed, Duration::ZERO),
+            DataOrigin::Restored => (restored, Duration::ZERO),
+            DataOrigin::Empty { age } => (restored, age),
         };
         Self {
-            is_restored,
-            is_provisional: is_restored
-                && state.ledger.get_round().max(state.max_reported_round) == 0
-                && now.wall_ms < state.ledger.get_configuration().timing.start_time_ms,
-            is_confirmed: state.origin == DataOrigin::Confirmed,
+            disk,
             max_reported_round: state.max_reported_round,
             started_at: now.monotonic,
             directory_age,
@@ -75,11 +84,11 @@ impl RollbackGuard {
     }
 
     pub fn is_restored(&self) -> bool {
-        self.is_restored
+        matches!(self.disk, DiskState::Restored | DiskState::Provisional)
     }
 
     pub fn is_provisional(&self) -> bool {
-        self.is_provisional
+        self.disk == DiskState::Provisional
     }
 
     /// Returns false while there is evidence that an answer could omit a reported round.
@@ -94,7 +103,7 @@ impl RollbackGuard {
 
     /// Returns whether rule R8 lacks the validators of the last final round, `final_round`.
     pub fn needs_validators(&self, final_round: Round) -> bool {
-        self.is_restored && self.last_validators.as_ref().map_or(0, |last| last.0) < final_round
+        self.is_restored() && self.last_validators.as_ref().map_or(0, |last| last.0) < final_round
     }
 
     pub fn set_last_validators(&mut self, round: Round, keys: Vec<PublicKey>) {
@@ -105,8 +114,8 @@ impl RollbackGuard {
 
     /// Notes that the round of `scope` has become final.
     pub fn handle_record(&mut self, scope: &RoundScope, context: &Context) {
-        self.is_clock_confirmed |=
-            !context.is_recovering && scope.get_deadline_ms() <= context.clock.get_wall_ms();
+        self.is_clock_confirmed |= !context.phase.is_recovering()
+            && scope.get_deadline_ms() <= context.clock.get_wall_ms();
     }
 
     /// Follows the clock from its `previous` reading, and returns whether the validator must discard
@@ -126,17 +135,22 @@ impl RollbackGuard {
         if is_resumed {
             self.directory_age += now - self.started_at;
             self.started_at = now;
-            self.is_confirmed &= context.is_recovering;
+            if self.disk == DiskState::Confirmed && !context.phase.is_recovering() {
+                self.disk = DiskState::Original;
+            }
         }
-        if self.is_provisional {
+        if self.is_provisional() {
             let start_ms = scope.rules.get_configuration().timing.start_time_ms;
             let remaining_time = Duration::from_millis(start_ms.saturating_sub(wall_ms));
             context.clock.set_timer(Timer::Recovery, now.saturating_add(remaining_time));
             // Rule R8 [M]: a record, or a jump over round 1, shows that the clock was early.
             let was_early =
                 scope.get_round() > 1 || has_jumped && wall_ms >= scope.get_deadline_ms();
-            self.is_provisional = !was_early && wall_ms < start_ms;
-            self.is_restored = was_early || self.is_provisional;
+            if was_early {
+                self.disk = DiskState::Restored;
+            } else if wall_ms >= start_ms {
+                self.disk = DiskState::Original;
+            }
             self.suspicion = was_early.then_some(RollbackSuspicion::Restored);
             if !is_resumed {
                 return was_early;
@@ -144,9 +158,9 @@ impl RollbackGuard {
         }
         let must_recover = is_resumed
             || has_jumped
-                && !context.is_recovering
+                && !context.phase.is_recovering()
                 && !self.is_clock_confirmed
-                && !self.is_confirmed
+                && self.disk != DiskState::Confirmed
                 && !self
                     .has_waited(self.compute_lag(scope, context.clock.get_timestamp()), context);
         if must_recover {
@@ -172,9 +186,11 @@ impl RollbackGuard {
         let have_all_answered = scope.validators.iter().all(is_counted);
 
         // Rule R8 [M]: any f validators may all have missed a reported round.
-        if self.is_restored && !self.is_provisional {
-            self.is_restored = scope.count_validators(has_answered) <= fault_limit
-                && !self.is_older_than_deadline(answers, scope, context);
+        if self.disk == DiskState::Restored {
+            let has_answers = scope.count_validators(has_answered) > fault_limit;
+            if has_answers || self.is_older_than_deadline(answers, scope, context) {
+                self.disk = DiskState::Original;
+            }
         }
 
         // Rule R9 [M]: a snapshot of a whole disk looks like an outage that began when it was taken.
@@ -189,12 +205,12 @@ impl RollbackGuard {
                 && !peers.is_suspected(key)
                 && !is_ahead
         };
-        let is_outage_accepted = self.is_confirmed
+        let is_outage_accepted = self.disk == DiskState::Confirmed
             || have_all_answered
             || scope.count_validators(has_recovered) > fault_limit
             || self.has_waited(lag, context);
 
-        self.suspicion = if self.is_restored && !self.is_provisional {
+        self.suspicion = if self.disk == DiskState::Restored {
             Some(RollbackSuspicion::Restored)
         } else if scope.get_round() <= self.max_reported_round {
             // Rule R4: a quorum that has lost a reported record must not decide its round again.

@@ -9,7 +9,7 @@ use zkpot_ledger::{FinalHeader, PublicKey, Round, TransactionId};
 /// The state of a replica. Building it takes time in proportion to the number of validators.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Status {
-    /// Whether recovery is still under way. Until it ends the host answers no reads either.
+    /// Whether clients get `recovering`: until recovery has ended, and its rounds are reported (rule P3).
     pub is_recovering: bool,
     /// Whether a transaction that was admitted before recovery ended is still being fetched or stored.
     pub is_fetching_transactions: bool,
@@ -38,14 +38,14 @@ pub struct Status {
     pub first_stored_round: Round,
     /// The proofs that await a verdict or a benchmark.
     pub pending_verification_count: usize,
-    /// The transactions that are being fetched, in the open rounds, the last final one and the
+    /// The transactions that are being fetched, in the active rounds, the last final one and the
     /// oldest incomplete one.
     pub missing_transaction_count: usize,
     /// A transaction that a quorum admitted although its proof is invalid. This needs more than f
     /// faulty validators or a faulty verifier, so the replica stops reporting at that round.
     pub invalid_admission: Option<(Round, TransactionId)>,
     /// The two rounds after the last final one.
-    pub open_rounds: Vec<RoundStatus>,
+    pub active_rounds: Vec<RoundStatus>,
     /// The other validators.
     pub peers: Vec<PeerStatus>,
 }
@@ -62,7 +62,7 @@ pub enum RollbackSuspicion {
     MissedDeadline,
 }
 
-/// The state of one open round.
+/// The state of one active round.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct RoundStatus {
     /// The round.
@@ -79,7 +79,7 @@ pub struct RoundStatus {
     pub phase: Phase,
 }
 
-/// What an open round waits for. The `Display` text explains a stall.
+/// What an active round waits for. The `Display` text explains a stall.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 #[allow(missing_docs, reason = "the messages document the variants")]
 pub enum Phase {
@@ -106,8 +106,8 @@ pub struct PeerStatus {
     pub public_key: PublicKey,
     /// Whether it is silent, does not hear this validator, or is recovering.
     pub is_suspected: bool,
-    /// Whether its last heartbeat said that it is recovering.
-    pub is_recovering: bool,
+    /// Whether its last heartbeat said that it is recovering, or that its disk has stalled.
+    pub is_unable_to_sign: bool,
     /// The smoothed round trip, once measured.
     pub round_trip: Option<Duration>,
     /// The last durable round that it announced.

@@ -22,7 +22,7 @@ pub(crate) const MAX_RECORDS_PER_READ: usize = 128;
 #[derive(Clone, Debug)]
 #[allow(clippy::large_enum_variant, reason = "the large variant is the frequent one")]
 pub enum Write {
-    /// Append an entry to the journal of an open round.
+    /// Append an entry to the journal of an active round.
     Journal(Round, JournalEntry),
     /// Store a transaction with its signature and proof, replacing any with the same id. Its proof may
     /// not be verified yet, so a later run verifies it again unless its round is backfilled.
@@ -53,7 +53,7 @@ pub enum Write {
     SkippedRound(Round),
 }
 
-/// A fact about an open round. The host stores it without interpreting it.
+/// A fact about an active round. The host stores it without interpreting it.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 #[allow(clippy::large_enum_variant, reason = "the large variant is the frequent one")]
 pub enum JournalEntry {
@@ -142,7 +142,7 @@ impl DurableState {
 /// The stored records and transactions, including every completed write.
 ///
 /// A value that cannot be read counts as absent; reporting the damage is the host's job.
-pub trait History {
+pub trait HistoryReader {
     /// Returns the record of `round`.
     fn read_record(&self, round: Round) -> Option<Arc<FinalRecord>>;
 
@@ -175,7 +175,7 @@ pub trait History {
 pub struct TransientReadError;
 
 /// Returns the configuration of the final `round`. After an adopted state, the disk may lack it.
-pub(crate) fn read_round_settings(history: &dyn History, round: Round) -> Option<Settings> {
+pub(crate) fn read_round_settings(history: &dyn HistoryReader, round: Round) -> Option<Settings> {
     let expected = history.read_header(round)?.header.configuration_hash;
     let activation_round = history.list_activation_rounds().into_iter().rfind(|r| *r <= round)?;
     let settings = history.read_settings(activation_round)?;

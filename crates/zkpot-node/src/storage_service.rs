@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::sync::mpsc::{self, Receiver, RecvTimeoutError, SyncSender};
 use std::time::{Duration, Instant};
 
-use zkpot_consensus::{Event, History, Read, TransientReadError, Write};
+use zkpot_consensus::{Event, HistoryReader, Read, TransientReadError, Write};
 use zkpot_ledger::{FinalHeader, FinalRecord, Round, Settings, Transaction, TransactionId};
 use zkpot_storage::{Repair, StorageError, Store, StoreWriter};
 
@@ -69,7 +69,10 @@ impl StorageService {
     }
 
     /// Returns `store` as the replica reads it, for another thread that may block.
-    pub fn create_history(store: Arc<Store>, metrics: Arc<Metrics>) -> impl History + Send + Sync {
+    pub fn create_history(
+        store: Arc<Store>,
+        metrics: Arc<Metrics>,
+    ) -> impl HistoryReader + Send + Sync {
         StoredHistory { store, metrics }
     }
 
@@ -175,7 +178,7 @@ impl StoredHistory {
     }
 }
 
-impl History for StoredHistory {
+impl HistoryReader for StoredHistory {
     fn read_record(&self, round: Round) -> Option<Arc<FinalRecord>> {
         self.unwrap_or_report(self.store.read_record(round)).map(Arc::new)
     }

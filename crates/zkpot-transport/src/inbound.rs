@@ -351,7 +351,7 @@ mod tests {
                 link_epoch: 1,
                 final_round,
                 backfilled_round: 0,
-                is_recovering: false,
+                is_unable_to_sign: false,
                 is_receiving: true,
                 sent_at_us: 1_000 * time_ms,
                 echo: None,

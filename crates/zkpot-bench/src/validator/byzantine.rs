@@ -3,7 +3,7 @@
 use std::sync::{Arc, RwLock};
 
 use bytes::Bytes;
-use zkpot_consensus::{Announcement, IdSet, Message, Proposal, RoundMessage, SignedBallot};
+use zkpot_consensus::{ClosingAnnouncement, IdSet, Message, Proposal, RoundMessage, SignedBallot};
 use zkpot_ledger::claims::{Closed, Finalize, Manifest, Notarize, Nullify};
 use zkpot_ledger::{
     Claim, Committee, Configuration, Ed25519, PublicKey, RecordHash, Round, SecretKey, Signed,
@@ -84,7 +84,7 @@ impl Adversary {
             }
             (Behavior::FakeIds, M::Announcement(_)) => {
                 let content_hash = create_fake_ids().compute_hash();
-                let announcement = Announcement { content_hash, is_exhaustive: true };
+                let announcement = ClosingAnnouncement { content_hash, is_exhaustive: true };
                 vec![M::Announcement(announcement), M::IdSet(create_fake_ids())]
             }
             (Behavior::CorruptData, M::Admissions(mut admissions)) => {

@@ -1,4 +1,4 @@
-//! Which peers have shown that they lack an admitted transaction of an open round (rule S6).
+//! Which peers have shown that they lack an admitted transaction of an active round (rule S6).
 
 use std::collections::{BTreeMap, BTreeSet};
 

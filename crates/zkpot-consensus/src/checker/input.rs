@@ -8,9 +8,9 @@ use zkpot_ledger::{
     Signed, SignedIntent, Transaction, TransactionId, Verified,
 };
 
-use crate::context::InvalidMessage;
 use crate::event::Requester;
-use crate::message::{Announcement, RoundMessage};
+use crate::invalid_message::InvalidMessage;
+use crate::message::{ClosingAnnouncement, RoundMessage};
 use crate::{BallotCertificate, Event, IdSet, Refusal, SignedBallot};
 
 #[derive(Debug)]
@@ -105,7 +105,7 @@ pub(crate) enum StoreInput {
 #[derive(Debug)]
 pub(crate) enum SealingInput {
     Reopened,
-    Announcement(Announcement),
+    Announcement(ClosingAnnouncement),
     Closed(Verified<Signed<Closed>>),
     ClosedCertificate(Verified<Certificate<Closed>>),
     Manifest(Verified<Signed<Manifest>>),

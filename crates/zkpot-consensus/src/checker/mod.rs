@@ -5,7 +5,7 @@
 //! batch the invalid event fails alone.
 //!
 //! The committee of a fetched record is known only once the replica has applied what precedes it. So
-//! the first pass assumes an open round's configuration, and the replica makes the second. Recovery
+//! the first pass assumes an active round's configuration, and the replica makes the second. Recovery
 //! answers pass unchecked: they matter only while the replica serves nobody.
 
 mod cache;
@@ -34,7 +34,7 @@ use crate::refusal::Refusal;
 #[derive(Clone, Debug)]
 pub struct Checker {
     scheme: Arc<CachingScheme>,
-    /// The replica's open rounds.
+    /// The replica's active rounds.
     rounds: Arc<ArcSwap<BTreeMap<Round, Arc<RoundChecker>>>>,
     own_key: PublicKey,
     /// The checker for threads of low priority, unless this is that one.
@@ -120,10 +120,10 @@ impl Checker {
         self.scheme.insert_signatures(&[signature]);
     }
 
-    /// `open_round` is the event's round, if that is open.
-    fn check_in_round(&self, event: Event, open_round: Option<&RoundChecker>) -> Input {
+    /// `active_round` is the event's round, if that is open.
+    fn check_in_round(&self, event: Event, active_round: Option<&RoundChecker>) -> Input {
         let round = event.get_round().unwrap_or_default();
-        let get_checker = || open_round.ok_or(Refusal::RoundNotOpen { round });
+        let get_checker = || active_round.ok_or(Refusal::RoundNotOpen { round });
         match event {
             Event::Request { request_id, request, stream_id } => {
                 let id = request.get_transaction_id();
@@ -140,7 +140,7 @@ impl Checker {
                 };
                 Input::Request(Requester { request_id, stream_id }, round, id, request)
             }
-            Event::Message(peer, Message::Round(_, message)) => match open_round {
+            Event::Message(peer, Message::Round(_, message)) => match active_round {
                 Some(checker) => Input::Round(peer, round, checker.check_message(peer, message)),
                 None => Input::InactiveRound(peer, round, PeerStep::from_message(&message)),
             },

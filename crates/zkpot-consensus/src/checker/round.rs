@@ -1,4 +1,4 @@
-//! The checks of one open round that need nothing but its rules.
+//! The checks of one active round that need nothing but its rules.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -15,8 +15,8 @@ use super::input::{
     CheckedAdmission, CheckedProposal, CheckedVoteRequest, DecisionInput, RoundInput, SealingInput,
     StoreInput, VerifiedBallot, VerifiedBallotCertificate,
 };
-use crate::context::InvalidMessage;
 use crate::event::Event;
+use crate::invalid_message::InvalidMessage;
 use crate::message::{
     BallotCertificate, MAX_ADMISSIONS_PER_REQUEST, Message, Proposal, RoundMessage, SignedBallot,
 };

@@ -12,7 +12,7 @@ use crate::checker::Request;
 use crate::context::Context;
 use crate::requests::RequestHeader;
 use crate::rollback::is_resumption_suspected;
-use crate::round::OpenRounds;
+use crate::round::ActiveRounds;
 use crate::{Effect, Priority, Refusal, Response, Timestamp};
 
 /// How long after the longest deferral a bank has to turn its votes into an admission.
@@ -50,7 +50,7 @@ impl DeferredRequest {
         }
     }
 
-    fn is_awaiting_clock(&self, rounds: &OpenRounds, context: &Context) -> bool {
+    fn is_awaiting_clock(&self, rounds: &ActiveRounds, context: &Context) -> bool {
         let (RequestHeader { round, arrival, .. }, clock) = (self.header, &context.clock);
         let Some(round) = clock.get_jumped_wall_ms().and(rounds.get(round)) else { return false };
         let may_be_resumed = is_resumption_suspected(&rounds.get_next().scope, context);
@@ -73,7 +73,9 @@ impl Replica {
     /// Routes `request` now, or defers it. `header` has the host's time of arrival.
     pub(super) fn handle_request(&mut self, header: RequestHeader, request: Request) {
         let entry = DeferredRequest { header, request };
-        if !(self.reporter.is_serving() && entry.is_awaiting_clock(&self.rounds, &self.context)) {
+        if !(self.context.phase.is_serving()
+            && entry.is_awaiting_clock(&self.rounds, &self.context))
+        {
             self.route_request(entry);
         } else if self.has_deferral_capacity(&entry) {
             if let (Request::Vote(_), Some(round)) =
@@ -104,14 +106,14 @@ impl Replica {
         let DeferredRequest { mut header, request } = entry;
         header.arrival = self.context.clock.remove_jump(header.arrival);
         // Rule A1: the bank may repeat the request once the recovery has ended.
-        if !self.reporter.is_serving()
+        if !self.context.phase.is_serving()
             && is_arrival_known
             && let Request::Vote(Ok(vote)) = &request
             && let Some(round) = self.rounds.get_mut(header.round)
         {
             round.record_arrival(vote, header.arrival, &self.context);
         }
-        let rounds = self.reporter.is_serving().then_some(&mut self.rounds);
+        let rounds = self.context.phase.is_serving().then_some(&mut self.rounds);
         self.requests.handle_request(header, request, rounds, &mut self.context);
     }
 

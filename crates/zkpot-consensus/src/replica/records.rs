@@ -8,9 +8,9 @@ use zkpot_ledger::{
 };
 
 use super::Replica;
-use crate::context::InvalidMessage;
 use crate::effects::LocalEvent;
 use crate::fork_search::HeaderComparison;
+use crate::invalid_message::InvalidMessage;
 use crate::reads::Query;
 use crate::storage::{MissingIds, list_transactions};
 use crate::{Effect, IdSet, Message, Write};

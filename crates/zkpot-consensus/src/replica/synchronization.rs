@@ -48,7 +48,7 @@ impl Replica {
             "adopted a state; fetching the earlier records in the background"
         );
         self.rounds.reopen_rounds(&self.ledger, context);
-        self.backfill.discard_open_rounds();
+        self.backfill.discard_active_rounds();
 
         context.effects.queue_write(Write::State(self.ledger.clone()));
         self.history_fetcher.coverage.add_state(previous_round, &self.ledger);

@@ -9,8 +9,9 @@ use std::time::Duration;
 
 use zkpot_ledger::{Admission, Digest, PublicKey, Round, TransactionId};
 
-use crate::context::{Context, InvalidMessage};
+use crate::context::Context;
 use crate::id_set::IdSet;
+use crate::invalid_message::InvalidMessage;
 use crate::message::{MAX_ADMISSIONS_PER_REQUEST, Message, RoundMessage};
 use crate::timer::Timer;
 

@@ -1,6 +1,6 @@
 //! One round, from its first attempt until its record is decided.
 //!
-//! [`OpenRound`] routes inputs to three state machines, which share a [`RoundStore`] and never
+//! [`ActiveRound`] routes inputs to three state machines, which share a [`RoundStore`] and never
 //! change each other:
 //!
 //! | Machine | Rules | Reads |
@@ -13,7 +13,6 @@ mod admission;
 mod decision;
 mod id_sets;
 mod progress;
-mod scope;
 mod sealing;
 mod store;
 mod summary;
@@ -32,19 +31,20 @@ use zkpot_ledger::{
 use self::admission::{AdmissionContext, Admitter};
 use self::decision::Decider;
 pub(crate) use self::progress::{RoundProgress, ViewProgress};
-pub(crate) use self::scope::RoundScope;
 use self::sealing::{ClosingLimit, Sealer};
 use self::store::RoundStore;
-pub(crate) use self::window::OpenRounds;
+pub(crate) use self::window::ActiveRounds;
 use crate::checker::{CheckedAdmission, CheckedVoteRequest, RoundInput, StoreInput};
 use crate::clock::Backoff;
-use crate::context::{Context, InvalidMessage};
+use crate::context::Context;
 use crate::event::Requester;
+use crate::invalid_message::InvalidMessage;
+use crate::round_scope::RoundScope;
 use crate::{
     IdSet, JournalEntry, Phase, Refusal, Response, RoundMessage, RoundStatus, Timestamp, Verdict,
 };
 
-pub(crate) struct OpenRound {
+pub(crate) struct ActiveRound {
     pub scope: RoundScope,
     store: RoundStore,
     admitter: Admitter,
@@ -56,7 +56,7 @@ pub(crate) struct OpenRound {
     rebroadcast: (View, Backoff),
 }
 
-impl OpenRound {
+impl ActiveRound {
     fn new(rules: Arc<RoundContext>, context: &Context) -> Self {
         let scope = RoundScope::new(rules, context);
         let is_lagging = |key: &PublicKey| context.peers.is_lagging(key, scope.get_round());

@@ -7,7 +7,7 @@ use zkpot_api::{ProposalState, Wait};
 use zkpot_ledger::claims::View;
 use zkpot_ledger::{LedgerState, PublicKey, ValidatorIndex};
 
-use super::{OpenRound, decision};
+use super::{ActiveRound, decision};
 use crate::agreement::Justification;
 use crate::context::Context;
 use crate::status::Phase;
@@ -38,7 +38,7 @@ pub(crate) struct ViewProgress {
     pub is_timed_out: bool,
 }
 
-impl OpenRound {
+impl ActiveRound {
     /// `has_quorum` says whether the unsuspected validators are a quorum.
     pub fn observe_progress(
         &self,

@@ -11,13 +11,13 @@ use zkpot_ledger::{
 };
 
 use super::id_sets::Purpose;
-use super::scope::RoundScope;
 use super::store::RoundStore;
 use crate::backfill::Backfill;
 use crate::checker::SealingInput;
 use crate::context::Context;
 use crate::id_set::IdSet;
-use crate::message::{Announcement, RoundMessage};
+use crate::message::{ClosingAnnouncement, RoundMessage};
+use crate::round_scope::RoundScope;
 use crate::status::Phase;
 use crate::storage::JournalEntry;
 use crate::timer::Timer;
@@ -224,7 +224,7 @@ impl Sealer {
     ) {
         match input {
             SealingInput::Announcement(_) if self.is_sealed() => {}
-            SealingInput::Announcement(Announcement { content_hash, is_exhaustive }) => {
+            SealingInput::Announcement(ClosingAnnouncement { content_hash, is_exhaustive }) => {
                 store.id_sets.claim_hashes((peer, Purpose::Announcement), peer, vec![content_hash]);
                 self.exhaustive_validators.remove(&peer);
                 self.exhaustive_validators.extend(is_exhaustive.then_some(peer));
@@ -439,7 +439,7 @@ impl Sealer {
         scope: &RoundScope,
         context: &Context,
     ) -> Vec<RoundMessage> {
-        let announcement = Announcement { content_hash, is_exhaustive: self.is_exhaustive };
+        let announcement = ClosingAnnouncement { content_hash, is_exhaustive: self.is_exhaustive };
         let closed = context.sign_claim(scope.get_committee(), Closed);
         closed.map_or_else(Vec::new, |closed| {
             vec![RoundMessage::Announcement(announcement), RoundMessage::Closed(closed)]

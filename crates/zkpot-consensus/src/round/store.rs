@@ -1,4 +1,4 @@
-//! The admissions and id sets of one open round, and their exchange with peers (rules C1 and R1).
+//! The admissions and id sets of one active round, and their exchange with peers (rules C1 and R1).
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -6,9 +6,10 @@ use std::time::Duration;
 use zkpot_ledger::{Admission, Digest, PublicKey, TransactionId};
 
 use super::id_sets::{Admissions, IdSets, Purpose};
-use super::scope::RoundScope;
 use crate::backfill::Backfill;
-use crate::context::{Context, InvalidMessage};
+use crate::context::Context;
+use crate::invalid_message::InvalidMessage;
+use crate::round_scope::RoundScope;
 use crate::storage::collect_reply;
 use crate::timer::Timer;
 use crate::{IdSet, JournalEntry, RoundMessage};

@@ -1,14 +1,15 @@
-//! One open round's part in a recovery answer (rules R4 and R5).
+//! One active round's part in a recovery answer (rules R4 and R5).
 
 use zkpot_ledger::claims::Manifest;
 use zkpot_ledger::{Digest, PublicKey, Signed};
 
-use super::OpenRound;
+use super::ActiveRound;
 use super::id_sets::Purpose;
-use crate::context::{Context, InvalidMessage};
+use crate::context::Context;
+use crate::invalid_message::InvalidMessage;
 use crate::{IdSet, RoundSummary};
 
-impl OpenRound {
+impl ActiveRound {
     /// Returns the most ids in an id set of this round.
     pub fn get_max_id_count(&self) -> usize {
         self.store.id_sets.get_max_id_count()

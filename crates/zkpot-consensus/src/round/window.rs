@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use zkpot_ledger::{ChainId, FinalRecord, LedgerState, PublicKey, Round, TransactionId};
 
-use super::OpenRound;
+use super::ActiveRound;
 use super::sealing::ClosingLimit;
 use crate::backfill::Backfill;
 use crate::context::Context;
@@ -14,9 +14,9 @@ use crate::reads::Query;
 use crate::timestamp::convert_to_ms;
 use crate::{Effect, JournalEntry, Read, RoundSummary};
 
-pub(crate) struct OpenRounds {
-    rounds: [OpenRound; 2],
-    /// The first open round when recovery ended, and the time of that.
+pub(crate) struct ActiveRounds {
+    rounds: [ActiveRound; 2],
+    /// The first active round when recovery ended, and the time of that.
     recovery_end: Option<(Round, Duration)>,
     /// The last wall time at which this validator was recovering or had no quorum (rule S6).
     interrupted_at_ms: Option<u64>,
@@ -26,7 +26,7 @@ pub(crate) struct OpenRounds {
     later_journal: Vec<(Round, JournalEntry)>,
 }
 
-impl OpenRounds {
+impl ActiveRounds {
     pub fn new(ledger: &LedgerState, context: &Context) -> Self {
         let rounds = [1, 2].map(|offset| open_round(ledger, offset, context));
         Self {
@@ -39,23 +39,23 @@ impl OpenRounds {
     }
 
     /// Returns the round that becomes final next.
-    pub fn get_next(&self) -> &OpenRound {
+    pub fn get_next(&self) -> &ActiveRound {
         &self.rounds[0]
     }
 
-    pub fn get(&self, round: Round) -> Option<&OpenRound> {
-        self.iter().find(|open_round| open_round.scope.get_round() == round)
+    pub fn get(&self, round: Round) -> Option<&ActiveRound> {
+        self.iter().find(|active_round| active_round.scope.get_round() == round)
     }
 
-    pub fn get_mut(&mut self, round: Round) -> Option<&mut OpenRound> {
-        self.iter_mut().find(|open_round| open_round.scope.get_round() == round)
+    pub fn get_mut(&mut self, round: Round) -> Option<&mut ActiveRound> {
+        self.iter_mut().find(|active_round| active_round.scope.get_round() == round)
     }
 
-    pub fn iter(&self) -> impl Iterator<Item = &OpenRound> {
+    pub fn iter(&self) -> impl Iterator<Item = &ActiveRound> {
         self.rounds.iter()
     }
 
-    pub fn iter_mut(&mut self) -> impl Iterator<Item = &mut OpenRound> {
+    pub fn iter_mut(&mut self) -> impl Iterator<Item = &mut ActiveRound> {
         self.rounds.iter_mut()
     }
 
@@ -120,7 +120,7 @@ impl OpenRounds {
     ) {
         let limit = self.compute_closing_limit(ledger, context);
         let has_quorum = self.get_next().scope.is_quorum(|key| !context.peers.is_suspected(key));
-        if context.is_recovering || !has_quorum {
+        if context.phase.is_recovering() || !has_quorum {
             self.interrupted_at_ms = self.interrupted_at_ms.max(Some(context.clock.get_wall_ms()));
             self.interrupted_at = context.clock.get_time();
             self.iter_mut().for_each(|round| round.sealer.acked_ids.clear());
@@ -129,13 +129,13 @@ impl OpenRounds {
             round.sealer.is_interrupted =
                 self.interrupted_at_ms.is_some_and(|time| round.scope.has_opened_by(time, context));
             round.advance_to_manifest(limit, context);
-            let OpenRound { scope, store, sealer, .. } = &mut *round;
+            let ActiveRound { scope, store, sealer, .. } = &mut *round;
             sealer.extend_draft_wait(self.interrupted_at, scope);
             if scope.can_sign(context) && sealer.advance_draft(backfill, store, scope, context) {
                 round.advance_to_manifest(limit, context);
             }
         }
-        let OpenRound { scope, store, sealer, decider, .. } = &mut self.rounds[0];
+        let ActiveRound { scope, store, sealer, decider, .. } = &mut self.rounds[0];
         decider.advance_agreement(ledger, sealer, store, scope, context);
         for round in self.iter_mut() {
             round.store.request_missing_data(backfill, &round.scope, context);
@@ -147,12 +147,12 @@ impl OpenRounds {
         &mut self,
         ledger: &LedgerState,
     ) -> Option<(FinalRecord, LedgerState)> {
-        let OpenRound { store, decider, .. } = &mut self.rounds[0];
+        let ActiveRound { store, decider, .. } = &mut self.rounds[0];
         decider.take_decided_record(ledger, store)
     }
 
     /// Opens the second round after `ledger`'s, and returns the one that has become final.
-    pub fn open_next_round(&mut self, ledger: &LedgerState, context: &mut Context) -> OpenRound {
+    pub fn open_next_round(&mut self, ledger: &LedgerState, context: &mut Context) -> ActiveRound {
         self.replace_first_round(open_round(ledger, 2, context), context)
     }
 
@@ -166,7 +166,7 @@ impl OpenRounds {
     }
 
     /// Appends `opened` with its part of the journal, and removes the first round.
-    fn replace_first_round(&mut self, opened: OpenRound, context: &mut Context) -> OpenRound {
+    fn replace_first_round(&mut self, opened: ActiveRound, context: &mut Context) -> ActiveRound {
         self.rounds.swap(0, 1);
         let final_round = mem::replace(&mut self.rounds[1], opened);
         let opened = &mut self.rounds[1];
@@ -181,7 +181,7 @@ impl OpenRounds {
     /// Allows the round that was first open when recovery ended, and one more per round duration.
     fn compute_closing_limit(&mut self, ledger: &LedgerState, context: &Context) -> ClosingLimit {
         let (final_round, now) = (ledger.get_round(), context.clock.get_time());
-        self.recovery_end.take_if(|_| context.is_recovering);
+        self.recovery_end.take_if(|_| context.phase.is_recovering());
         let (first_round, ended_at) = *self.recovery_end.get_or_insert((final_round + 1, now));
         let round_count =
             convert_to_ms(now - ended_at) / ledger.get_configuration().timing.round_duration_ms;
@@ -189,7 +189,7 @@ impl OpenRounds {
     }
 }
 
-fn open_round(ledger: &LedgerState, offset: Round, context: &Context) -> OpenRound {
+fn open_round(ledger: &LedgerState, offset: Round, context: &Context) -> ActiveRound {
     let rules = ledger.get_round_context(ledger.get_round() + offset, context.identity.scheme);
-    OpenRound::new(rules.expect("a ledger determines the rules of its next two rounds"), context)
+    ActiveRound::new(rules.expect("a ledger determines the rules of its next two rounds"), context)
 }

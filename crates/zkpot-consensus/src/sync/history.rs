@@ -8,10 +8,10 @@ use std::time::Duration;
 use bytes::Bytes;
 use zkpot_ledger::{PublicKey, Round};
 
-use super::{EarlierRecord, HistoryCoverage};
 use crate::context::Context;
+use crate::coverage::HistoryCoverage;
 use crate::effects::LocalEvent;
-use crate::reads::Query;
+use crate::reads::{EarlierRecord, Query};
 use crate::sources::Sources;
 use crate::timer::Timer;
 use crate::{Effect, Message, Read, Write};

@@ -16,7 +16,7 @@ use zkpot_ledger::{
 
 use crate::context::Context;
 use crate::reads::Query;
-use crate::round::RoundScope;
+use crate::round_scope::RoundScope;
 use crate::sources::Sources;
 use crate::timer::Timer;
 use crate::{Effect, Message, Read, StateQuery};
@@ -177,7 +177,7 @@ fn is_distant(ledger: &LedgerState, min_round: Round, context: &Context) -> bool
             .any(|(_, peer)| peer.is_reachable() && peer.get_final_round() >= min_round)
     };
     ledger.get_configuration().timing.get_deadline_ms(min_round) <= context.clock.get_wall_ms()
-        && (context.is_recovering || has_peer_ahead())
+        && (context.phase.is_recovering() || has_peer_ahead())
 }
 
 impl Attempt {

@@ -18,7 +18,7 @@ use crate::context::Context;
 use crate::event::{Effect, Event, RequestId, Response};
 use crate::message::Message;
 use crate::reporting::Reporter;
-use crate::round::OpenRounds;
+use crate::round::ActiveRounds;
 use crate::timestamp::{Timestamp, convert_to_ms};
 
 /// A host that calls the replica this long after the requested time has stalled.
@@ -38,7 +38,7 @@ const MAX_RECORDING_COUNT: usize = 16;
 #[derive(Clone, Copy)]
 pub(crate) struct ObservedState<'a> {
     pub ledger: &'a LedgerState,
-    pub rounds: &'a OpenRounds,
+    pub rounds: &'a ActiveRounds,
     pub backfill: &'a Backfill,
     pub reporter: &'a Reporter,
     pub context: &'a Context,
@@ -133,7 +133,7 @@ impl TimelineRecorder {
             let active_round = rounds.get(recording.get_round());
             if active_round.is_some() && !recording.is_due(self.now.wall_ms) {
                 recording.wait =
-                    if context.is_recovering { Wait::Recovery } else { Wait::Requests };
+                    if context.phase.is_recovering() { Wait::Recovery } else { Wait::Requests };
                 continue;
             }
             recording.scan_peers(&context.peers, SCAN_INTERVAL_MS);
@@ -186,7 +186,7 @@ impl TimelineRecorder {
             let is_before_start = scope.get_deadline_ms() < self.started_at_ms;
             if self.recordings.contains_key(&scope.get_round())
                 || !scope.is_in_committee()
-                || is_before_start && context.is_recovering
+                || is_before_start && context.phase.is_recovering()
             {
                 continue;
             }
@@ -228,7 +228,7 @@ fn record_reporting(recording: &mut Recording, wall_ms: u64, state: ObservedStat
     }
     recording.wait = if !is_stored || round <= reporter.get_reportable_round() {
         Wait::Disk
-    } else if context.is_recovering {
+    } else if context.phase.is_recovering() {
         Wait::Recovery
     } else if !is_verified && !context.verifications.has_running_job() {
         Wait::Fetch

@@ -44,7 +44,7 @@ fn measure_cost<const BATCH_SIZE: usize>(bank_count: usize) -> [Duration; 2] {
         events.into_iter().for_each(|(_, event)| cluster.deliver_checked(0, arrival, event));
         cluster.run_for(Duration::ZERO);
     }
-    assert_eq!(cluster.get_status(0).open_rounds[0].admitted_count, bank_count);
+    assert_eq!(cluster.get_status(0).active_rounds[0].admitted_count, bank_count);
     let times = [checker_time, start.elapsed() - checker_time].map(|time| time / bank_count as u32);
     println!("{bank_count} banks, batches of {BATCH_SIZE}: checker and replica take {times:?}");
     times

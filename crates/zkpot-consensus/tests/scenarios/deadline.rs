@@ -237,7 +237,7 @@ fn an_admission_that_reaches_one_voter_is_in_every_manifest_before_the_votes_exp
     cluster.run_for(AGREEMENT_TIME);
     let is_sealed = |index| {
         matches!(
-            cluster.get_status(index).open_rounds[0].phase,
+            cluster.get_status(index).active_rounds[0].phase,
             zkpot_consensus::Phase::CollectingManifests { .. }
         )
     };

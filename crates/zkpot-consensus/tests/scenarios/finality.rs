@@ -1,6 +1,6 @@
 //! Sealing, agreement and reporting (rules S, C and P).
 
-use zkpot_consensus::{Event, History, Message, Phase, Refusal, Response, RoundMessage};
+use zkpot_consensus::{Event, HistoryReader, Message, Phase, Refusal, Response, RoundMessage};
 use zkpot_ledger::claims::View;
 use zkpot_ledger::testing::TestConsortium;
 use zkpot_ledger::{LedgerState, TransactionId};
@@ -225,7 +225,7 @@ fn stalls_without_a_quorum_and_says_why() {
     let id = cluster.save(&cluster.sign_submission(0, 1));
     cluster.partition([0, 1]);
     cluster.run_to(4 * ROUND_DURATION - seconds(1));
-    let phase = cluster.get_status(0).open_rounds[0].phase;
+    let phase = cluster.get_status(0).active_rounds[0].phase;
     assert_eq!(phase, Phase::Closing { expected: 3, actual: 2 });
     cluster.heal();
     assert_eq!(cluster.wait_for_report(3, milliseconds(500)), []);

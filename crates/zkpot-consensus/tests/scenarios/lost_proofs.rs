@@ -94,7 +94,7 @@ fn a_manifest_that_precedes_the_loss_lists_no_lost_transaction() {
     replace_voters_disks(&mut cluster);
     cluster.heal();
     cluster.run_until(2 * ROUND_DURATION, |cluster| cluster.get_status(0).final_round >= 1);
-    let record = zkpot_consensus::History::read_record(&cluster.nodes[0].disk, 1).unwrap();
+    let record = zkpot_consensus::HistoryReader::read_record(&cluster.nodes[0].disk, 1).unwrap();
     assert!(record.record.entries.is_empty(), "a lost transaction is recorded");
 }
 
@@ -126,7 +126,7 @@ fn a_receipt_from_after_the_last_interruption_is_recorded() {
     cluster.run_for(seconds(2));
     assert_eq!(count_acks(&mut cluster, &admission, 0..4), 4);
     cluster.run_until(2 * ROUND_DURATION, |cluster| cluster.get_status(0).final_round >= 1);
-    let record = zkpot_consensus::History::read_record(&cluster.nodes[0].disk, 1).unwrap();
+    let record = zkpot_consensus::HistoryReader::read_record(&cluster.nodes[0].disk, 1).unwrap();
     assert!(record.record.find_entry_index(bank.id).is_some());
 }
 
@@ -220,7 +220,7 @@ fn assert_omitted_after_late_return(last_delay: Duration) {
     cluster.run_for(last_delay);
     start_validators(&mut cluster, 3..4, Confirmed);
     cluster.run_until(2 * ROUND_DURATION, |cluster| cluster.get_status(0).final_round >= 1);
-    let record = zkpot_consensus::History::read_record(&cluster.nodes[0].disk, 1).unwrap();
+    let record = zkpot_consensus::HistoryReader::read_record(&cluster.nodes[0].disk, 1).unwrap();
     assert!(record.record.entries.is_empty(), "a lost transaction is recorded");
 }
 

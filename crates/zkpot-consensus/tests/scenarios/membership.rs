@@ -5,7 +5,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use zkpot_consensus::{
-    DataOrigin, Event, History, MemoryStorage, Message, RecoveryRequest, Refusal, Response,
+    DataOrigin, Event, HistoryReader, MemoryStorage, Message, RecoveryRequest, Refusal, Response,
     RollbackSuspicion, RoundMessage, StateQuery,
 };
 use zkpot_ledger::testing::{derive_key, describe_validator};

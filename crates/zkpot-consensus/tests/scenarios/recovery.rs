@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use std::rc::Rc;
 
 use zkpot_consensus::{
-    Ballot, BallotCertificate, DataOrigin, DurableState, Event, Heartbeat, History, Message,
+    Ballot, BallotCertificate, DataOrigin, DurableState, Event, Heartbeat, HistoryReader, Message,
     RecoveryAnswer, RecoveryRequest, Refusal, Response, RoundMessage, SignedBallot,
 };
 use zkpot_ledger::{BootId, FinalRecord, Signature, TransactionId};
@@ -92,7 +92,7 @@ fn recovers_through_a_relay_when_exactly_a_quorum_is_up_and_a_link_is_down() {
     cluster.drop_messages(|from, to, _| from + to == 1);
     cluster.wipe(0);
     wait_for_recovery(&mut cluster, 0);
-    assert_eq!(cluster.get_status(0).open_rounds[0].admitted_count, 1);
+    assert_eq!(cluster.get_status(0).active_rounds[0].admitted_count, 1);
 }
 
 #[test]
@@ -134,7 +134,7 @@ fn a_peer_that_announces_a_false_round_does_not_block_catch_up() {
         link_epoch: u64::MAX,
         final_round: u64::MAX,
         backfilled_round: u64::MAX,
-        is_recovering: false,
+        is_unable_to_sign: false,
         is_receiving: true,
         sent_at_us: u64::MAX,
         echo: Some((cluster.get_boot_id(3), u64::MAX)),
@@ -230,8 +230,8 @@ fn relays_no_answer_that_is_longer_than_a_correct_one() {
             id
         };
         let mut answer =
-            RecoveryAnswer { request, final_round: 0, open_rounds: Default::default() };
-        answer.open_rounds[0].candidate = Some((0..id_count).map(create_id).collect());
+            RecoveryAnswer { request, final_round: 0, active_rounds: Default::default() };
+        answer.active_rounds[0].candidate = Some((0..id_count).map(create_id).collect());
         let message = Message::RecoveryAnswer(answer.into(), Signature([0; 64]));
         cluster.deliver(1, Event::Message(request.responder, message));
         relay_count.take()
@@ -265,7 +265,7 @@ fn a_faulty_relay_does_not_block_recovery_while_a_link_is_down() {
         copy.into_iter()
             .for_each(|copy| cluster.deliver(0, Event::Message(cluster.get_key(3), copy)));
     }
-    assert_eq!(cluster.get_status(0).open_rounds[0].admitted_count, 1);
+    assert_eq!(cluster.get_status(0).active_rounds[0].admitted_count, 1);
 }
 
 #[test]

@@ -57,7 +57,7 @@ fn an_invalid_certificate_in_a_batch_fails_alone() {
         cluster.deliver_checked(0, arrival, event);
         assert_eq!(cluster.wait_for_response(request_id) == refusal, is_invalid);
     }
-    assert_eq!(cluster.get_status(0).open_rounds[0].admitted_count, 2);
+    assert_eq!(cluster.get_status(0).active_rounds[0].admitted_count, 2);
 }
 
 #[test]

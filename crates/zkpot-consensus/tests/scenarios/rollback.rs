@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use zkpot_consensus::DataOrigin::{self, Confirmed, Original, Restored};
 use zkpot_consensus::{
-    AnswerContext, DurableState, Event, History, MemoryStorage, Message, RollbackSuspicion,
+    AnswerContext, DurableState, Event, HistoryReader, MemoryStorage, Message, RollbackSuspicion,
 };
 use zkpot_ledger::testing::TestConsortium;
 use zkpot_ledger::{Edit, Round};

@@ -30,7 +30,8 @@ impl Api {
         let newest = view.ledger.get_newest_configuration();
         let now = self.inbox.get_clock().get_timestamp();
         let open_round = newest.timing.get_round_at(now.wall_ms);
-        let round_status = status.open_rounds.iter().find(|round| round.round == open_round.max(1));
+        let round_status =
+            status.active_rounds.iter().find(|round| round.round == open_round.max(1));
         let lacks_benchmark = (view.find_benchmark(open_round.max(1)))
             .is_some_and(|digest| !self.benchmarks.is_known_usable(digest, open_round.max(1)));
         let availability = match round_status {
@@ -100,7 +101,7 @@ fn explain_stall(status: &zkpot_consensus::Status, time_ms: u64) -> Option<Strin
              transactions, for {pending} verifications and for the confirmation of its rewards"
         ));
     }
-    let oldest = status.open_rounds.first().filter(|oldest| oldest.deadline_ms <= time_ms)?;
+    let oldest = status.active_rounds.first().filter(|oldest| oldest.deadline_ms <= time_ms)?;
     Some(format!("round {}: {}", oldest.round, oldest.phase))
 }
 
@@ -167,7 +168,7 @@ pub(super) async fn get_readiness(State(api): ApiState) -> Response {
     let status = api.view.get_status();
     let time_ms = api.inbox.get_clock().get_timestamp().wall_ms;
     let stall_reason = explain_stall(&status, time_ms);
-    let is_behind_clock = status.open_rounds.iter().all(|round| round.deadline_ms <= time_ms);
+    let is_behind_clock = status.active_rounds.iter().all(|round| round.deadline_ms <= time_ms);
     let (code, message) = match api.build_gateway_status(&status).availability {
         // An operator empties the next validator once this one is ready.
         Availability::Ready | Availability::NoBenchmark if status.is_fetching_transactions => (
@@ -222,7 +223,7 @@ pub(super) async fn get_metrics(State(api): ApiState) -> Response {
     set_gauge(&metrics.reported_round, status.reported_round);
     set_gauge(&metrics.backfilled_round, status.backfilled_round);
     set_gauge(&metrics.first_stored_round, status.first_stored_round);
-    let admitted_counts = status.open_rounds.iter().map(|round| round.admitted_count);
+    let admitted_counts = status.active_rounds.iter().map(|round| round.admitted_count);
     set_gauge(&metrics.admitted_transactions, admitted_counts.sum::<usize>());
     set_gauge(&metrics.pending_verifications, status.pending_verification_count);
     set_gauge(&metrics.peer_queued_bytes, api.transport.count_queued_bytes());

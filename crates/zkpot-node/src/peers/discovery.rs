@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use parking_lot::Mutex;
-use zkpot_consensus::{History, find_committee_change};
+use zkpot_consensus::{HistoryReader, find_committee_change};
 use zkpot_ledger::{
     CommitteeChange, Configuration, ConfigurationHash, PublicKey, Round, SnapshotError, Validator,
 };
@@ -22,7 +22,10 @@ pub(crate) struct LedgerCommitteeChanges {
 }
 
 impl LedgerCommitteeChanges {
-    pub fn new(view: Arc<ReplicaView>, history: impl History + Send + Sync + 'static) -> Self {
+    pub fn new(
+        view: Arc<ReplicaView>,
+        history: impl HistoryReader + Send + Sync + 'static,
+    ) -> Self {
         let read_change = Box::new(move |round| find_committee_change(&history, round));
         Self { view, read_change, proven: Mutex::default() }
     }

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use parking_lot::Mutex;
-use zkpot_consensus::{HeaderComparison, History, compare_header};
+use zkpot_consensus::{HeaderComparison, HistoryReader, compare_header};
 use zkpot_ledger::{Configuration, FinalHeader, Round};
 use zkpot_storage::Store;
 use zkpot_transport::{ForkDetector, FormerAddress};
@@ -14,7 +14,7 @@ use crate::view::ReplicaView;
 
 pub(crate) struct LedgerForkDetector {
     view: Arc<ReplicaView>,
-    history: Box<dyn History + Send + Sync>,
+    history: Box<dyn HistoryReader + Send + Sync>,
     store: Arc<Store>,
     validator_history: Mutex<ValidatorHistory>,
 }
@@ -22,7 +22,7 @@ pub(crate) struct LedgerForkDetector {
 impl LedgerForkDetector {
     pub fn new(
         view: Arc<ReplicaView>,
-        history: impl History + Send + Sync + 'static,
+        history: impl HistoryReader + Send + Sync + 'static,
         store: Arc<Store>,
         genesis: &Configuration,
     ) -> Self {

@@ -4,7 +4,7 @@
 use std::collections::BTreeMap;
 
 use rand::RngExt;
-use zkpot_consensus::{Admission, Announcement, RoundMessage};
+use zkpot_consensus::{Admission, ClosingAnnouncement, RoundMessage};
 use zkpot_ledger::claims::{Closed, Vote};
 use zkpot_ledger::{AdmissionCertificate, DirectRequest, Header, TransactionId, VoteSignature};
 
@@ -120,7 +120,7 @@ impl Attack<'_> {
         let fake_id = TransactionId(self.attacker.random.random());
         let ids = self.admission.admissions.keys().copied().chain([fake_id]).collect();
         let content_hash = self.register_ids(ids).content_hash;
-        let announcement = Announcement { content_hash, is_exhaustive: true };
+        let announcement = ClosingAnnouncement { content_hash, is_exhaustive: true };
         let victims = self.attacker.draw_victims();
         for (member, closed) in self.coalition.sign_claim(Closed) {
             self.send_now(member, victims, RoundMessage::Announcement(announcement));

@@ -3,7 +3,8 @@
 use rand::RngExt;
 use rand::seq::IteratorRandom;
 use zkpot_consensus::{
-    Announcement, Heartbeat, IdSet, Message, Proposal, RoundMessage, SignedBallot, StateQuery,
+    ClosingAnnouncement, Heartbeat, IdSet, Message, Proposal, RoundMessage, SignedBallot,
+    StateQuery,
 };
 use zkpot_ledger::claims::{Closed, Manifest, Nullify, View};
 use zkpot_ledger::{BootId, Claim, Digest, RecordHash, Round, Signed, TransactionId};
@@ -50,7 +51,7 @@ impl Attack<'_> {
             9 => RoundMessage::Admissions(Vec::new()),
             10 => RoundMessage::Closed(self.draw_signed(sender, Closed)),
             11 => RoundMessage::Manifest(self.draw_signed(sender, Manifest { content_hash })),
-            12 => RoundMessage::Announcement(Announcement {
+            12 => RoundMessage::Announcement(ClosingAnnouncement {
                 content_hash,
                 is_exhaustive: view.is_multiple_of(2),
             }),
@@ -79,7 +80,7 @@ impl Attack<'_> {
             link_epoch: self.draw_number(1),
             final_round: self.draw_round(),
             backfilled_round: self.draw_round(),
-            is_recovering: self.attacker.random.random(),
+            is_unable_to_sign: self.attacker.random.random(),
             is_receiving: self.attacker.random.random(),
             sent_at_us: self.draw_number(1),
             echo: None,

@@ -18,7 +18,7 @@ use std::rc::Rc;
 use enumset::{EnumSet, EnumSetType, enum_set};
 use rand::RngExt;
 use rand::seq::IndexedRandom;
-use zkpot_consensus::{Announcement, IdSet, Message, RoundMessage};
+use zkpot_consensus::{ClosingAnnouncement, IdSet, Message, RoundMessage};
 use zkpot_ledger::claims::Closed;
 use zkpot_ledger::{ChainId, DirectRequest, Round};
 
@@ -261,7 +261,7 @@ impl Adversary {
         if attacker.draw_behavior(Behavior::CloseEarly, 0.1) {
             self.attack_round(round, monitor, |attack| {
                 let content_hash = attack.register_ids(IdSet::default()).content_hash;
-                let announcement = Announcement { content_hash, is_exhaustive: true };
+                let announcement = ClosingAnnouncement { content_hash, is_exhaustive: true };
                 for (sender, signed) in attack.coalition.sign_claim(Closed) {
                     attack.send_now(
                         sender,

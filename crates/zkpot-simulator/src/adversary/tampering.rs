@@ -154,12 +154,12 @@ impl Adversary {
 }
 
 fn forge_answer(request: RecoveryRequest, random: &mut Random) -> RecoveryAnswer {
-    let mut open_rounds: [RoundSummary; 2] = Default::default();
+    let mut active_rounds: [RoundSummary; 2] = Default::default();
     if random.random_bool(0.2) {
-        open_rounds[0].admitted_ids = [TransactionId(random.random())].into_iter().collect();
+        active_rounds[0].admitted_ids = [TransactionId(random.random())].into_iter().collect();
     }
     let final_round = if random.random_bool(0.7) { 0 } else { draw_false_round(2, random) };
-    RecoveryAnswer { request, final_round, open_rounds }
+    RecoveryAnswer { request, final_round, active_rounds }
 }
 
 fn draw_false_round(true_round: Round, random: &mut Random) -> Round {

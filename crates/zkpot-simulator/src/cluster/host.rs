@@ -8,7 +8,7 @@ use std::time::Duration;
 use rand::RngExt;
 use zkpot_api::RoundTimeline;
 use zkpot_consensus::{
-    CheckedEvent, DataOrigin, DurableState, Effect, Event, History, Identity, JournalEntry,
+    CheckedEvent, DataOrigin, DurableState, Effect, Event, HistoryReader, Identity, JournalEntry,
     MemoryStorage, Message, Replica, RequestId, Timestamp, Write,
 };
 use zkpot_ledger::{BootId, Configuration, Round, Signer};

@@ -23,7 +23,7 @@ use enumset::EnumSet;
 use rand::SeedableRng;
 use zkpot_api::RoundTimeline;
 use zkpot_consensus::{
-    Event, History, Message, Parameters, Read, Replica, RequestId, Status, VerificationJob,
+    Event, HistoryReader, Message, Parameters, Read, Replica, RequestId, Status, VerificationJob,
 };
 use zkpot_ledger::{Committee, Configuration, FinalRecord, NEWEST_RULES_VERSION, Round};
 

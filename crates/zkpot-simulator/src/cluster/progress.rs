@@ -1,6 +1,6 @@
 //! The end of the faults, and what must happen afterwards.
 
-use zkpot_consensus::History;
+use zkpot_consensus::HistoryReader;
 use zkpot_ledger::Round;
 
 use super::{Cluster, TICK_MS};
@@ -172,7 +172,7 @@ impl Cluster {
     fn describe_hosts(&self) -> String {
         let describe_host = |host: HostIndex| {
             let Some(status) = self.get_status(host) else { return format!("  {host}: down") };
-            let phases: Vec<_> = status.open_rounds.iter().map(|round| round.phase).collect();
+            let phases: Vec<_> = status.active_rounds.iter().map(|round| round.phase).collect();
             format!(
                 "  {host}: recovering {}, final {}, reported {}, backfilled {}, lost {}, {}",
                 status.is_recovering,

@@ -81,7 +81,7 @@ impl ForgedHistory {
             // At first it supports the recovery answers, which list no round.
             final_round: if sequence_number < 20 { 0 } else { Round::MAX },
             backfilled_round: 0,
-            is_recovering: false,
+            is_unable_to_sign: false,
             is_receiving: true,
             sent_at_us: 0,
             echo: None,
@@ -116,7 +116,7 @@ impl ForgedHistory {
                 let signer = get_validator_signer(host);
                 let request = RecoveryRequest { responder: signer.get_public_key(), ..request };
                 let answer =
-                    RecoveryAnswer { request, final_round: 0, open_rounds: Default::default() };
+                    RecoveryAnswer { request, final_round: 0, active_rounds: Default::default() };
                 let signature = signer.sign_digest(&answer.compute_digest(self.genesis.chain_id));
                 Message::RecoveryAnswer(answer.into(), signature)
             }

@@ -170,7 +170,7 @@ impl Steps for Cluster {
     }
 
     fn get_view(&self, host: HostIndex) -> Option<View> {
-        match self.get_status(host)?.open_rounds[0].phase {
+        match self.get_status(host)?.active_rounds[0].phase {
             Phase::Voting { view, .. } => Some(view),
             _ => None,
         }

@@ -4,7 +4,8 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use zkpot_consensus::{
-    DurableState, History, HistoryCoverage, JournalEntry, MemoryStorage, ReportingState, Write,
+    DurableState, HistoryCoverage, HistoryReader, JournalEntry, MemoryStorage, ReportingState,
+    Write,
 };
 use zkpot_ledger::testing::TestConsortium;
 use zkpot_ledger::{

@@ -18,7 +18,6 @@ use zkpot_ledger::{
 use self::open_votes::OpenVotes;
 use self::senders::{SenderKey, Senders};
 use self::verification_order::compute_queue_delay;
-use super::scope::RoundScope;
 use super::sealing::{PendingWork, Sealer};
 use super::store::RoundStore;
 use crate::checker::{CheckedAdmission, CheckedVoteRequest};
@@ -26,6 +25,7 @@ use crate::context::Context;
 use crate::effects::LocalEvent;
 use crate::event::{Effect, Priority, Requester, Response, StreamId, Verdict};
 use crate::refusal::Refusal;
+use crate::round_scope::RoundScope;
 use crate::storage::{JournalEntry, Write};
 use crate::timer::Timer;
 use crate::timestamp::Timestamp;
@@ -123,7 +123,7 @@ impl Admitter {
         scope: &RoundScope,
         context: &Context,
     ) {
-        _ = self.senders.check_punctuality(request, arrival, sealer, scope, context);
+        _ = self.senders.check_arrival_time(request, arrival, sealer, scope, context);
     }
 
     /// Votes now or after the verdict, unless it returns a refusal.
@@ -143,7 +143,7 @@ impl Admitter {
         }
         // A stored transaction was accepted by an earlier run of the process.
         if !self.transactions.contains_key(&id) && !round.store.stored_ids.contains(&id) {
-            self.senders.check_punctuality(
+            self.senders.check_arrival_time(
                 &request,
                 arrival,
                 round.sealer,

@@ -9,8 +9,8 @@ use crate::checker::CheckedVoteRequest;
 use crate::context::Context;
 use crate::event::Priority;
 use crate::refusal::Refusal;
-use crate::round::scope::RoundScope;
 use crate::round::sealing::Sealer;
+use crate::round_scope::RoundScope;
 use crate::timestamp::Timestamp;
 
 /// A sender's transactions after this many in one round are demoted.
@@ -33,7 +33,7 @@ impl From<&Header> for SenderKey {
 
 /// When a transaction's first request arrived, from the earliest to the latest.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-enum Punctuality {
+enum ArrivalTime {
     OnTime,
     /// After the deadline, by less than `max_clock_skew`.
     WithinSkew,
@@ -43,7 +43,7 @@ enum Punctuality {
 #[derive(Debug, Default)]
 struct Sender {
     /// Each with its weight.
-    seen_ids: Vec<(TransactionId, usize, Punctuality)>,
+    seen_ids: Vec<(TransactionId, usize, ArrivalTime)>,
     accepted_ids: Vec<TransactionId>,
     /// Those that an earlier run of the process stored or admitted, and this one has not accepted.
     restored_ids: BTreeSet<TransactionId>,
@@ -68,16 +68,16 @@ impl Sender {
         &mut self,
         id: TransactionId,
         weight: usize,
-        punctuality: Punctuality,
-    ) -> Punctuality {
+        arrival_time: ArrivalTime,
+    ) -> ArrivalTime {
         if let Some((.., earliest)) = self.seen_ids.iter_mut().find(|(other, ..)| *other == id) {
-            *earliest = punctuality.min(*earliest);
+            *earliest = arrival_time.min(*earliest);
             return *earliest;
         }
         if self.seen_ids.len() < MAX_SEEN_COUNT {
-            self.seen_ids.push((id, weight, punctuality));
+            self.seen_ids.push((id, weight, arrival_time));
         }
-        punctuality
+        arrival_time
     }
 }
 
@@ -97,12 +97,14 @@ impl Senders {
                 .iter()
                 .filter(move |(id, weight, _)| !sender.is_over_limit(id, *weight, limit))
         });
-        arrivals.filter(|(.., punctuality)| *punctuality == Punctuality::OnTime).map(|(id, ..)| id)
+        arrivals
+            .filter(|(.., arrival_time)| *arrival_time == ArrivalTime::OnTime)
+            .map(|(id, ..)| id)
     }
 
     /// Refuses a transaction that is not on time. The arrival counts even if something else refuses
     /// the request, so that the bank can repeat it after the deadline.
-    pub fn check_punctuality(
+    pub fn check_arrival_time(
         &mut self,
         request: &CheckedVoteRequest,
         arrival: Timestamp,
@@ -112,14 +114,14 @@ impl Senders {
     ) -> Result<(), Refusal> {
         let (round, deadline_ms) = (scope.get_round(), scope.get_deadline_ms());
         // Rule A1 [M]: the time of arrival decides, not the time of processing.
-        let punctuality =
+        let arrival_time =
             match Refusal::check_arrival(arrival, round, scope.rules.get_configuration().timing) {
-                Ok(()) if sealer.is_closed_at(arrival.monotonic) => Punctuality::Late,
-                Ok(()) => Punctuality::OnTime,
+                Ok(()) if sealer.is_closed_at(arrival.monotonic) => ArrivalTime::Late,
+                Ok(()) => ArrivalTime::OnTime,
                 Err(Refusal::Late { .. }) if scope.is_within_skew(arrival, context) => {
-                    Punctuality::WithinSkew
+                    ArrivalTime::WithinSkew
                 }
-                Err(Refusal::Late { .. }) => Punctuality::Late,
+                Err(Refusal::Late { .. }) => ArrivalTime::Late,
                 Err(refusal) => return Err(refusal),
             };
         let header = request.transaction.get_header();
@@ -127,12 +129,12 @@ impl Senders {
         match sender.record_arrival(
             request.claim.transaction_id,
             header.compute_weight(),
-            punctuality,
+            arrival_time,
         ) {
-            Punctuality::OnTime => Ok(()),
+            ArrivalTime::OnTime => Ok(()),
             // Rule A2 [M]: one of the witnesses is correct, but its clock may be far behind.
-            Punctuality::WithinSkew if request.has_witnesses => Ok(()),
-            Punctuality::WithinSkew | Punctuality::Late => {
+            ArrivalTime::WithinSkew if request.has_witnesses => Ok(()),
+            ArrivalTime::WithinSkew | ArrivalTime::Late => {
                 Err(Refusal::Late { round, deadline_ms })
             }
         }

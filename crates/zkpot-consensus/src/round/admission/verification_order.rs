@@ -10,7 +10,7 @@ use std::time::Duration;
 use zkpot_ledger::{Threshold, TransactionId};
 
 use crate::context::Context;
-use crate::round::scope::RoundScope;
+use crate::round_scope::RoundScope;
 
 /// Returns how much later than its arrival the proof of the transaction `id` is ordered in the queue.
 pub(super) fn compute_queue_delay(

@@ -7,7 +7,7 @@ use zkpot_ledger::{Certificate, QuorumCollector, RecordHash, ValidatorIndex};
 
 use crate::checker::VerifiedBallot;
 use crate::context::Context;
-use crate::round::scope::RoundScope;
+use crate::round_scope::RoundScope;
 use crate::{
     Agreement, Ballot, BallotCertificate, JournalEntry, Justification, RoundMessage, SignedBallot,
 };

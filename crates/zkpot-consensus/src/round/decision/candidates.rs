@@ -7,8 +7,8 @@ use zkpot_ledger::{Digest, LedgerState, PublicKey, Record, RecordHash};
 
 use super::ballots::Ballots;
 use crate::context::Context;
-use crate::round::scope::RoundScope;
 use crate::round::store::RoundStore;
+use crate::round_scope::RoundScope;
 use crate::{IdSet, JournalEntry};
 
 #[derive(Debug, Default)]

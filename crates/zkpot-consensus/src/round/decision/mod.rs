@@ -19,11 +19,11 @@ use self::proposals::{Proposals, Review};
 pub(super) use self::proposals::{get_proposer, get_proposer_index};
 use self::timer::ViewTimer;
 use super::id_sets::Purpose;
-use super::scope::RoundScope;
 use super::sealing::Sealer;
 use super::store::RoundStore;
 use crate::checker::DecisionInput;
 use crate::context::Context;
+use crate::round_scope::RoundScope;
 use crate::timer::Timer;
 use crate::{Justification, Proposal, RoundMessage, SignedBallot};
 

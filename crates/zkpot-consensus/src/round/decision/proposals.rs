@@ -9,8 +9,8 @@ use super::candidates::Candidates;
 use crate::IdSet;
 use crate::checker::CheckedProposal;
 use crate::round::id_sets::Purpose;
-use crate::round::scope::RoundScope;
 use crate::round::store::RoundStore;
+use crate::round_scope::RoundScope;
 
 /// How far the check of a proposal has come.
 #[derive(Debug)]

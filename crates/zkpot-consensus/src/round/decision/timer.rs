@@ -5,7 +5,7 @@ use std::time::Duration;
 use zkpot_ledger::claims::View;
 
 use crate::context::Context;
-use crate::round::scope::RoundScope;
+use crate::round_scope::RoundScope;
 
 /// A notarization follows a quorum's manifests and its votes. Each is a write, which may have to
 /// wait for one that is in progress.

@@ -14,7 +14,7 @@ use zkpot_ledger::{
 };
 
 use crate::storage::{MAX_RECORDS_PER_READ, collect_reply};
-use crate::{History, MAX_RECENT_HASH_COUNT, StateQuery};
+use crate::{HistoryReader, MAX_RECENT_HASH_COUNT, StateQuery};
 
 /// The content of a [`Message::History`](crate::Message::History).
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
@@ -27,7 +27,7 @@ pub struct HistoryPage {
 
 /// Returns the hashes of the last records up to `last_round` whose states `query` asks for.
 pub(crate) fn list_recent_hashes(
-    history: &impl History,
+    history: &impl HistoryReader,
     query: StateQuery,
     last_round: Round,
 ) -> Vec<RecordHash> {
@@ -48,7 +48,7 @@ pub(crate) fn list_recent_hashes(
 
 /// Returns `state` with its evidence, for a peer that knows the configuration of `known_round`.
 pub(crate) fn build_snapshot(
-    history: &impl History,
+    history: &impl HistoryReader,
     state: LedgerState,
     known_round: Round,
 ) -> Option<StateSnapshot> {
@@ -73,7 +73,7 @@ pub(crate) fn build_snapshot(
 
 /// Returns a stored change of the validators of the configuration that starts in `known_round`.
 pub fn find_committee_change(
-    history: &impl History,
+    history: &impl HistoryReader,
     known_round: Round,
 ) -> Option<CommitteeChange> {
     let activation_rounds = history.list_activation_rounds();
@@ -83,7 +83,7 @@ pub fn find_committee_change(
 
 /// Returns a change of the validators of the first of `activation_rounds`, and the rounds after it.
 fn split_at_committee_change<'a>(
-    history: &impl History,
+    history: &impl HistoryReader,
     activation_rounds: &'a [Round],
 ) -> Option<(CommitteeChange, &'a [Round])> {
     let validators = history.read_settings(*activation_rounds.first()?)?.validators;
@@ -104,7 +104,7 @@ fn split_at_committee_change<'a>(
 
 /// Returns the last records of `rounds`, as far as they and their configurations are stored.
 pub(crate) fn build_history_page(
-    history: &impl History,
+    history: &impl HistoryReader,
     rounds: RangeInclusive<Round>,
 ) -> HistoryPage {
     let activation_rounds = history.list_activation_rounds();
@@ -135,7 +135,7 @@ pub(crate) type EarlierRecord = (Arc<FinalRecord>, Option<Arc<Configuration>>);
 
 /// Returns the records of the encoded `page` if they are the last ones of `rounds`. It blocks.
 pub(crate) fn check_history_page(
-    history: &impl History,
+    history: &impl HistoryReader,
     page: &[u8],
     rounds: RangeInclusive<Round>,
     scheme: &'static dyn SignatureScheme,

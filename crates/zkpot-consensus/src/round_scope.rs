@@ -1,4 +1,4 @@
-//! The facts of one open round that never change, and its outputs.
+//! The facts of one active round that never change, and its outputs.
 
 use std::sync::Arc;
 use std::time::Duration;
