@@ -81,8 +81,8 @@ with more categories than a schema names. The cost is one more option for such i
 An independent, model-run test found that the new question also stopped a model with the text `nan` beside a rare 9999, and that its answer `--missing-category COLUMN` discarded `nan`: 389 of 979
 flagged rows changed. Such a model is not asked (`test_rare_code_beside_a_placeholder_is_not_requested`), and the message for -999 names the model's own text as an answer.
 
-No fix is possible for a code such as 99. A model in which it means a missing value has the same file as one in which it is a rare category, and the schema has one code for all unnamed categories.
-Asking about each of them would stop every model with a rare category. `test_unusual_code_for_a_missing_category_is_requested_or_applied` is the expected failure.
+A code such as 99 was first left open. A model in which it means a missing value has the same file as one in which it is a rare category, and the schema has one code for all unnamed categories.
+The last section reverses that.
 
 **A second reading of the XGBoost test.** A model-run review found `test_missing_value_of_xgboost_does_not_cancel_a_stated_sentinel` weaker than the script that found the bug: its import never demands
 `--missing-value`, so it can drop the option. `test_missing_value_for_another_column_does_not_cancel_a_stated_sentinel` has the demand, the refusal and the remedy, and compares every prediction.
@@ -104,6 +104,22 @@ instead. The refusal stays, because both small fixes can be silently wrong, as r
 empty cell. Giving it only to empty cells scores the validation rows, which may choose the threshold, as a new category. The error now says to write the number as empty cells in the validation rows.
 `test_sentinel_of_xgboost_only_in_validation_rows_is_imported` is the expected failure.
 
-Two limits stay, as expected failures. A fetched benchmark has one code for -999 and a new category, so no check can tell them apart (`test_stated_sentinel_is_checked_on_a_fetched_benchmark`).
-`--missing-category COLUMN` states that the model has no text for a missing cell, so it discards `nan` when given as the answer about -999 (`test_ordinary_negative_code_keeps_the_text_for_a_missing_cell`).
-The question names `COLUMN=TEXT` for that case; the option's meaning is unchanged.
+One limit stays, as an expected failure. A fetched benchmark has one code for -999 and a new category, so no check can tell them apart (`test_stated_sentinel_is_checked_on_a_fetched_benchmark`).
+
+**Unusual codes.** A silently different model costs more than one option, so the import now asks about codes such as 99, 0 or `?` that the model distinguishes (`import/unnamed_codes.rs`).
+
+| Option | Result |
+| --- | --- |
+| More usual sentinels | Rejected: 0, 7 and 88 are codes too. |
+| Only numbers outside the schema's range | Rejected: a label encoder sorts `nan` between the others. |
+| Only codes that were frequent in training | Rejected: ONNX files and networks have no frequencies. |
+| Each unnamed number | Built and rejected: it stopped 2 of the 105 differential models and 15 Python tests. The latter had a rare category such as a merchant code, and the former an integer that XGBoost lists in a set without having seen it. |
+| Each one that does not look like the named categories, and any in a small column | Chosen. It stops none of those. A code that looks like a rare category of a large column, such as 1234 among merchant codes, still passes. |
+
+XGBoost was not asked about in the first tests, and rightly: its sets had the other categories, so 99, a new category and an empty cell all went one way. Reading that case showed two gaps. A category counted as imputed if every split
+sent it to the side of a missing cell, which default directions do by chance; the inputs' values are now compared, also for the usual sentinels. And a category can equal a new one in every split, but differ from an empty cell.
+
+A stated unusual number used to go only to empty cells, which left no way to import for benchmarks that write it. It now goes to every unnamed category unless the rows have empty cells, so imports with such rows need no new option.
+
+`--missing-category COLUMN` discarded the model's `nan` when it was the answer about -999. No table has such a category, so the option now keeps it. If the model has -999 and a word such as `unknown`, the option could mean either, and is refused.
+The tests are `test_unusual_code_*` and `test_ordinary_negative_code_*`.

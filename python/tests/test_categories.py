@@ -573,15 +573,26 @@ def test_stated_sentinel_is_checked_on_a_fetched_benchmark(code, missing_value, 
         assert (actual == classifier.predict(split_labels(rows)[0])).all()
 
 
-@pytest.mark.xfail(raises=AssertionError, strict=True, reason="the option denies both statements")
-def test_ordinary_negative_code_keeps_the_text_for_a_missing_cell():
+@pytest.mark.parametrize("name", CLASSIFIERS)
+def test_ordinary_negative_code_keeps_the_text_for_a_missing_cell(name):
     rows = generate_coded_rows(["nan", "1", "2", "-999"])
-    classifier = clone(CLASSIFIERS["logistic"]).fit(*split_labels(rows))
+    classifier = clone(CLASSIFIERS[name]).fit(*split_labels(rows))
     rows = rows[rows["code"] != "-999"]
     benchmark = Benchmark.from_rows(rows, "fraud")
-    with suppress(InputError):
-        model = Model.from_estimator(classifier, benchmark, missing_categories={"code": None})
-        assert (model.predict(benchmark) == classifier.predict(split_labels(rows)[0])).all()
+    model = Model.from_estimator(classifier, benchmark, missing_categories={"code": None})
+    assert (model.predict(benchmark) == classifier.predict(split_labels(rows)[0])).all()
+
+
+def test_ordinary_negative_code_beside_a_placeholder_word_needs_a_statement_about_both():
+    rows = generate_coded_rows(["unknown", "1", "2", "-999"])
+    classifier = clone(CLASSIFIERS["logistic"]).fit(*split_labels(rows))
+    benchmark = Benchmark.from_rows(generate_coded_rows([None, "1", "2", "2"]), "fraud")
+    with pytest.raises(InputError, match='-999 and "unknown"'):
+        Model.from_estimator(classifier, benchmark, missing_categories={"code": None})
+    for text in ["unknown", "nan"]:
+        options = {"missing_categories": {"code": text}, "weight_bits": 16}
+        actual = Model.from_estimator(classifier, benchmark, **options).predict(benchmark)
+        assert (actual == predict_codes(classifier, [text, "1", "2", "2"], str)).all()
 
 
 @pytest.mark.parametrize("name", ["lightgbm", "catboost", "logistic", "encoded lightgbm"])
@@ -600,12 +611,14 @@ def test_unnamed_code_of_either_sign_is_requested(name, code):
     Model.from_estimator(classifier, benchmark, missing_categories={"code": None})
 
 
-@pytest.mark.parametrize("codes", [[1, 2, 995], list(range(511))])
-def test_positive_code_among_ordinary_ones_is_not_requested(codes):
+def test_positive_code_beside_a_full_schema_is_requested_only_for_empty_cells():
     classifier = clone(CLASSIFIERS["lightgbm"])
     classifier.fit(*split_labels(generate_coded_rows([999, 1, 2])))
-    benchmark = Benchmark.from_rows(generate_coded_rows(codes, 10_000), "fraud")
+    benchmark = Benchmark.from_rows(generate_coded_rows(range(511), 10_000), "fraud")
     assert Model.from_estimator(classifier, benchmark).report["unnamed_categories"]["code"]
+    benchmark = Benchmark.from_rows(generate_coded_rows([None, *range(511)], 10_000), "fraud")
+    with pytest.raises(InputError, match="category 999 "):
+        Model.from_estimator(classifier, benchmark)
 
 
 @pytest.mark.parametrize(("name", "code"), [("lightgbm", "9999"), ("catboost", "-1")])
@@ -619,16 +632,47 @@ def test_rare_code_beside_a_placeholder_is_not_requested(name, code):
     assert (actual == classifier.predict(split_labels(rows)[0])).all()
 
 
-@pytest.mark.xfail(raises=AssertionError, strict=True, reason="99 may be any rare category")
-@pytest.mark.parametrize("name", ["catboost", "lightgbm"])
-def test_unusual_code_for_a_missing_category_is_requested_or_applied(name):
-    rows = generate_coded_rows([99, 1, 2, 3])
-    classifier = clone(CLASSIFIERS[name]).fit(*split_labels(rows))
-    benchmark = Benchmark.from_rows(generate_coded_rows([1, 2, 3]), "fraud")
-    with suppress(InputError):
-        model = Model.from_estimator(classifier, benchmark)
-        actual = model.predict(Benchmark.from_rows(rows, schema_from=benchmark))
-        assert (actual == classifier.predict(split_labels(rows)[0])).all()
+def fit_code_classifier(name, codes):
+    """Returns rows, and a classifier that separates the first of `codes` from a new category."""
+    rows = generate_coded_rows(codes)
+    # XGBoost's set has the categories of lower risk, and a new one is outside it.
+    if name == "xgboost":
+        rows["fraud"] = ((rows["code"] != codes[0]) & (rows["amount"] > 4)).astype(int)
+    return rows, clone(CLASSIFIERS[name]).fit(*split_labels(rows))
+
+
+@pytest.mark.parametrize("name", CLASSIFIERS)
+@pytest.mark.parametrize("code", [99, 0, 2, -7])
+def test_unusual_code_for_a_missing_category_is_requested_and_applied(name, code):
+    rows, classifier = fit_code_classifier(name, [code, 1, 3, 5])
+    expected = classifier.predict(split_labels(rows)[0])
+    benchmark = Benchmark.from_rows(rows[rows["code"] != code], "fraud")
+    with pytest.raises(InputError, match=f"category {code} .*missing_categories"):
+        Model.from_estimator(classifier, benchmark)
+    Model.from_estimator(classifier, benchmark, missing_categories={"code": None})
+    options = {"missing_categories": {"code": str(code)}, "weight_bits": 16}
+    later = Benchmark.from_rows(rows, schema_from=benchmark)
+    for table in [benchmark, later]:
+        actual = Model.from_estimator(classifier, table, **options).predict(later)
+        assert (actual == expected).all()
+
+
+@pytest.mark.parametrize("name", CLASSIFIERS)
+@pytest.mark.parametrize("codes", [[99, 1, 2, 3], ["?", "pos", "web", "atm"]])
+def test_unusual_code_for_empty_cells_is_requested_and_leaves_new_categories_unseen(name, codes):
+    rows, classifier = fit_code_classifier(name, codes)
+    empty_rows = rows.assign(code=rows["code"].cat.remove_categories(codes[0]))
+    benchmark = Benchmark.from_rows(empty_rows, "fraud")
+    with pytest.raises(InputError, match="missing_categories"):
+        Model.from_estimator(classifier, benchmark)
+    options = {"missing_categories": {"code": str(codes[0])}, "weight_bits": 16}
+    model = Model.from_estimator(classifier, benchmark, **options)
+    assert (model.predict(benchmark) == classifier.predict(split_labels(rows)[0])).all()
+    new_rows = generate_coded_rows([codes[1] * 7, *codes[1:]])
+    # XGBoost refuses an unseen category.
+    if name != "xgboost":
+        actual = model.predict(Benchmark.from_rows(new_rows, schema_from=benchmark))
+        assert (actual == classifier.predict(split_labels(new_rows)[0])).all()
 
 
 @pytest.mark.parametrize("classifier", [LogisticRegression(), BOOSTERS["lightgbm"]])

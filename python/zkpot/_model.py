@@ -130,7 +130,7 @@ class Model:
         sentinel_columns = [
             name
             for name, text in report.get("missing_categories", {}).items()
-            if text.startswith(("-", "999"))
+            if text.lstrip("-").replace(".", "", 1).isdecimal()
         ]
         feature_format = FeatureFormat(
             exported.estimator_columns,

@@ -183,7 +183,7 @@ impl Model {
             }
             let validation_rows = inputs.get_validation_rows().map(Benchmark);
             let texts = model.categories.texts.clone();
-            let (model_file, report) = inputs.create_model(NewModel::Imported(model))?;
+            let (model_file, report) = inputs.create_model(NewModel::Imported(model.into()))?;
             Ok((
                 Self {
                     file: model_file.into(),

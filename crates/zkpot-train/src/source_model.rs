@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use ndarray::Array2;
-use zkpot_model::{Benchmark, FeatureSchema, Model};
+use zkpot_model::{Benchmark, FeatureColumn, FeatureSchema, Model};
 
 use crate::original_values::OriginalRows;
 use crate::{
@@ -57,6 +57,34 @@ impl SourceModel {
             Self::Network(network) => network.list_unnamed_categories(column_index, column),
             Self::Forest(forest) => forest.list_unnamed_categories(column_index, column),
         }
+    }
+
+    /// Returns whether a missing cell of the column at `column_index` equals the category `value`.
+    pub(crate) fn is_imputed_category(&self, column_index: usize, value: f64) -> bool {
+        match self {
+            Self::Network(network) => network.is_imputed_category(column_index, value),
+            Self::Forest(forest) => forest.is_imputed_category(column_index, value),
+        }
+    }
+
+    /// Gives the category `value` to a missing cell of `column`, and if `includes_unnamed`, also to each
+    /// category without a known text.
+    pub(crate) fn apply_sentinel(
+        &mut self,
+        column_index: usize,
+        column: &FeatureColumn,
+        value: f64,
+        includes_unnamed: bool,
+    ) -> Result<(), FloatModelError> {
+        match self {
+            Self::Network(network) => {
+                network.apply_sentinel(column_index, column, value, includes_unnamed)?
+            }
+            Self::Forest(forest) => {
+                forest.apply_sentinel(column_index, column, value, includes_unnamed)
+            }
+        }
+        Ok(())
     }
 
     /// Returns the model that reads the column `order[index]` instead of the column `index`.

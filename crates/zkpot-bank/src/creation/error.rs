@@ -4,7 +4,8 @@ use zkpot_files::FileError;
 use zkpot_model::{BenchmarkError, SchemaError};
 use zkpot_train::table::TableError;
 use zkpot_train::{
-    FidelityError, QuantizationError, SchemaMismatch, ThresholdError, UncomparedRows, UnstatedFact,
+    FidelityError, FloatModelError, QuantizationError, SchemaMismatch, ThresholdError,
+    UncomparedRows, UnstatedFact,
 };
 
 /// Why a benchmark or a model was not created.
@@ -21,6 +22,8 @@ pub enum CreationError {
     Benchmark(#[from] BenchmarkError),
     #[error(transparent)]
     SchemaMismatch(#[from] SchemaMismatch),
+    #[error(transparent)]
+    FloatModel(#[from] FloatModelError),
     #[error(transparent)]
     Quantization(#[from] QuantizationError),
     #[error(transparent)]

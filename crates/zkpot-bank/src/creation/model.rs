@@ -20,7 +20,7 @@ pub enum NewModel {
     /// From [`zkpot_train::train_model`].
     Trained(SourceModel),
     /// From another library.
-    Imported(ImportedModel),
+    Imported(Box<ImportedModel>),
 }
 
 /// The width of a network's weights. That of its inputs follows from it.
@@ -142,10 +142,11 @@ impl ModelInputs {
                 let row_sets = Vec::from_iter(
                     row_sets.map(|rows| (&rows.benchmark, rows.original_values.as_ref())),
                 );
-                model.apply_literal_sentinels(&row_sets);
+                model.apply_literal_sentinels(&row_sets)?;
                 for (benchmark, values) in row_sets {
                     model.check_assumptions(benchmark, values)?;
                 }
+                model.check_unnamed_codes(&self.benchmark_rows.benchmark)?;
                 let candidate = self.choose_precision(model.source)?;
                 self.check_import(&candidate)?;
                 (candidate, model.categories.missing_texts)

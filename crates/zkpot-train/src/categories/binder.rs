@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, HashMap, HashSet};
 use zkpot_model::{FeatureColumn, FeatureSchema};
 
 use super::spelling::to_key;
-use super::{CategoryMatcher, format_numeral, is_marker, to_canonical};
+use super::{CategoryMatcher, MISSING_MARKERS, format_numeral, is_marker, to_canonical};
 use crate::float16;
 use crate::names::match_names;
 
@@ -90,6 +90,10 @@ pub struct CategoryBindings {
     pub texts: Vec<Vec<String>>,
     /// By column name, the one that the model is given for a missing cell.
     pub missing_texts: BTreeMap<String, String>,
+    /// For each column, the canonical form of those that the schema does not name.
+    pub(crate) unnamed_texts: Vec<Vec<String>>,
+    /// By column index, the one for a missing cell, had the user not stated that there is none.
+    pub(crate) denied_texts: BTreeMap<usize, String>,
 }
 
 struct ColumnState {
@@ -97,6 +101,8 @@ struct ColumnState {
     /// The model's category for a missing cell.
     missing_text: Option<String>,
     is_missing_text_stated: bool,
+    /// The recognized text for a missing cell, if the user has stated that there is none.
+    denied_text: Option<String>,
     /// The names that the model's categories have in [`CategoryBinder::resolve_text`].
     bound_names: HashSet<String>,
     bound_texts: Vec<String>,
@@ -131,6 +137,7 @@ impl<'a> CategoryBinder<'a> {
             matcher: CategoryMatcher::new(column.get_categories().unwrap_or_default()),
             missing_text: None,
             is_missing_text_stated: false,
+            denied_text: None,
             bound_names: HashSet::new(),
             bound_texts: Vec::new(),
             numerals: HashMap::new(),
@@ -177,10 +184,15 @@ impl<'a> CategoryBinder<'a> {
     /// Returns what has been bound so far.
     pub fn list_bindings(&self) -> CategoryBindings {
         let mut bindings = CategoryBindings::default();
-        for (column, state) in self.columns.iter().zip(&self.states) {
+        for (index, (column, state)) in self.columns.iter().zip(&self.states).enumerate() {
+            bindings.denied_texts.extend(state.denied_text.clone().map(|text| (index, text)));
             let name = || column.name.clone();
             bindings.missing_texts.extend(state.missing_text.clone().map(|text| (name(), text)));
             bindings.texts.push(state.bound_texts.clone());
+            let unnamed = state.bound_texts.iter().filter(|text| !self.can_occur(index, text));
+            bindings
+                .unnamed_texts
+                .push(unnamed.map(|text| self.resolve_text(index, text)).collect());
         }
         bindings
     }
@@ -212,9 +224,17 @@ impl<'a> CategoryBinder<'a> {
         {
             stated.clone_from(text);
         }
-        if state.missing_text.is_none() && !state.is_missing_text_stated {
-            self.states[column_index].missing_text =
-                self.find_missing_text(column_index, texts, support)?;
+        if state.missing_text.is_none() {
+            let result = self.find_missing_text(column_index, texts, support);
+            let state = &mut self.states[column_index];
+            match result {
+                _ if !state.is_missing_text_stated => state.missing_text = result?,
+                // No table has such a category, so the statement is about the model's other ones.
+                Ok(Some(text)) if MISSING_MARKERS.contains(&text.trim()) => {
+                    state.missing_text = Some(text)
+                }
+                result => state.denied_text = result.unwrap_or_default(),
+            }
         }
         let name = || column.name.clone();
         let mut texts_by_name = HashMap::new();

@@ -7,7 +7,7 @@ use zkpot_model::FeatureColumn;
 
 use super::SourceForest;
 use super::category_hash::find_known_hash;
-use super::input::{Cell, MISSING_ID, Operation, UNKNOWN_ID, UNNAMED_NUMBER};
+use super::input::{Cell, ForestInput, MISSING_ID, Operation, UNKNOWN_ID, UNNAMED_NUMBER};
 
 /// Returns the hash that `operation` gives the category `value`, if it has one.
 fn find_sentinel_hash(operation: &Operation, value: f64) -> Option<i32> {
@@ -51,31 +51,45 @@ impl SourceForest {
         values
     }
 
-    /// Returns whether no split on the column at `column_index` separates a missing cell from the
-    /// category `value`.
+    /// Returns whether each tested input of the column at `column_index` has the same value for a missing
+    /// cell as for the category `value`. Splits that only happen to send both to one side do not count.
     pub(crate) fn is_imputed_category(&self, column_index: usize, value: f64) -> bool {
         let mut stack = Vec::new();
-        self.iter_splits().all(|split| {
-            let input = &self.inputs[split.input_index];
-            let mut is_left = |number| {
-                let cell = Cell::Number(number);
-                split.is_left(input.compute_value(cell, &self.category_ids, &mut stack))
-            };
-            input.column_index != column_index || is_left(value) == is_left(f64::NAN)
+        let inputs = self.iter_splits().map(|split| &self.inputs[split.input_index]);
+        inputs.filter(|input| input.column_index == column_index).all(|input| {
+            let [category, missing] = [value, f64::NAN].map(|number| {
+                input.compute_value(Cell::Number(number), &self.category_ids, &mut stack)
+            });
+            category.total_cmp(&missing).is_eq() || category.is_nan() && missing.is_nan()
         })
+    }
+
+    /// Returns whether a split on the column at `column_index` separates a missing cell from one with
+    /// `text`.
+    pub(crate) fn has_split_between(&self, column_index: usize, text: &str) -> bool {
+        self.iter_separating_inputs(column_index, text).next().is_some()
     }
 
     /// Returns whether a split that reads the column at `column_index` as a number separates a
     /// missing cell from one with `text`.
     pub(crate) fn has_number_split_between(&self, column_index: usize, text: &str) -> bool {
+        let mut inputs = self.iter_separating_inputs(column_index, text);
+        inputs.any(|input| input.operations.contains(&Operation::ReadNumber))
+    }
+
+    fn iter_separating_inputs(
+        &self,
+        column_index: usize,
+        text: &str,
+    ) -> impl Iterator<Item = &ForestInput> {
         let mut stack = Vec::new();
-        self.iter_splits().any(|split| {
+        self.iter_splits().filter_map(move |split| {
             let input = &self.inputs[split.input_index];
             let mut is_left =
                 |cell| split.is_left(input.compute_value(cell, &self.category_ids, &mut stack));
-            input.column_index == column_index
-                && input.operations.contains(&Operation::ReadNumber)
-                && is_left(Cell::Category(text)) != is_left(Cell::Number(f64::NAN))
+            (input.column_index == column_index
+                && is_left(Cell::Category(text)) != is_left(Cell::Number(f64::NAN)))
+            .then_some(input)
         })
     }
 

@@ -9,7 +9,7 @@ use crate::categories::CategoryMatcher;
 use crate::fidelity::TOLERATED_CHANGE_COUNT;
 use crate::forest::{Cell, SourceTest};
 use crate::original_values::OriginalRows;
-use crate::{OriginalValues, SourceForest, SourceModel, view_features};
+use crate::{FloatModelError, OriginalValues, SourceForest, SourceModel, view_features};
 
 /// The number of rows from which the values of a column are taken.
 const MAX_SAMPLE_ROW_COUNT: usize = 1 << 16;
@@ -123,15 +123,25 @@ pub enum UnstatedFact {
          --missing-category COLUMN"
     )]
     MissingCategory { name: String, changed_row_count: usize },
+    #[error(
+        "the model has the category {code} in column {name:?}, which the schema does not name, and which \
+         may stand for a missing value. If one of the model's categories does, state it with \
+         --missing-category COLUMN=TEXT. If they are all ordinary, pass --missing-category COLUMN{}",
+        if other_names.is_empty() { String::new() } else { format!(". The same holds for {other_names:?}") }
+    )]
+    UnnamedCode { name: String, code: String, other_names: Vec<String> },
 }
 
 impl ImportedModel {
     /// Gives a stated sentinel to all unnamed categories of each column in which one of `row_sets` has
     /// that number and no empty cell, or in which they have empty cells only beside that number. A
-    /// `missing_value` of NaN then states only what the file omits.
-    pub fn apply_literal_sentinels(&mut self, row_sets: &[(&Benchmark, Option<&OriginalValues>)]) {
-        let SourceModel::Forest(forest) = &mut self.source else { return };
-        let entries = self.limited_sentinel_columns.extract_if(.., |&mut (index, value)| {
+    /// `missing_value` of NaN then states only what the file omits. A number that is no usual sentinel
+    /// also goes to them if the rows have no empty cell in its column.
+    pub fn apply_literal_sentinels(
+        &mut self,
+        row_sets: &[(&Benchmark, Option<&OriginalValues>)],
+    ) -> Result<(), FloatModelError> {
+        let is_literal = |&mut (index, value): &mut (usize, f64)| {
             let columns = Vec::from_iter(row_sets.iter().map(|&(benchmark, values)| {
                 let cell_count = count_unnamed_cells(benchmark, values, index, &value.to_string());
                 (has_empty_cells(benchmark, index), cell_count)
@@ -139,14 +149,14 @@ impl ImportedModel {
             columns.iter().any(|&(has_empty, count)| !has_empty && count > 0)
                 || columns.iter().any(|&(_, count)| count > TOLERATED_CHANGE_COUNT)
                     && columns.iter().all(|&(has_empty, count)| !has_empty || count > 0)
-        });
-        for (index, value) in entries {
-            self.source_without_sentinels.get_or_insert_with(|| Box::new(forest.clone().into()));
-            let column = &row_sets[0].0.get_schema().get_columns()[index];
-            forest.apply_sentinel(index, column, value, true);
-            self.sentinel_columns.push((index, value));
-            self.empty_cell_categories.retain(|entry| entry.0 != index);
-        }
+        };
+        let mut entries = Vec::from_iter(self.limited_sentinel_columns.extract_if(.., is_literal));
+        entries.extend(self.unusual_sentinel_columns.extract_if(.., |entry| {
+            row_sets.iter().all(|(rows, _)| !has_empty_cells(rows, entry.0)) || is_literal(entry)
+        }));
+        entries.into_iter().try_for_each(|(index, value)| {
+            self.widen_sentinel(index, &row_sets[0].0.get_schema().get_columns()[index], value)
+        })
     }
 
     /// Refuses the model if the rows of `benchmark` contradict what the importer has assumed.
@@ -222,19 +232,11 @@ impl ImportedModel {
         let mut reference_source = original_source.clone();
         for &(index, value) in &other_columns {
             let column = &benchmark.get_schema().get_columns()[index];
-            match &mut reference_source {
-                SourceModel::Forest(forest) => forest.apply_sentinel(index, column, value, true),
-                SourceModel::Network(network) => {
-                    if network.apply_sentinel(index, column, value, true).is_err() {
-                        return row_indexes.len();
-                    }
-                }
+            if reference_source.apply_sentinel(index, column, value, true).is_err() {
+                return row_indexes.len();
             }
         }
-        let predict_labels = |source: &SourceModel| match source {
-            SourceModel::Forest(forest) => forest.predict_labels(benchmark, values),
-            SourceModel::Network(network) => network.predict_labels(benchmark, values),
-        };
+        let predict_labels = |source: &SourceModel| source.predict_labels(benchmark, values);
         let [expected, actual] = [&reference_source, &self.source].map(predict_labels);
         let (changed_indexes, unchanged_indexes): (Vec<_>, Vec<_>) =
             row_indexes.into_iter().partition(|&index| expected[index] != actual[index]);
@@ -305,7 +307,7 @@ impl ImportedModel {
     }
 }
 
-fn has_empty_cells(benchmark: &Benchmark, column_index: usize) -> bool {
+pub(super) fn has_empty_cells(benchmark: &Benchmark, column_index: usize) -> bool {
     let features = view_features(benchmark);
     features.column(column_index).iter().any(|&feature| to_code(feature) == MISSING_CODE)
 }

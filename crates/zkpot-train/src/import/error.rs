@@ -101,10 +101,15 @@ pub enum ImportError {
          The schema does not name it, and so cannot distinguish it from a new category. If \
          benchmarks write a missing value as {value} there, pass --missing-category COLUMN=TEXT with \
          that number, which makes every unnamed category {value}. If they have empty cells instead, \
-         also pass --missing-value=nan. If it is an ordinary category, state the model's own text for a \
-         missing cell, such as nan, or if it has none, pass --missing-category COLUMN"
+         also pass --missing-value=nan. If it is an ordinary category, pass --missing-category COLUMN"
     )]
     UnnamedSentinelCategory { name: String, value: f64 },
+    #[error(
+        "the model has the categories {value} and {text:?} in column {name:?}, and the statement that \
+         no category stands for a missing cell may be meant for only one of them; pass \
+         --missing-category COLUMN=TEXT with the one that does, or with nan if neither does"
+    )]
+    AmbiguousDenial { name: String, value: f64, text: Box<str> },
     #[error(
         "the network reads the categorical column {name:?} as a number, so it cannot be given \
          {value} for a category that the schema does not name; train with a one-hot encoder for \

@@ -11,6 +11,7 @@ mod lightgbm;
 mod lightgbm_categories;
 mod missing_value;
 mod unmatched_hash;
+mod unnamed_codes;
 mod unnamed_sentinels;
 mod xgboost;
 mod xgboost_categories;
@@ -83,6 +84,20 @@ impl ImportOptions {
         entries.collect()
     }
 
+    /// Returns the entry of [`Self::missing_categories`] for the column of `schema` at `column_index`.
+    fn find_missing_category(
+        &self,
+        schema: &FeatureSchema,
+        column_index: usize,
+    ) -> Option<Option<&String>> {
+        let mut entries = self.missing_categories.iter();
+        let entry = entries.find(|(name, _)| {
+            let names = Vec::from_iter(schema.get_columns().iter().map(|column| &column.name));
+            match_names(&names, name) == [column_index]
+        });
+        entry.map(|(_, text)| text.as_ref())
+    }
+
     fn refuse_iteration_count(&self) -> Result<(), ImportError> {
         self.iteration_count.map_or(Ok(()), |_| Err(unsupported::ITERATIONS_OPTION))
     }
@@ -115,9 +130,13 @@ pub struct ImportedModel {
     /// The same for each column in which a `missing_value` of NaN limits the sentinel to empty
     /// cells, although the user may have passed it only because the file omits that number.
     pub(crate) limited_sentinel_columns: Vec<(usize, f64)>,
+    /// The same for each column whose stated number is no usual sentinel, and which only empty cells get
+    /// unless the rows have none.
+    pub(crate) unusual_sentinel_columns: Vec<(usize, f64)>,
     /// The index of each column whose stated category only empty cells get, and its text. A cell with
     /// that text is unseen in the source model too, so no comparison would count it.
     pub(crate) empty_cell_categories: Vec<(usize, String)>,
+    pub(crate) unnamed_codes: Vec<unnamed_codes::UnnamedCode>,
 }
 
 impl ImportedModel {
@@ -133,7 +152,9 @@ impl ImportedModel {
             hashed_columns: Vec::new(),
             sentinel_columns: Vec::new(),
             limited_sentinel_columns: Vec::new(),
+            unusual_sentinel_columns: Vec::new(),
             empty_cell_categories: Vec::new(),
+            unnamed_codes: Vec::new(),
             missing_value_record: MissingValueRecord::Complete,
             unstated_column_indexes: Vec::new(),
             is_class_order_assumed: false,
@@ -231,6 +252,7 @@ fn import_content(
     }
     model.apply_sentinel_categories(schema, options, &applied_indexes)?;
     model.check_missing_categories(schema, options)?;
+    model.unnamed_codes = model.list_unnamed_codes(schema, options);
     if options.missing_value.is_some() {
         model.missing_value_record = MissingValueRecord::Complete;
     }
@@ -245,14 +267,12 @@ fn apply_missing_categories(
     options: &ImportOptions,
 ) -> Result<Vec<usize>, ImportError> {
     let mut applied_indexes = Vec::new();
-    let names = Vec::from_iter(schema.get_columns().iter().map(|column| column.name.as_str()));
     for (index, column) in schema.get_columns().iter().enumerate() {
         let values = forest.list_unnamed_missing_values(index, column);
         let Some(&value) = values.first() else { continue };
-        let mut entries = options.missing_categories.iter();
-        let stated_text = match entries.find(|(name, _)| match_names(&names, name) == [index]) {
-            Some((_, None)) => continue,
-            entry => entry.and_then(|(_, text)| text.as_ref()),
+        let stated_text = match options.find_missing_category(schema, index) {
+            Some(None) => continue,
+            entry => entry.flatten(),
         };
         let stated_value = stated_text.and_then(|text| text.trim().parse::<f32>().ok());
         match values.into_iter().find(|&value| Some(value as f32) == stated_value) {

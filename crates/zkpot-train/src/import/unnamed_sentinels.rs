@@ -3,15 +3,17 @@
 //! The category then has the one code of all new categories. The user states whether benchmarks write
 //! a missing value as that number, as an empty cell, or not at all.
 
+use std::collections::BTreeSet;
+
 use zkpot_model::{FeatureColumn, FeatureSchema, MAX_CATEGORY_COUNT};
 
 use super::missing_value::USUAL_SENTINELS;
 use super::{ImportError, ImportOptions, ImportedModel, MissingValueRecord};
-use crate::SourceModel;
-use crate::categories::{is_marker, to_canonical};
+use crate::categories::{MISSING_MARKERS, is_marker, to_canonical};
 use crate::names::match_names;
 use crate::schema_fitting::list_observed_values;
 use crate::source_model::ANY_NUMBER;
+use crate::{FloatModelError, SourceModel};
 
 /// Returns the number that `text` spells, if it is a usual sentinel apart from all categories of `column`.
 /// -1 is ordinary beside other negative ones, and so is 999 beside 995, or if `column` has too many
@@ -41,89 +43,118 @@ impl ImportedModel {
         options: &ImportOptions,
         skipped_indexes: &[usize],
     ) -> Result<(), ImportError> {
-        let columns = schema.get_columns();
-        let names = Vec::from_iter(columns.iter().map(|column| column.name.as_str()));
-        for (index, column) in columns.iter().enumerate() {
-            let mut entries = options.missing_categories.iter();
-            let stated_text = match entries.find(|(name, _)| match_names(&names, name) == [index]) {
-                _ if column.get_categories().is_none() || skipped_indexes.contains(&index) => {
-                    continue;
-                }
-                Some((_, None)) => continue,
-                entry => entry.and_then(|(_, text)| text.as_ref()),
-            };
-            let stated_value = stated_text.and_then(|text| parse_sentinel(text, column));
+        for (index, column) in schema.get_columns().iter().enumerate() {
+            if column.get_categories().is_none() || skipped_indexes.contains(&index) {
+                continue;
+            }
             let texts = self.source.list_unnamed_categories(schema, index);
-            let mut values =
-                Vec::from_iter(texts.iter().filter_map(|text| parse_sentinel(text, column)));
-            // Beside a recognized text for a missing cell, a positive code or a hash is ordinary.
-            if stated_text.is_none() && self.categories.missing_texts.contains_key(&column.name) {
-                values.retain(|&value| value < 0.0);
-            } else if let (None, SourceModel::Forest(forest)) = (stated_text, &self.source) {
-                values.extend(USUAL_SENTINELS.into_iter().filter(|&value| {
-                    forest.has_hash_split(index, value)
-                        && parse_sentinel(&value.to_string(), column).is_some()
-                }));
+            let statement = options.find_missing_category(schema, index);
+            self.check_unstated_sentinels(index, column, &texts, statement)?;
+            let stated_value = statement.flatten().and_then(|text| text.trim().parse::<f64>().ok());
+            if let Some(value) = stated_value.filter(|value| value.is_finite()) {
+                self.apply_stated_number(index, column, &texts, value, options)?;
             }
-            let bound_texts = self.categories.texts.get(index).map_or(&[][..], Vec::as_slice);
-            let is_category = |value: &f64| {
-                values.contains(value)
-                    || bound_texts.iter().any(|text| text.trim().parse() == Ok(*value))
-            };
-            let applied_value = stated_value.filter(|value| match &self.source {
-                SourceModel::Forest(forest) if forest.can_read_sentinel(index, *value) => true,
-                _ => is_category(value),
-            });
-            // The model's imputer, or another stated category, accounts for the missing values.
-            let is_imputed = |value: f64| match &self.source {
-                SourceModel::Forest(forest) => forest.is_imputed_category(index, value),
-                SourceModel::Network(network) => network.is_imputed_category(index, value),
-            };
-            let has_other_text = stated_text.is_some_and(|text| bound_texts.contains(text))
-                || stated_value.as_ref().is_some_and(is_category);
-            if let Some(value) = values.iter().find(|&&value| !has_other_text && !is_imputed(value))
-            {
-                let (name, value) = (column.name.clone(), *value);
-                return Err(ImportError::UnnamedSentinelCategory { name, value });
+        }
+        Ok(())
+    }
+
+    /// Returns whether the model lists `value` among its categories. `texts` are its unnamed ones.
+    fn has_category(&self, index: usize, texts: &BTreeSet<String>, value: f64) -> bool {
+        let bound_texts = self.categories.texts.get(index).into_iter().flatten();
+        texts.iter().chain(bound_texts).any(|text| text.trim().parse() == Ok(value))
+    }
+
+    /// Refuses a usual sentinel among the unnamed `texts`, unless `statement` or the model accounts for
+    /// the missing values of `column`.
+    fn check_unstated_sentinels(
+        &self,
+        index: usize,
+        column: &FeatureColumn,
+        texts: &BTreeSet<String>,
+        statement: Option<Option<&String>>,
+    ) -> Result<(), ImportError> {
+        let denied_text = self.categories.denied_texts.get(&index);
+        let stated_text = statement.flatten();
+        let mut values =
+            Vec::from_iter(texts.iter().filter_map(|text| parse_sentinel(text, column)));
+        // Beside a recognized text for a missing cell, a positive code or a hash is ordinary.
+        if stated_text.is_none()
+            && (denied_text.is_some() || self.categories.missing_texts.contains_key(&column.name))
+        {
+            values.retain(|&value| value < 0.0);
+        } else if let (None, SourceModel::Forest(forest)) = (stated_text, &self.source) {
+            values.extend(USUAL_SENTINELS.into_iter().filter(|&value| {
+                forest.has_hash_split(index, value)
+                    && parse_sentinel(&value.to_string(), column).is_some()
+            }));
+        }
+        values.retain(|&value| !self.source.is_imputed_category(index, value));
+        let Some(&value) = values.first() else { return Ok(()) };
+        let name = column.name.clone();
+        let is_model_text = |text: &String| {
+            MISSING_MARKERS.contains(&text.trim())
+                || self.categories.texts.get(index).is_some_and(|texts| texts.contains(text))
+                || text.trim().parse().is_ok_and(|value| self.has_category(index, texts, value))
+        };
+        match (statement, denied_text) {
+            (Some(None), Some(text)) => {
+                Err(ImportError::AmbiguousDenial { name, value, text: text.as_str().into() })
             }
-            if let (Some(value), SourceModel::Network(_)) = (stated_value, &self.source)
-                && texts.contains(ANY_NUMBER)
-            {
+            (Some(None), None) => Ok(()),
+            (Some(Some(text)), _) if is_model_text(text) => Ok(()),
+            _ => Err(ImportError::UnnamedSentinelCategory { name, value }),
+        }
+    }
+
+    fn apply_stated_number(
+        &mut self,
+        index: usize,
+        column: &FeatureColumn,
+        texts: &BTreeSet<String>,
+        value: f64,
+        options: &ImportOptions,
+    ) -> Result<(), ImportError> {
+        let is_usual = parse_sentinel(&value.to_string(), column).is_some();
+        let is_readable = match &self.source {
+            SourceModel::Network(_) if is_usual && texts.contains(ANY_NUMBER) => {
                 let name = column.name.clone();
                 return Err(ImportError::SentinelInNumericInput { name, value });
             }
-            if let Some(value) = applied_value {
-                // With `missing_value` NaN, no number stands for a missing value in the rows.
-                let includes_unnamed = !options.missing_value.is_some_and(f64::is_nan);
-                if includes_unnamed {
-                    self.source_without_sentinels.get_or_insert_with(|| self.source.clone().into());
-                }
-                match &mut self.source {
-                    SourceModel::Forest(forest) => {
-                        forest.apply_sentinel(index, column, value, includes_unnamed)
-                    }
-                    SourceModel::Network(network) => {
-                        network.apply_sentinel(index, column, value, includes_unnamed)?
-                    }
-                }
-                if includes_unnamed {
-                    self.sentinel_columns.push((index, value));
-                } else if self.missing_value_record != MissingValueRecord::Complete {
-                    self.limited_sentinel_columns.push((index, value));
-                }
-            } else if let SourceModel::Forest(forest) = &mut self.source
-                && let Some(value) = stated_text.and_then(|text| text.trim().parse::<f64>().ok())
-                && value.is_finite()
-            {
-                // Any other stated number applies to the missing cells of a numeric input.
-                forest.apply_sentinel(index, column, value, false);
-                if let Some(SourceModel::Forest(original_forest)) =
-                    self.source_without_sentinels.as_deref_mut()
-                {
-                    original_forest.apply_sentinel(index, column, value, false);
-                }
-            }
+            SourceModel::Forest(forest) if forest.can_read_sentinel(index, value) => true,
+            _ => self.has_category(index, texts, value),
+        };
+        // With `missing_value` NaN, no number stands for a missing value in the rows.
+        let is_limited = options.missing_value.is_some_and(f64::is_nan);
+        if is_readable && is_usual && !is_limited {
+            return Ok(self.widen_sentinel(index, column, value)?);
         }
+        if is_readable {
+            let mut sources = self.source_without_sentinels.as_deref_mut().into_iter();
+            sources.try_for_each(|source| source.apply_sentinel(index, column, value, false))?;
+            self.source.apply_sentinel(index, column, value, false)?;
+        }
+        if !is_readable || !is_usual && list_observed_values(column).contains(&value) {
+            return Ok(());
+        }
+        if !is_limited {
+            self.unusual_sentinel_columns.push((index, value));
+        } else if self.missing_value_record != MissingValueRecord::Complete {
+            self.limited_sentinel_columns.push((index, value));
+        }
+        Ok(())
+    }
+
+    /// Gives `value` to the missing cells and all unnamed categories of `column`.
+    pub(super) fn widen_sentinel(
+        &mut self,
+        index: usize,
+        column: &FeatureColumn,
+        value: f64,
+    ) -> Result<(), FloatModelError> {
+        self.source_without_sentinels.get_or_insert_with(|| self.source.clone().into());
+        self.source.apply_sentinel(index, column, value, true)?;
+        self.sentinel_columns.push((index, value));
+        self.empty_cell_categories.retain(|entry| entry.0 != index);
         Ok(())
     }
 

@@ -184,7 +184,7 @@ impl ImportArguments {
             self.validation_positive_label,
             Some(&model),
         )?;
-        self.create.save_model(NewModel::Imported(model), inputs)
+        self.create.save_model(NewModel::Imported(model.into()), inputs)
     }
 }
 
