@@ -13,6 +13,8 @@ The public benchmarks of later rounds had the same mistake, and are now requeste
 
 **Cost.** One query for the manifest of each holdout whose first download failed, and of each later public benchmark.
 
-**What remains.** A slow download is still abandoned if at most f reachable validators store the file. The client cannot distinguish them from faulty validators that slowly send a file that was never uploaded.
-Awaiting them was rejected on paper: one faulty validator could add the download's timeout of 300 s for each such holdout. Failing would let it prevent every export.
-`a_slow_export_has_a_holdout_that_one_validator_stores` is the expected failure.
+**At most f holders.** A slow download was still abandoned then, because the client cannot distinguish such holders from faulty validators that slowly send a file that was never uploaded. Awaiting them had been rejected on paper,
+since one faulty validator could add the download's timeout of 300 s for each such holdout. The export now awaits each validator that claims the file, and no longer asks one that has failed once, so each costs about one timeout in all.
+
+A holdout with a recorded release is known to have existed. For it every validator is asked, and the export fails without it unless `--allow-lost-holdouts` is passed. A faulty validator cannot cause that failure while a correct one has the file.
+`a_slow_export_has_a_holdout_that_one_validator_stores` failed before, and `an_export_requires_a_holdout_with_a_recorded_release_and_no_other` covers the error.

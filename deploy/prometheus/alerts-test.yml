@@ -306,6 +306,18 @@ tests:
 
   - interval: 1m
     input_series:
+      - {series: 'zkpot_lost_holdouts{job="zkpot-validator", instance="a"}', values: 0x4 1x40}
+    alert_rule_test:
+      - {alertname: ZkpotHoldoutLost, eval_time: 34m}
+      - alertname: ZkpotHoldoutLost
+        eval_time: 35m
+        exp_alerts:
+          - exp_labels: {severity: warning, job: zkpot-validator, instance: a}
+            exp_annotations:
+              summary: No connected validator has a released holdout. Restore its file from an export.
+
+  - interval: 1m
+    input_series:
       - {series: 'zkpot_disk_stalled{job="zkpot-validator", instance="a"}', values: 0x4 1x9}
     alert_rule_test:
       - {alertname: ZkpotDiskStalled, eval_time: 4m}

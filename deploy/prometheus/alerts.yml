@@ -170,6 +170,13 @@ groups:
         annotations:
           summary: The validator cannot obtain old proofs or their benchmark.
 
+      - alert: ZkpotHoldoutLost
+        expr: zkpot_lost_holdouts > 0
+        for: 30m
+        labels: {severity: warning}
+        annotations:
+          summary: No connected validator has a released holdout. Restore its file from an export.
+
       - alert: ZkpotDiskStalled
         expr: zkpot_disk_stalled == 1
         labels: {severity: critical}

@@ -9,7 +9,6 @@
 //!                          ones of these or later rounds, which a restored chain uses or must avoid
 //! ```
 
-use std::collections::BTreeSet;
 use std::fs::{self, File, TryLockError};
 use std::io::{Read, Seek, Write};
 use std::ops::RangeInclusive;
@@ -19,8 +18,8 @@ use std::sync::{Arc, Mutex};
 use borsh::{BorshDeserialize, BorshSerialize};
 use futures::StreamExt;
 use futures::future::try_join_all;
+use zkpot_client::LedgerReader;
 use zkpot_client::tasks::spawn_blocking_task;
-use zkpot_client::{LedgerReader, ReadError};
 use zkpot_files::{
     Access, FileError, FileErrorKind, FileFormat, IfExists, create_directory, describe_io,
     list_directory,
@@ -32,6 +31,7 @@ use zkpot_ledger::{
 
 use crate::source::RoundData;
 use crate::start::{ExportedState, Start};
+use crate::unproved_benchmarks::{BenchmarkFetcher, ListedBenchmarks, list_readable_benchmarks};
 use crate::{
     AuditError, AuditErrorKind, Source, StartPoint, check_genesis, compute_concurrent_round_count,
 };
@@ -174,85 +174,70 @@ impl Export {
         Ok(kept_round)
     }
 
-    /// Writes each public benchmark that the rounds after the export's are scheduled to use, unless no
-    /// validator has it.
-    async fn write_later_benchmarks(&self, reader: &LedgerReader) -> Result<(), AuditErrorKind> {
+    /// Writes each public benchmark that the rounds after the export's are scheduled to use, and the
+    /// holdouts that banks can already download, although later rounds are to use them.
+    async fn write_later_benchmarks(
+        &self,
+        reader: &LedgerReader,
+        fetcher: &BenchmarkFetcher<'_>,
+    ) -> Result<(), AuditErrorKind> {
         let last_round = self.manifest.last_round;
-        let mut digests = BTreeSet::new();
+        let mut benchmarks = ListedBenchmarks::new();
         for round in last_round + 1..=last_round + ACTIVATION_DELAY {
             let configuration = reader.get_configuration(round);
             let entries = configuration.get_benchmarks_from(round).iter();
             let public_entries = entries.filter(|entry| entry.evaluation == Evaluation::Public);
-            digests.extend(public_entries.map(|entry| entry.digest));
+            benchmarks.extend(public_entries.map(|entry| (entry.digest, false)));
         }
-        for digest in digests {
-            let path = self.get_benchmark_path(digest);
-            if !path.exists() {
-                match reader.fetch_benchmark(digest).await {
-                    Err(ReadError::Absent { .. }) => {}
-                    result => result?.write_file(&path, IfExists::Fail)?,
-                }
-            }
+        if !self.get_rounds().is_empty() {
+            let configuration = reader.get_configuration(last_round + ACTIVATION_DELAY);
+            let scheduled = configuration.get_benchmarks_from(last_round).iter();
+            let is_readable = |round| round <= last_round;
+            let holdouts =
+                scheduled.filter(|entry| entry.get_cutoff_round().is_some_and(is_readable));
+            benchmarks.extend(holdouts.map(|entry| (entry.digest, false)));
+            benchmarks.extend(list_readable_benchmarks(reader, &self.read_last_header()?));
         }
-        Ok(())
+        self.write_stored_benchmarks(fetcher, benchmarks).await
     }
 
-    /// Writes the holdouts that banks can already download, although later rounds are to use them.
-    async fn write_later_holdouts(&self, reader: &LedgerReader) -> Result<(), AuditErrorKind> {
-        if self.get_rounds().is_empty() {
-            return Ok(());
-        }
-        let header = self.read_last_header()?;
-        let configuration = reader.get_configuration(header.round + ACTIVATION_DELAY);
-        let scheduled = configuration.get_benchmarks_from(header.round).iter();
-        let is_readable = |round| round <= header.round;
-        let holdouts = scheduled.filter(|entry| entry.get_cutoff_round().is_some_and(is_readable));
-        let mut digests = list_readable_digests(&header);
-        digests.extend(holdouts.map(|entry| entry.digest));
-        self.write_stored_benchmarks(reader, digests).await
-    }
-
-    /// Writes the benchmarks of `digests` that any validator serves. An export must be possible
-    /// without a quorum, so one is left out if a validator denies having it, and none supplies it.
     async fn write_stored_benchmarks(
         &self,
-        reader: &LedgerReader,
-        digests: BTreeSet<BenchmarkDigest>,
+        fetcher: &BenchmarkFetcher<'_>,
+        benchmarks: ListedBenchmarks,
     ) -> Result<(), AuditErrorKind> {
-        let writes = digests.into_iter().map(|digest| async move {
+        let writes = benchmarks.into_iter().map(|(digest, is_released)| async move {
             let path = self.get_benchmark_path(digest);
-            if path.exists() {
-                return Ok(());
+            if !path.exists()
+                && let Some(benchmark) = fetcher.fetch_benchmark(digest, is_released).await?
+            {
+                benchmark.write_file(&path, IfExists::Replace)?;
             }
-            let benchmark = match reader.fetch_whole_benchmark(digest).await {
-                Ok(benchmark) => benchmark,
-                // Denials also hide a later outage, or a slow download. This request awaits a file
-                // whose manifest f + 1 validators confirm, whatever the others answer.
-                Err(_) => match reader.fetch_benchmark(digest).await {
-                    Err(ReadError::Absent { .. }) => return Ok(()),
-                    result => result?,
-                },
-            };
-            Ok(benchmark.write_file(&path, IfExists::Replace)?)
+            Ok(())
         });
         try_join_all(writes).await.map(drop)
     }
 
-    /// Returns [`list_readable_digests`] of the written `round`, or nothing if it is outside the range.
-    fn read_readable_digests(&self, round: Round) -> Result<BTreeSet<BenchmarkDigest>, FileError> {
+    /// Returns the benchmarks that the written `round` lists, or nothing if it is outside the range.
+    fn read_listed_benchmarks(
+        &self,
+        reader: &LedgerReader,
+        round: Round,
+    ) -> Result<ListedBenchmarks, FileError> {
         if round <= self.manifest.state_round || !self.get_rounds().contains(&round) {
-            return Ok(BTreeSet::new());
+            return Ok(ListedBenchmarks::new());
         }
-        Ok(list_readable_digests(&self.read_header(round)?))
+        Ok(list_readable_benchmarks(reader, &self.read_header(round)?))
     }
 
     /// Writes the benchmark of the round's proofs if it is new. The returned future writes those of
-    /// `previous_digests` that the round no longer lists, and then the round.
+    /// `previous_benchmarks` that the round no longer lists, and then the round.
     async fn start_round_write(
         &self,
         reader: &LedgerReader,
         data: RoundData,
-        previous_digests: &Mutex<BTreeSet<BenchmarkDigest>>,
+        fetcher: &BenchmarkFetcher<'_>,
+        previous_benchmarks: &Mutex<ListedBenchmarks>,
     ) -> Result<impl Future<Output = Result<(), AuditErrorKind>>, AuditErrorKind> {
         if let Some(digest) = data.get_required_benchmark()
             && let path = self.get_benchmark_path(digest)
@@ -262,27 +247,19 @@ impl Export {
             source.load_benchmark(digest).await?.write_file(&path, IfExists::Replace)?;
         }
         let header = &data.final_record.record.header;
-        let mut removed_digests = BTreeSet::new();
+        let mut removed_benchmarks = ListedBenchmarks::new();
         if self.get_rounds().contains(&header.round) {
-            let digests = list_readable_digests(header);
-            let mut previous = previous_digests.lock().expect("no holder of the lock panics");
-            removed_digests = &*previous - &digests;
-            *previous = digests;
+            let mut listed = previous_benchmarks.lock().expect("no holder of the lock panics");
+            removed_benchmarks =
+                std::mem::replace(&mut listed, list_readable_benchmarks(reader, header));
+            removed_benchmarks.retain(|digest, _| !listed.contains_key(digest));
         }
         let path = self.get_round_path(header.round);
         Ok(async move {
-            self.write_stored_benchmarks(reader, removed_digests).await?;
+            self.write_stored_benchmarks(fetcher, removed_benchmarks).await?;
             Ok(spawn_blocking_task(move || data.write_file(&path, IfExists::Replace)).await?)
         })
     }
-}
-
-/// Returns the benchmark of `header`, and the holdouts in its queue that a curator may have uploaded.
-fn list_readable_digests(header: &RecordHeader) -> BTreeSet<BenchmarkDigest> {
-    let queue = header.upcoming.iter().flat_map(|upcoming| &upcoming.holdouts.0);
-    let holdouts = queue.filter(|holdout| holdout.cutoff_round <= header.round);
-    let current_digest = header.benchmark.map(|entry| entry.digest);
-    holdouts.map(|holdout| holdout.digest).chain(current_digest).collect()
 }
 
 /// The content of [`MARKER_FILE`].
@@ -351,18 +328,33 @@ fn has_prefix(path: &Path, prefix: &str) -> bool {
     path.file_name().unwrap_or_default().to_string_lossy().starts_with(prefix)
 }
 
+/// The parameters of [`export_rounds`].
+#[derive(Clone, Copy, Debug)]
+pub struct ExportOptions {
+    /// How the export includes the earlier rounds, on which balances and registrations depend.
+    pub start_point: StartPoint,
+    /// Whether to leave out a holdout with a recorded release that no validator supplies.
+    pub allows_lost_holdouts: bool,
+}
+
+impl From<StartPoint> for ExportOptions {
+    fn from(start_point: StartPoint) -> Self {
+        Self { start_point, allows_lost_holdouts: false }
+    }
+}
+
 /// Downloads `rounds` into `directory`, which must be empty, absent or an interrupted export. An
 /// interrupted export of the same range is continued.
 ///
-/// Balances and registrations depend on all earlier rounds, and `start_point` selects how the export
-/// includes those. `report_progress` is called after each downloaded round.
+/// `report_progress` is called after each downloaded round.
 pub async fn export_rounds(
     reader: &LedgerReader,
     directory: &Path,
     rounds: RangeInclusive<Round>,
-    start_point: StartPoint,
+    options: impl Into<ExportOptions>,
     report_progress: impl Fn(Round),
 ) -> Result<Export, ExportError> {
+    let ExportOptions { start_point, allows_lost_holdouts } = options.into();
     check_genesis(reader.get_chain().get_trusted())?;
     let (first_round, last_round) = rounds.into_inner();
     let start = Start::fetch_before(reader, first_round, start_point).await?;
@@ -379,13 +371,14 @@ pub async fn export_rounds(
     let kept_round = export.remove_unlinked_rounds(reader).await?;
     let round_count = compute_concurrent_round_count(reader.get_chain().get_newest());
     let source = Source::Network(reader.clone());
-    let previous_digests = Mutex::new(export.read_readable_digests(kept_round)?);
+    let fetcher = BenchmarkFetcher::new(reader, allows_lost_holdouts);
+    let previous = Mutex::new(export.read_listed_benchmarks(reader, kept_round)?);
     let writes = source
         .load_rounds(kept_round + 1..=last_round, first_round, round_count)
         .then(async |(round, data)| {
             (
                 round,
-                async { export.start_round_write(reader, data?, &previous_digests).await }.await,
+                async { export.start_round_write(reader, data?, &fetcher, &previous).await }.await,
             )
         })
         .map(async |(round, write)| (round, async { write?.await }.await))
@@ -396,11 +389,7 @@ pub async fn export_rounds(
         report_progress(round);
     }
     drop(writes);
-    let result = async {
-        export.write_later_benchmarks(reader).await?;
-        export.write_later_holdouts(reader).await
-    }
-    .await;
+    let result = export.write_later_benchmarks(reader, &fetcher).await;
     result.map_err(|kind| AuditError { round: last_round, kind })?;
     manifest.write_file(&directory.join(MANIFEST_FILE), IfExists::Fail)?;
     let marker_path = directory.join(MARKER_FILE);

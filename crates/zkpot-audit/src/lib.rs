@@ -13,6 +13,7 @@ mod source;
 mod start;
 mod summary;
 pub mod treasury;
+mod unproved_benchmarks;
 
 use std::ops::RangeInclusive;
 use std::path::PathBuf;
@@ -30,7 +31,7 @@ use zkpot_ledger::{
 
 use self::checks::{ReplayedRound, SharedVerifier, replay_round};
 pub use self::evidence::{Evidence, EvidenceError, TrustedRecord};
-pub use self::export::{Export, ExportError, export_rounds};
+pub use self::export::{Export, ExportError, ExportOptions, export_rounds};
 use self::log::AuditLog;
 pub use self::source::Source;
 use self::start::Start;
@@ -96,6 +97,12 @@ pub enum AuditErrorKind {
     WrongSchema(#[from] WrongSchema),
     #[error(transparent)]
     Evidence(#[from] EvidenceError),
+    #[error(
+        "holdout {0} has a recorded release, but no reachable validator supplies it; run the export \
+         again once one does. If it is lost, pass --allow-lost-holdouts, after which a restored chain \
+         cannot recognize its rows"
+    )]
+    LostHoldout(BenchmarkDigest),
     #[error("the benchmark does not have the scheduled digest {0}")]
     WrongBenchmark(BenchmarkDigest),
     #[error("transaction {id}: {cause}")]
@@ -119,6 +126,7 @@ impl AuditError {
             AuditErrorKind::Read(error) => !matches!(error, ReadError::Fork { .. }),
             AuditErrorKind::MissingTransactions
             | AuditErrorKind::MissingRounds
+            | AuditErrorKind::LostHoldout(_)
             | AuditErrorKind::UnreadableLog(_) => true,
             AuditErrorKind::Evidence(error) => matches!(
                 error,

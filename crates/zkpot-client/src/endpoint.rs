@@ -32,6 +32,7 @@ use zkpot_tls::Identity;
 
 pub(crate) use self::direct::ChannelLease;
 use crate::connection::{Channel, Connection, ConnectionPool, STALL_TIMEOUT, describe_stall};
+use crate::read_error::is_absence;
 use crate::read_error::is_network_error;
 use crate::{Connector, RequestError, TcpConnector};
 
@@ -356,6 +357,14 @@ impl Endpoint {
         let request = self.build_get(paths::BENCHMARK_TABLE, &[&digest, &kind]);
         let limits = Limits { max_length: BenchmarkTable::MAX_ENCODED_LENGTH, ..LARGE_RESPONSE };
         self.fetch_bytes(request, limits).await
+    }
+
+    /// Returns whether the validator claims to store the benchmark with `digest`.
+    pub async fn has_benchmark(&self, digest: BenchmarkDigest) -> Result<bool, RequestError> {
+        match self.fetch_manifest(Resource::Benchmark { digest }).await {
+            Err(error) if is_absence(&error) => Ok(false),
+            result => result.map(|_| true),
+        }
     }
 
     /// Returns the digest of a public benchmark that has the feature schema `schema_digest`.

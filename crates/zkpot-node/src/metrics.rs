@@ -77,8 +77,10 @@ define_metrics! {
     final_round: Gauge = Gauge::default(),
     /// The last round that readers see.
     reported_round: Gauge = Gauge::default(),
-    /// Every proof up to this round is verified and stored.
+    /// Every proof up to this round is verified and stored, and so is every benchmark that a peer has.
     backfilled_round: Gauge = Gauge::default(),
+    /// The holdouts with a recorded release that neither this validator nor a connected one has.
+    lost_holdouts: Gauge = Gauge::default(),
     /// Every record from this round on is stored. It falls to 1 after a start from a peer's state.
     first_stored_round: Gauge = Gauge::default(),
     /// The states that were adopted from a peer.

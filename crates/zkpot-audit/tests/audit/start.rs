@@ -10,14 +10,14 @@ use futures::future::{Either, select};
 use tokio::sync::Notify;
 use zkpot_api::AdmissionProof;
 use zkpot_audit::{
-    Audit, AuditError, AuditErrorKind, AuditSummary, EvidenceError, Source, StartPoint,
-    TrustedRecord, export_rounds,
+    Audit, AuditError, AuditErrorKind, AuditSummary, EvidenceError, ExportOptions, Source,
+    StartPoint, TrustedRecord, export_rounds,
 };
 use zkpot_client::{ConnectionSet, RecordReference};
 use zkpot_ledger::testing::derive_key;
 use zkpot_ledger::{
-    BenchmarkDigest, Edit, Evaluation, InclusionProof, LedgerState, Round, ScheduledBenchmark,
-    Signer,
+    Announcement, BenchmarkDigest, Body, Edit, Evaluation, InclusionProof, LedgerState,
+    Participant, Release, Round, ScheduledBenchmark, Signer, Transaction,
 };
 use zkpot_train::SyntheticPopulation;
 
@@ -366,11 +366,57 @@ async fn a_slow_export_has_a_holdout_that_more_than_f_validators_store() {
     assert_throttled_holdout_is_exported(3).await;
 }
 
-/// A known issue: a faulty validator could otherwise delay an export with a file that does not exist.
 #[tokio::test]
-#[should_panic(expected = "the export lacks the holdout")]
 async fn a_slow_export_has_a_holdout_that_one_validator_stores() {
     assert_throttled_holdout_is_exported(1).await;
+}
+
+#[tokio::test]
+async fn an_export_requires_a_holdout_with_a_recorded_release_and_no_other() {
+    let curator = derive_key(1, "curator", 0);
+    let cluster = MockCluster::start_with(5, |consortium| {
+        let public_key = curator.get_public_key();
+        consortium.settings.curators.push(Participant { name: "curator".into(), public_key });
+    })
+    .await;
+    let (chain_id, schema_digest) = (cluster.genesis.chain_id, cluster.genesis.schema_digest);
+    let [lost_digest, later_digest] = [7, 8].map(|byte| BenchmarkDigest([byte; 32]));
+    let announce =
+        |digest| Body::Announcement(Announcement { digest, schema_digest, sequence_number: 0 });
+    let release = |digest| Body::Release(Release { digest });
+    let bodies = [
+        announce(lost_digest),
+        announce(later_digest),
+        release(lost_digest),
+        release(later_digest),
+    ];
+    for (round, body) in (1..).zip(bodies) {
+        let transaction = Transaction::sign(&curator, chain_id, round, body, Default::default());
+        cluster.lock_ledger().append_round(&[transaction]);
+    }
+    (5..=7).for_each(|_| cluster.lock_ledger().append_round(&[]));
+    cluster.set_behaviours(&[MissingBenchmark; 7]);
+    let reader = cluster.create_reader();
+    for last_round in [2, 3, 7] {
+        let directory = tempfile::tempdir().unwrap();
+        let export = async |allows_lost_holdouts| {
+            let options = ExportOptions { start_point: StartPoint::Genesis, allows_lost_holdouts };
+            export_rounds(&reader, directory.path(), 1..=last_round, options, drop).await
+        };
+        if last_round == 2 {
+            export(false).await.unwrap();
+            continue;
+        }
+        // The second run continues the first.
+        for _ in 0..2 {
+            let message = export(false).await.unwrap_err().to_string();
+            assert!(
+                message.contains(&format!("{lost_digest} has a recorded release")),
+                "{message}"
+            );
+        }
+        export(true).await.unwrap();
+    }
 }
 
 #[tokio::test]

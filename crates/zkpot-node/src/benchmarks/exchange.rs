@@ -28,7 +28,7 @@ use zkpot_transport::{BenchmarkMessage, PeerMessage, Transport};
 use self::download::{Download, Request};
 use self::optional::OptionalDownloads;
 use self::schema_search::SchemaSearch;
-use super::BenchmarkStore;
+use super::{Answers, BenchmarkStore};
 
 /// Every chunk but the last has this length.
 const CHUNK_LENGTH: usize = 1 << 20;
@@ -182,6 +182,12 @@ impl Exchange {
                 }
             }
             BenchmarkMessage::Offer(digest) => {
+                if self.is_optional(digest) {
+                    self.store.inventory.send_if_modified(|state| {
+                        state.answers.insert(digest, Answers::Offer);
+                        false
+                    });
+                }
                 if let Some(download) = self.downloads.get_mut(&digest) {
                     self.optional.forward_offer(digest, download, peer);
                 } else if self.is_optional(digest) {
@@ -265,8 +271,11 @@ impl Exchange {
                 } else if !download.has_source() {
                     tracing::warn!(%digest, "no peer has supplied an offered past benchmark");
                     self.downloads.remove(&digest);
-                    // Further offers start no download until the next scan.
-                    self.store.inventory.send_if_modified(|state| state.optional.remove(&digest));
+                    // Further offers start no download until the next query.
+                    self.store.inventory.send_if_modified(|state| {
+                        state.answers.insert(digest, Answers::FailedDownload);
+                        state.optional.remove(&digest)
+                    });
                 }
             }
             Some(Request::Chunk(peer, index)) => {

@@ -5,6 +5,15 @@ use std::path::PathBuf;
 
 use zkpot_ledger::{BenchmarkDigest, Digest, PublicKey, Round};
 
+/// What the peers have done about a past benchmark since its last query.
+#[derive(Clone, Copy, Debug)]
+pub(crate) enum Answers {
+    None,
+    Offer,
+    /// No peer that offered it has supplied it.
+    FailedDownload,
+}
+
 /// Which benchmarks are held, and which ones should be.
 #[derive(Debug, Default)]
 pub(super) struct Inventory {
@@ -23,6 +32,10 @@ pub(super) struct Inventory {
     pub required: BTreeSet<BenchmarkDigest>,
     /// The missing ones that past records list. They are fetched only if a peer offers them.
     pub optional: BTreeSet<BenchmarkDigest>,
+    /// What has happened to those since the scan of past benchmarks last looked.
+    pub answers: BTreeMap<BenchmarkDigest, Answers>,
+    /// The history counts as backfilled only up to this round, after which such a benchmark is awaited.
+    pub round_limit: Round,
     /// The current and the next feature schema, each of which should have a public benchmark.
     pub schemas: BTreeSet<Digest>,
     /// The current validators, whose answers name those benchmarks.

@@ -140,12 +140,4 @@ impl BenchmarkStore {
             }
         }
     }
-
-    /// Makes an offer of the past benchmark `digest` start its download. Nothing waits for that.
-    pub fn mark_optional(&self, digest: BenchmarkDigest) {
-        self.inventory.send_if_modified(|inventory| {
-            inventory.optional.insert(digest);
-            false
-        });
-    }
 }

@@ -12,7 +12,7 @@ use zkpot_files::{FileFormat, IfExists};
 use zkpot_ledger::testing::derive_key;
 use zkpot_ledger::{
     Announcement, BenchmarkDigest, Body, Edit, Evaluation, Participant, PublicKey, Registration,
-    Release, ScheduledBenchmark, SecretKey, Signer, Transaction,
+    Release, Round, ScheduledBenchmark, SecretKey, Signer, Transaction,
 };
 use zkpot_model::Benchmark;
 use zkpot_proof::compute_commitment;
@@ -41,6 +41,28 @@ impl HoldoutCluster {
         let entry = ScheduledBenchmark { first_round: 3, digest, evaluation };
         cluster.consortium.settings.schedule.push(entry);
         Self { cluster, holdout: Arc::new(holdout), digest, curator }
+    }
+
+    /// Has a curator instead of the scheduled holdout.
+    fn with_rolling_holdout(validator_count: usize) -> Self {
+        let mut fixture = Self::new(validator_count, 64);
+        // The test cluster signs attempts only with the keys of its consortium.
+        fixture.curator = fixture.cluster.consortium.bank_keys[0].clone();
+        let (settings, public_key) =
+            (&mut fixture.cluster.consortium.settings, fixture.curator.get_public_key());
+        settings.schedule.truncate(1);
+        settings.curators.push(Participant { name: "curator".into(), public_key });
+        fixture
+    }
+
+    fn sign_body(&self, round: Round, body: Body) -> Transaction {
+        let chain_id = self.cluster.consortium.settings.chain_id;
+        Transaction::sign(&self.curator, chain_id, round, body, Default::default())
+    }
+
+    fn has_metric(&self, index: usize, line: &str) -> bool {
+        let text = self.cluster.runtime.block_on(self.cluster.connect_to(index).fetch_metrics());
+        text.unwrap().lines().any(|other| other == line)
     }
 
     /// Uploads `file` to validator 0 as the holdout benchmark, with the signature of `signer`.
@@ -113,7 +135,37 @@ fn a_rebuilt_validator_fetches_a_past_holdout_without_a_proof() {
     fixture.cluster.stop_node(3);
     std::fs::remove_dir_all(fixture.cluster.get_path("data-3")).unwrap();
     fixture.cluster.start_nodes([3]);
-    wait_until(|| fixture.is_served_by(3));
+    wait_until(|| fixture.has_metric(3, "zkpot_backfilled_round 20"));
+    assert!(fixture.is_served_by(3), "the backfill is complete without the holdout");
+}
+
+#[test]
+fn a_released_holdout_that_no_validator_has_is_reported_and_delays_no_vote() {
+    let mut fixture = HoldoutCluster::with_rolling_holdout(1);
+    let (digest, schema_digest) =
+        (fixture.digest, fixture.cluster.consortium.settings.schema_digest);
+    fixture.cluster.start_nodes([0]);
+    let announcement = Announcement { digest, schema_digest, sequence_number: 0 };
+    fixture.cluster.submit_to(0, &fixture.sign_body(1, Body::Announcement(announcement))).unwrap();
+    fixture.cluster.finalize_round(2);
+    fixture
+        .cluster
+        .runtime
+        .block_on(fixture.release_file(&fixture.curator, &fixture.holdout))
+        .unwrap();
+    fixture.cluster.submit_to(0, &fixture.sign_body(3, Body::Release(Release { digest }))).unwrap();
+    fixture.cluster.finalize_round(3);
+    fixture.cluster.stop_node(0);
+    let path = fixture.cluster.get_path(&format!("data-0/benchmarks/{digest}"));
+    std::fs::remove_file(path).unwrap();
+    let _ = std::fs::remove_file(fixture.cluster.get_path("data-0/benchmarks-complete"));
+
+    fixture.cluster.start_nodes([0]);
+    let submission = fixture.cluster.prove_score(1, 4);
+    fixture.cluster.submit_to(0, &submission).unwrap();
+    assert_recorded(&fixture.cluster.finalize_round(4), &[&submission]);
+    wait_until(|| fixture.has_metric(0, "zkpot_lost_holdouts 1"));
+    wait_until(|| fixture.has_metric(0, "zkpot_backfilled_round 4"));
 }
 
 #[test]
@@ -160,20 +212,12 @@ fn is_ready_and_names_the_missing_benchmark_until_its_release() {
 
 #[test]
 fn votes_for_the_release_of_a_rolling_holdout_only_once_it_holds_the_rows() {
-    let mut fixture = HoldoutCluster::new(4, 64);
-    // The test cluster signs attempts only with the keys of its consortium.
-    fixture.curator = fixture.cluster.consortium.bank_keys[0].clone();
-    let settings = &mut fixture.cluster.consortium.settings;
-    settings.schedule.truncate(1);
-    settings
-        .curators
-        .push(Participant { name: "curator".into(), public_key: fixture.curator.get_public_key() });
-    let (chain_id, schema_digest, digest) =
-        (settings.chain_id, settings.schema_digest, fixture.digest);
+    let mut fixture = HoldoutCluster::with_rolling_holdout(4);
+    let (schema_digest, digest) =
+        (fixture.cluster.consortium.settings.schema_digest, fixture.digest);
     fixture.cluster.start_nodes(0..4);
     let HoldoutCluster { cluster, holdout, curator, .. } = &fixture;
-    let sign_body =
-        |round, body| Transaction::sign(curator, chain_id, round, body, Default::default());
+    let sign_body = |round, body| fixture.sign_body(round, body);
     cluster
         .submit_to(
             0,

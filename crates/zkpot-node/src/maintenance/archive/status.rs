@@ -11,8 +11,8 @@ impl Archive {
         let (view, last_availability) = (self.view.get_ledger_view(), self.status.lock().clone());
         let (round, newest) = (view.reported_round?, view.ledger.get_newest_configuration());
         let replica = self.view.get_status();
-        let lag =
-            replica.reported_round.saturating_sub(replica.backfilled_round + ACTIVATION_DELAY);
+        let backfilled_round = self.benchmarks.limit_backfilled_round(replica.backfilled_round);
+        let lag = replica.reported_round.saturating_sub(backfilled_round + ACTIVATION_DELAY);
         let missing_round_count = lag + self.metrics.damaged_rounds.get().unsigned_abs();
         // A former validator stays a peer exactly while rule V3 or H9 needs it.
         let mut names = self.transport.get_peer_names();

@@ -4,6 +4,7 @@
 //! find the damage that nobody reads. Any damage starts a scrub, because it rarely affects only one
 //! round. See `journal/self-repair.md`.
 
+mod benchmark_scan;
 mod history;
 mod past_benchmarks;
 
@@ -15,7 +16,7 @@ use zkpot_ledger::{BenchmarkDigest, RecordHash, Round};
 use zkpot_storage::{IdentityFile, Repair, Store};
 use zkpot_transport::Transport;
 
-use self::past_benchmarks::BenchmarkScan;
+use self::benchmark_scan::BenchmarkScan;
 use crate::benchmarks::BenchmarkStore;
 use crate::intake::inbox::Inbox;
 use crate::maintenance::archive::ArchiveReader;
@@ -73,6 +74,8 @@ struct Repairer {
     /// The last benchmark that the current scrub has found intact.
     scrubbed_benchmark: Option<BenchmarkDigest>,
     benchmark_scan: BenchmarkScan,
+    /// The result of that scan from which the next start continues.
+    stored_complete_round: Round,
     next_benchmark_scan_time: Instant,
     /// Whether a checkpoint has been written since the open rounds were last checked.
     has_checkpoint: bool,
@@ -94,6 +97,9 @@ pub(crate) fn start_repairer(
     supervisor: &Supervisor,
 ) -> Result<(), NodeError> {
     let first_check_time = Instant::now() + settings.scrub_interval.min(HEAD_INTERVAL);
+    let complete_round =
+        settings.benchmarks.load_complete_round().min(settings.store.get_backfilled_round());
+    settings.benchmarks.set_round_limit(Some(complete_round));
     let mut repairer = Repairer {
         suspected_rounds: BTreeSet::new(),
         retry: (Instant::now(), POLL_INTERVAL),
@@ -103,7 +109,8 @@ pub(crate) fn start_repairer(
         last_scrub_round: 0,
         remaining_round_count: 0,
         scrubbed_benchmark: None,
-        benchmark_scan: BenchmarkScan::new(settings.store.get_backfilled_round()),
+        benchmark_scan: BenchmarkScan::new(complete_round),
+        stored_complete_round: complete_round,
         next_benchmark_scan_time: Instant::now(),
         has_checkpoint: false,
         record_hashes: BTreeMap::new(),

@@ -6,7 +6,7 @@ use std::path::PathBuf;
 use clap::Args;
 use serde::Serialize;
 use zkpot_audit::treasury::Totals;
-use zkpot_audit::{Trust, UnverifiedRegistrations, export_rounds};
+use zkpot_audit::{ExportOptions, Trust, UnverifiedRegistrations, export_rounds};
 use zkpot_client::{RecordReference, prepare_output_path};
 use zkpot_files::{FileFormat, IfExists};
 use zkpot_ledger::{RecordHash, Round};
@@ -24,6 +24,10 @@ pub struct RoundsArguments {
     range: RangeArguments,
     #[command(flatten)]
     start: StartArgument,
+    /// Continue although no validator supplies a holdout that has a recorded release. A restored chain
+    /// then cannot recognize its rows.
+    #[arg(long)]
+    allow_lost_holdouts: bool,
     /// The directory to create, with mode 0700.
     #[arg(long, value_name = "DIRECTORY")]
     output: PathBuf,
@@ -37,7 +41,8 @@ impl RoundsArguments {
         let (first_round, last_round) = rounds.clone().into_inner();
         let (reader, report_progress) = (session.get_reader(), track_rounds(&rounds));
         let start_point = self.start.get_start_point();
-        export_rounds(reader, &self.output, rounds, start_point, report_progress).await?;
+        let options = ExportOptions { start_point, allows_lost_holdouts: self.allow_lost_holdouts };
+        export_rounds(reader, &self.output, rounds, options, report_progress).await?;
         let record_hash = match last_round {
             0 => None,
             _ => Some(reader.fetch_record_hash(last_round).await?),
