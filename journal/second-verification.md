@@ -13,7 +13,7 @@ the remaining checks without a trace, and a bank that kept improving its score c
 | Smaller batches | Rejected by reasoning. One proof still holds a worker for a second. |
 | **Freivalds' check on dalek too, with its own secret** | Kept. A prototype took 15 ms instead of 1,140. The tables cost 32 bytes a row for each group of inputs. |
 | **A second pool of threads, at a lower priority** | Kept. The kernel preempts a job however long it is, which also covers forests and future models. |
-| **One early check per bank, and two more rounds to finish** | Kept. A report that precedes its check is logged, counted and alerted. |
+| **One early check per bank, and two more rounds to finish** | Kept. A report that precedes its check is logged, counted and alerted. [The limit per bank was later removed](verification-batches.md#ties). |
 
 ## Results
 
