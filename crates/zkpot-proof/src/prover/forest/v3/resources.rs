@@ -82,7 +82,7 @@ pub(crate) fn bound_cpu_time(layout: &ForestLayout) -> Duration {
         (1.0, [3e8, 8e8, 2e9]),
         (rows, [1500.0, 4500.0, 12_000.0]),
         (rows * depth * depth, [3.0, 16.0, 35.0]),
-        (features, [6e6, 2e7, 3e7]),
+        (features, [1e7, 3e7, 6e7]),
         (features * depth, [4e4, 1.5e5, 5e5]),
         (cells, [90.0, 350.0, 800.0]),
         (cells * depth, [2.5, 11.0, 25.0]),
