@@ -36,3 +36,42 @@ price: on a fast machine a one-shot submission of a forest takes that much longe
 
 It does not hide everything. On a machine that is slower than the bound, the delay doubles until the proof is done, and the number of doublings can show
 up to two bits. Near the deadline the delay is cut short, because a lost round is worse. Neither affects an agent after its first round with a model.
+
+## The bound for proof version 3
+
+A model-run review found that the bound above was too low for version 3 on wide, deep shapes. On `256-16x64d64` with 20,000 rows and AVX2 it was 24.8 s, one tree took 21 to 23 s, and 16 trees
+30 to 33 s, so they were sent after 24.8 and 49.7 s. For ordinary large forests it was far too high: it made a model of 516 trees wait for 20 minutes on two threads, without a message.
+
+Version 3's time also depends on the features in use and on the rows' paths. `bound_forest_proving_time` therefore counts the operations of the costliest forest of the public shape, prices them for the
+backend in use, and doubles the sum. The backend is no secret of the model. Three properties of [the prover](forest-prover.md) keep that worst case small:
+
+- A branch lists its rows once. In the prototype it did so for each predicate, so the bound needed the slots instead of the depth.
+- A branch lists at most half of the rows, so a tree lists a row at most `min(D - 1, L / 2)` times.
+- All branches of a level can share all slots, which makes `L S / 2` terms in a tree. A term costs only additions, about 3 µs, and the multiplications are per branch and per slot.
+
+| Shape `F-TxLdD`; rows | Version 2's bound, CPU s | AVX-512 | AVX2 |
+| --- | --- | --- | --- |
+| `30-128x32d16`; 50,000 | 28 | 6 | 15 |
+| `30-512x32d32`; 50,000 | 308 | 20 | 39 |
+| `433-1024x256d64`; 50,000 | 2,452 | 463 | 784 |
+| `30-512x64d16`; 500,000 | 977 | 150 | 261 |
+| `433-1024x64d16`; 500,000 | 2,326 | 522 | 1,090 |
+| `256-16x64d64`; 20,000 | 25 | 22 | 75 |
+
+The delay is the bound divided by up to eight threads. It is about three to six times an ordinary forest's time, and ten times for ordinary trees of 256 leaves, so the largest classes still wait for minutes on two cores.
+The client now prints the delay. Measuring the machine's speed during the proof would allow a smaller margin, and was not built.
+
+`cargo run --release -p zkpot-proof --example check_prover_bounds` proves the costliest forests of 16 extreme shapes, and fails if one exceeds the bound or `estimate_prover_memory`. They have chains that keep
+every row to the full depth, or one split of 249 slots that a whole level shares. On the busy Zen 5:
+
+| Backend | Cases run | Share of the time bound | Share of the memory estimate |
+| --- | --- | --- | --- |
+| AVX-512 | 17 | 12 to 53%, and 80% for one | 50 to 97% |
+| AVX2 | 17 | 13 to 64%, and 79% for one | the same |
+| Portable | 10 | 11 to 70% | the same |
+
+The case near 80% has 512 columns and 100 rows. The costs per column and per term were raised after these runs, which by calculation brings it below 50%.
+The check also found a real fault: a task kept up to 1 MiB of buckets for each of 256 branches, 238% of the estimate. A task is now limited by its terms, and that case is at 86%.
+
+Not measured: other processors, more than four threads, and forests whose leaf ranks exceed their cache of 1 GiB, such as 4,096 trees of 64 leaves on 500,000 rows. The bound's term for those is a count of operations.
+Four threads prove the smallest forests only 2.5 times faster than one, which uses up part of the margin.
