@@ -106,7 +106,7 @@ fn edwards_sums_match_with_any_encoding_at_every_index() {
 #[test]
 fn public_sums_match() {
     let mut rng = ChaCha8Rng::seed_from_u64(3);
-    for term_count in [0, 1, 7, 100, 200, 500, 900, 3000, 9000, 25_000] {
+    for term_count in [0, 1, 7, 100, 200, 500, 900, 3000, 5000, 9000, 25_000] {
         let points = sample_points(&mut rng, term_count);
         let sample_term = |point| {
             let mut bytes = [[0xff, 0x80, 0x77][rng.random_range(0..3)]; 32];
