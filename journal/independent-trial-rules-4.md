@@ -26,7 +26,7 @@ CI covers less in three places:
 
 ## Real processes
 
-Each ledger had four validators, or five for the retirement. Every audit passed.
+The trials had four validators, or five for the retirement, and the last row has its scripts' defaults. Every audit passed.
 
 | Promise | Trial | Result |
 | --- | --- | --- |
