@@ -10,9 +10,9 @@ for archive in ../crates/zkpot/tests/fixtures/format-*.tar.gz; do
   tar --extract --gzip --file "$archive" --directory corpus/binary_files --one-top-level --exclude '*.redb'
 done
 cp corpus/binary_files/format-3/range-export/* corpus/exports
-cp ../crates/zkpot-train/tests/fixtures/*.onnx corpus/model_inputs
-cp ../crates/zkpot-train/tests/fixtures/trees/*.{txt,json,onnx} corpus/tree_models
-head -n 20 ../crates/zkpot-train/tests/fixtures/rows.csv >corpus/model_inputs/rows.csv
+cp ../crates/zkpot-import/tests/fixtures/*.onnx corpus/model_inputs
+cp ../crates/zkpot-import/tests/fixtures/trees/*.{txt,json,onnx} corpus/tree_models
+head -n 20 ../crates/zkpot-import/tests/fixtures/rows.csv >corpus/model_inputs/rows.csv
 
 # The decoders contain no unsafe code, so the stable compiler without a sanitizer is enough.
 cargo fuzz build --sanitizer none

@@ -65,6 +65,7 @@ its writing, so [the manual](../README.md#manual) is the authority on today's be
 - [Versioned rules](versioning.md)
 - [Rolling holdouts and schema changes](rolling-holdouts.md)
 - [Refusing broken holdouts](holdout-checks.md)
+- [Withdrawals on the ledger](holdout-withdrawals.md)
 
 ## Proofs
 

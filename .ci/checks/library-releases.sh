@@ -17,7 +17,7 @@ compare_releases() {
   shift
   target=$(mktemp -d -p "$directory")
   "$python" -m pip install --quiet --no-compile --no-deps --target "$target" "$@"
-  PYTHONPATH=$target "$python" -B crates/zkpot-train/tests/differential/compare_releases.py \
+  PYTHONPATH=$target "$python" -B crates/zkpot-import/tests/differential/compare_releases.py \
     target/release/zkpot "${@%%[-=]*}"
 }
 

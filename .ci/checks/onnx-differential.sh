@@ -9,4 +9,4 @@ export PIP_CONSTRAINT=$PWD/.ci/constraints/python-3.11.txt
 python3 -m venv "$directory"
 "$directory/bin/pip" install --quiet --no-compile numpy onnx onnxruntime
 export RAYON_NUM_THREADS=1 OMP_NUM_THREADS=1
-"$directory/bin/python" crates/zkpot-train/tests/differential/compare_imports.py target/release/zkpot
+"$directory/bin/python" crates/zkpot-import/tests/differential/compare_imports.py target/release/zkpot

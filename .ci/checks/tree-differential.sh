@@ -15,5 +15,5 @@ catboost_process_id=$!
   scikit-learn skl2onnx six xgboost-cpu
 wait "$catboost_process_id"
 export RAYON_NUM_THREADS=1 OMP_NUM_THREADS=1
-"$directory/bin/python" -B crates/zkpot-train/tests/differential/compare_trees.py target/release/zkpot \
+"$directory/bin/python" -B crates/zkpot-import/tests/differential/compare_trees.py target/release/zkpot \
   --process-count "$(($(nproc) < 8 ? $(nproc) : 8))"

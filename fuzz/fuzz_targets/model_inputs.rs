@@ -5,12 +5,13 @@ use std::sync::LazyLock;
 
 use libfuzzer_sys::fuzz_target;
 use tempfile::TempDir;
+use zkpot_import::{ImportOptions, import_model_file};
 use zkpot_model::FeatureSchema;
-use zkpot_train::table::{TableOptions, read_dataset};
-use zkpot_train::{ImportOptions, ModelFile, import_model_file};
+use zkpot_tables::{TableOptions, read_dataset};
+use zkpot_train::ModelFile;
 
 const ROWS: &str =
-    concat!(env!("CARGO_MANIFEST_DIR"), "/../crates/zkpot-train/tests/fixtures/rows.csv");
+    concat!(env!("CARGO_MANIFEST_DIR"), "/../crates/zkpot-import/tests/fixtures/rows.csv");
 
 static FIXTURE: LazyLock<(TempDir, FeatureSchema)> = LazyLock::new(|| {
     let (dataset, _) = read_dataset(ROWS.as_ref(), "label", &TableOptions::default()).unwrap();

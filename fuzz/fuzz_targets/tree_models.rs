@@ -6,12 +6,13 @@ use std::sync::LazyLock;
 
 use libfuzzer_sys::fuzz_target;
 use zkpot_files::FileFormat;
+use zkpot_import::{ImportOptions, import_model};
 use zkpot_model::{Benchmark, FeatureSchema};
-use zkpot_train::table::{TableOptions, read_dataset};
-use zkpot_train::{ImportOptions, ModelFile, OriginalValues, check_fidelity, import_model};
+use zkpot_tables::{OriginalValues, TableOptions, read_dataset};
+use zkpot_train::{ModelFile, check_fidelity};
 
 const ROWS: &str =
-    concat!(env!("CARGO_MANIFEST_DIR"), "/../crates/zkpot-train/tests/fixtures/trees/rows.csv");
+    concat!(env!("CARGO_MANIFEST_DIR"), "/../crates/zkpot-import/tests/fixtures/trees/rows.csv");
 
 static FIXTURE: LazyLock<(Benchmark, OriginalValues)> = LazyLock::new(|| {
     let categorical_columns = ["city", "merchant", "channel"].map(String::from).into();

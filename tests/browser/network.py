@@ -15,7 +15,7 @@ Report = dict[str, Any]
 
 REPOSITORY = Path(__file__).resolve().parents[2]
 PROGRAM = os.environ.get("ZKPOT_PROGRAM", REPOSITORY / "target/release/zkpot")
-ROWS = REPOSITORY / "crates/zkpot-train/tests/fixtures/rows.csv"
+ROWS = REPOSITORY / "crates/zkpot-import/tests/fixtures/rows.csv"
 TIMEOUT_SECONDS = 60
 VALIDATOR_COUNT = 4
 LONG_NAME = "Landesgenossenschaftszentralbank_Nordwesttovarra_AG1"

@@ -4,10 +4,10 @@ use anyhow::ensure;
 use rand::{Rng, RngExt};
 use sha2::{Digest, Sha256};
 use zkpot_model::Benchmark;
-use zkpot_train::table::{TableOptions, read_dataset, read_quantized_dataset};
+use zkpot_tables::{QuantizedDataset, TableOptions, read_dataset, read_quantized_dataset};
 use zkpot_train::{
-    ClassWeight, ModelFile, QuantizedDataset, SyntheticPopulation, Threshold, TrainingOptions,
-    train_forest, train_model,
+    ClassWeight, ModelFile, SyntheticPopulation, Threshold, TrainingOptions, train_forest,
+    train_model,
 };
 
 use crate::model_kind::ModelKind;

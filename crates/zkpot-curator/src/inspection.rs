@@ -6,10 +6,10 @@ use std::path::Path;
 use zkpot_files::FileError;
 use zkpot_ledger::Digest;
 use zkpot_model::{Benchmark, FeatureSchema};
+use zkpot_tables::{TableOptions, read_schema_dataset};
 use zkpot_train::generate_secret;
-use zkpot_train::table::{TableOptions, read_schema_dataset};
 
-use crate::comparison::find_departures;
+use crate::comparison::find_deviations;
 use crate::history::{describe_copied_rows, project_schema};
 use crate::{CuratorError, History};
 
@@ -17,7 +17,7 @@ use crate::{CuratorError, History};
 const MAX_REPEATED_PERCENT: usize = 10;
 /// Columns by which more rows are known by chance do not identify a row.
 const MAX_CHANCE_PERCENT: usize = MAX_REPEATED_PERCENT / 2;
-const MAX_LISTED_DEPARTURE_COUNT: usize = 10;
+const MAX_LISTED_DEVIATION_COUNT: usize = 10;
 
 /// How files are read, and what they are compared with.
 pub struct Inspector {
@@ -80,7 +80,7 @@ impl Inspector {
         let repeated_flags = self.find_rows(history, path, &rows, History::find_repeated_rows)?;
         match select_new_rows(&rows, &repeated_flags) {
             Ok(new_rows) if !is_approved => {
-                let message = self.describe_departures(history, &new_rows.benchmark)?;
+                let message = self.describe_deviations(history, &new_rows.benchmark)?;
                 Ok(message.map_or(Ok(new_rows), Err))
             }
             result => Ok(result),
@@ -136,7 +136,7 @@ impl Inspector {
         Ok(flags)
     }
 
-    fn describe_departures(
+    fn describe_deviations(
         &self,
         history: &History,
         rows: &Benchmark,
@@ -144,17 +144,17 @@ impl Inspector {
         let benchmarks =
             self.benchmarks.iter().filter(|other| other.get_schema() == rows.get_schema());
         let lists =
-            benchmarks.map(|expected| find_departures(expected, rows, &self.drifting_columns));
+            benchmarks.map(|expected| find_deviations(expected, rows, &self.drifting_columns));
         let find_copy =
             || self.benchmarks.iter().find_map(|known| describe_copied_rows(known, rows));
-        let mut departures =
+        let mut deviations =
             Vec::from_iter(history.find_similar_benchmark(rows)?.or_else(find_copy));
-        departures.extend(lists.min_by_key(Vec::len).unwrap_or_default());
-        if departures.len() > MAX_LISTED_DEPARTURE_COUNT {
-            let unlisted_count = departures.drain(MAX_LISTED_DEPARTURE_COUNT..).count();
-            departures.push(format!("{unlisted_count} more columns differ"));
+        deviations.extend(lists.min_by_key(Vec::len).unwrap_or_default());
+        if deviations.len() > MAX_LISTED_DEVIATION_COUNT {
+            let unlisted_count = deviations.drain(MAX_LISTED_DEVIATION_COUNT..).count();
+            deviations.push(format!("{unlisted_count} more columns differ"));
         }
-        let text = departures.join("; ");
+        let text = deviations.join("; ");
         Ok((!text.is_empty())
             .then(|| format!("{text}. If the file is right, move it into approved/")))
     }

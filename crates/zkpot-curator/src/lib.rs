@@ -30,7 +30,7 @@ mod tests;
 mod withdraw;
 mod withdrawal_sync;
 
-pub use comparison::find_departures;
+pub use comparison::find_deviations;
 pub use curator::Curator;
 pub use error::CuratorError;
 pub use event::Event;

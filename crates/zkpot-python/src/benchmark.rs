@@ -8,7 +8,8 @@ use pyo3::prelude::*;
 use zkpot_bank::creation::{SchemaSource, ScoringRows, create_benchmark};
 use zkpot_client::prepare_output_path;
 use zkpot_files::{FileFormat, IfExists};
-use zkpot_train::{check_input_columns, list_original_rows, match_names};
+use zkpot_tables::{check_input_columns, match_names};
+use zkpot_train::list_original_rows;
 
 use crate::errors::Error;
 use crate::execution::run_blocking;

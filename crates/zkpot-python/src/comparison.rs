@@ -1,7 +1,9 @@
 //! The importer's rules, for comparing a model with the estimator that it was imported from.
 
 use pyo3::prelude::*;
-use zkpot_train::{CategoryMatcher, EstimatorComparison, ImportOptions};
+use zkpot_import::ImportOptions;
+use zkpot_tables::CategoryMatcher;
+use zkpot_train::EstimatorComparison;
 
 use crate::errors::{Error, ErrorKind};
 
@@ -27,7 +29,7 @@ pub fn compare_predictions(
 #[pyfunction]
 pub fn find_positive_class(classes: [String; 2], positive_label: Option<String>) -> Option<usize> {
     let options = ImportOptions { positive_label, ..ImportOptions::default() };
-    zkpot_train::find_positive_class(&classes, &options)
+    zkpot_import::find_positive_class(&classes, &options)
 }
 
 /// Returns the index in `categories` of each of `texts`, in any spelling.

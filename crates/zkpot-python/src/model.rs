@@ -9,7 +9,8 @@ use zkpot_bank::creation::{CreationError, ModelInputs, ModelReport, NewModel};
 use zkpot_bank::{Passphrase, have_equal_parameters, read_model_file_with_keyring};
 use zkpot_client::prepare_output_path;
 use zkpot_files::{FileError, FileErrorKind, FileFormat, IfExists, describe_io};
-use zkpot_train::{ImportOptions, ModelFile, import_model};
+use zkpot_import::{ImportOptions, import_model};
+use zkpot_train::ModelFile;
 
 use crate::benchmark::Benchmark;
 use crate::errors::Error;

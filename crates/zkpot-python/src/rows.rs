@@ -4,7 +4,7 @@ use std::path::{Path, PathBuf};
 
 use pyo3::prelude::*;
 use zkpot_bank::creation::CreationError;
-use zkpot_train::table::{DecimalMark, TableOptions};
+use zkpot_tables::{DecimalMark, TableOptions};
 
 use crate::errors::Error;
 use crate::memory_file::MemoryFile;

@@ -3,9 +3,7 @@
 use ndarray::{Array2, ArrayView1, ArrayView2, Axis};
 use rayon::prelude::*;
 use zkpot_model::{InputKind, InputOptions, MISSING_CODE, NetworkInputs, to_feature};
-
-use crate::QuantizedDataset;
-use crate::schema_fitting::STEPS_PER_DEVIATION;
+use zkpot_tables::{QuantizedDataset, STEPS_PER_DEVIATION};
 
 /// About the standard deviation of a heavy-tailed column's logarithm, in doublings.
 const LOGARITHM_DEVIATION: f64 = 3.0;

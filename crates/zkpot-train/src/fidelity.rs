@@ -8,15 +8,16 @@ use zkpot_model::{
     Benchmark, FeatureColumn, Input, InputKind, InputOptions, MAX_FEATURE_MAGNITUDE, MISSING_CODE,
     NetworkInputs, WIDE_INPUT_BITS, WIDE_INPUT_SCALE, to_code,
 };
+use zkpot_tables::{OriginalValues, STEPS_PER_DEVIATION};
 
-use crate::original_values::OriginalRows;
-use crate::schema_fitting::STEPS_PER_DEVIATION;
-use crate::source_network::CellFunction;
-use crate::{Evaluation, OriginalValues, SourceModel, SourceNetwork};
+use crate::model_file::Evaluation;
+use crate::original_rows::OriginalRows;
+use crate::source_model::SourceModel;
+use crate::source_network::{CellFunction, SourceNetwork};
 
 /// A model is refused if it changes more than this many rows, and more than one in
 /// [`FLAGGED_ROWS_PER_CHANGE`] of the rows that either model predicts positive.
-pub(crate) const TOLERATED_CHANGE_COUNT: usize = 5;
+pub const TOLERATED_CHANGE_COUNT: usize = 5;
 const FLAGGED_ROWS_PER_CHANGE: usize = 10;
 /// The limit for a forest on estimated values. All rows of a value change together, so its actual
 /// count can exceed the estimate by half.
@@ -98,11 +99,13 @@ pub fn check_fidelity(
     let row_indexes = Vec::from_iter(changed_row_indexes.iter().copied().step_by(stride));
     let mut losses = match source {
         SourceModel::Network(network) => {
-            let rows = OriginalRows::new(benchmark, original_values, Some(network));
+            let rows = OriginalRows::with_imputer(benchmark, original_values, |index| {
+                network.get_imputed_value(index)
+            });
             measure_losses(network, benchmark, &rows, &row_indexes)
         }
         SourceModel::Forest(forest) => {
-            let rows = OriginalRows::new(benchmark, original_values, None).with_forest(forest);
+            let rows = OriginalRows::new(benchmark, original_values).with_forest(forest);
             let effects = forest.measure_cell_effects(benchmark, &rows, &row_indexes);
             group_forest_losses(benchmark, &rows.select_rows(&row_indexes), &effects)
         }

@@ -10,15 +10,16 @@ use zkpot_model::{
     Benchmark, ConfusionMatrix, FeatureSchema, Forest, IntegerModel, Model, OTHER_CATEGORY_CODE,
     PrivateModel, to_feature,
 };
+use zkpot_tables::OriginalValues;
 
+use super::generate_secret;
+use crate::float_model::FloatModel;
+use crate::forest::SourceForest;
 use crate::quantizer::quantize_with_logit_step;
-use crate::source_network::decode_layers;
-use crate::threshold::choose_min_logit;
+use crate::source_model::{QuantizationError, SourceModel};
+use crate::source_network::{SourceNetwork, decode_layers};
+use crate::threshold::{ThresholdError, choose_min_logit};
 use crate::value_ranges::PossibleChanges;
-use crate::{
-    FloatModel, OriginalValues, QuantizationError, SourceForest, SourceModel, SourceNetwork,
-    ThresholdError, generate_secret,
-};
 
 /// The number of rows that one task scores.
 const BLOCK_ROW_COUNT: usize = 1024;
@@ -107,14 +108,14 @@ impl ModelFile {
     }
 
     /// Moves the threshold of both forms to where the integer model's score on `validation_rows`
-    /// maximizes `compute_merit`. Draws a fresh blinding seed, because the commitment changes.
-    pub fn choose_threshold<Merit: Ord>(
+    /// maximizes `compute_metric`. Draws a fresh blinding seed, because the commitment changes.
+    pub fn choose_threshold<MetricValue: Ord>(
         &mut self,
         validation_rows: &Benchmark,
-        compute_merit: impl Fn(&ConfusionMatrix) -> Merit,
+        compute_metric: impl Fn(&ConfusionMatrix) -> MetricValue,
     ) -> Result<(), ThresholdError> {
         let logits = self.compute_integer_logits(validation_rows)?;
-        let min_logit = choose_min_logit(&logits, validation_rows.get_labels(), compute_merit)?;
+        let min_logit = choose_min_logit(&logits, validation_rows.get_labels(), compute_metric)?;
         let schema = validation_rows.get_schema();
         match (&mut self.private_model.model, &mut self.source_model) {
             (Model::Network(model), SourceModel::Network(source)) => {

@@ -6,7 +6,7 @@
 use ndarray::{Array1, Axis};
 use zkpot_model::{IntegerLayer, IntegerModel, LayerShape};
 
-use crate::{FloatLayer, FloatModel};
+use crate::float_model::{FloatLayer, FloatModel};
 
 /// The inputs of a layer.
 struct Activations {

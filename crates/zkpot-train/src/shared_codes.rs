@@ -3,13 +3,11 @@
 //! A knot is a typical value with a code of its own, so the codes beside it count the rows whose
 //! values lie close to a typical one. Any other value shares its code with about as many rows.
 
-use std::collections::HashMap;
+use std::collections::{BTreeMap, HashMap};
 
 use rand::RngExt;
 use rand_chacha::ChaCha8Rng;
 use zkpot_model::{Knots, MISSING_CODE};
-
-use crate::forest::find_last_digit_exponent;
 
 /// The number of knots on each side of a code that its estimate is based on.
 const WINDOW_KNOT_COUNT: usize = 24;
@@ -163,4 +161,14 @@ fn estimate_probability(window: &[KnotSample], row_count: f64) -> f64 {
 pub(crate) fn round_value(value: f64, exponent: i32) -> f64 {
     let scale = 10f64.powi(exponent.abs());
     if exponent < 0 { (value * scale).round() / scale } else { (value / scale).round() * scale }
+}
+
+/// The distinct known values of a column, by their code. The last of a code stands for it.
+pub(crate) type KnownValues = BTreeMap<u16, Vec<f64>>;
+
+/// Returns the power of 10 of the last significant digit of `value`, or `None` if it is 0.
+pub(crate) fn find_last_digit_exponent(value: f64) -> Option<i32> {
+    let text = format!("{value:e}");
+    let (mantissa, exponent) = text.split_once('e').filter(|_| value != 0.0)?;
+    Some(exponent.parse::<i32>().ok()? - mantissa.split('.').nth(1).map_or(0, str::len) as i32)
 }

@@ -4,14 +4,14 @@ use std::collections::BTreeSet;
 
 use ndarray::Array2;
 use zkpot_model::{Benchmark, FeatureColumn, FeatureSchema, Model};
+use zkpot_tables::OriginalValues;
 
-use crate::original_values::OriginalRows;
-use crate::{
-    FloatModelError, OriginalValues, SourceForest, SourceForestError, SourceNetwork, quantize_model,
-};
-
-/// Stands for all unnamed categories of a column that a model reads as a quantity.
-pub(crate) const ANY_NUMBER: &str = "any other number";
+use crate::float_model::FloatModelError;
+use crate::forest::{SourceForest, SourceForestError};
+use crate::input_type::InputType;
+use crate::original_rows::OriginalRows;
+use crate::quantizer::quantize_model;
+use crate::source_network::SourceNetwork;
 
 /// A source model that has no provable form.
 #[derive(Debug, thiserror::Error)]
@@ -46,7 +46,7 @@ impl SourceModel {
 
     /// Returns the categories that the model distinguishes in the column at `column_index`, and to
     /// which `schema` gives the one code of all other categories.
-    pub(crate) fn list_unnamed_categories(
+    pub fn list_unnamed_categories(
         &self,
         schema: &FeatureSchema,
         column_index: usize,
@@ -60,7 +60,7 @@ impl SourceModel {
     }
 
     /// Returns whether a missing cell of the column at `column_index` equals the category `value`.
-    pub(crate) fn is_imputed_category(&self, column_index: usize, value: f64) -> bool {
+    pub fn is_imputed_category(&self, column_index: usize, value: f64) -> bool {
         match self {
             Self::Network(network) => network.is_imputed_category(column_index, value),
             Self::Forest(forest) => forest.is_imputed_category(column_index, value),
@@ -69,7 +69,7 @@ impl SourceModel {
 
     /// Gives the category `value` to a missing cell of `column`, and if `includes_unnamed`, also to each
     /// category without a known text.
-    pub(crate) fn apply_sentinel(
+    pub fn apply_sentinel(
         &mut self,
         column_index: usize,
         column: &FeatureColumn,
@@ -88,7 +88,7 @@ impl SourceModel {
     }
 
     /// Returns the model that reads the column `order[index]` instead of the column `index`.
-    pub(crate) fn permute_columns(&self, order: &[usize]) -> Self {
+    pub fn permute_columns(&self, order: &[usize]) -> Self {
         match self {
             Self::Network(network) => network.clone().permute_columns(order).into(),
             Self::Forest(forest) => forest.clone().permute_columns(order).into(),
@@ -97,7 +97,7 @@ impl SourceModel {
 
     /// Returns how far the logit or the sum of leaves exceeds the threshold, for each row of `values`.
     /// Those are some of `rows`.
-    pub(crate) fn compute_margins(
+    pub fn compute_margins(
         &self,
         schema: &FeatureSchema,
         rows: &OriginalRows,
@@ -136,4 +136,33 @@ impl From<SourceForest> for SourceModel {
     fn from(forest: SourceForest) -> Self {
         Self::Forest(forest)
     }
+}
+
+/// Returns the rows of `benchmark` as the source `model` reads them: `values`, or else an estimate. A
+/// categorical cell is an index into its column's texts, or beyond them if its text is not known.
+pub fn list_original_rows(
+    benchmark: &Benchmark,
+    values: Option<&OriginalValues>,
+    model: Option<&SourceModel>,
+) -> (Array2<f64>, Vec<Option<Vec<String>>>) {
+    let mut rows = OriginalRows::new(benchmark, values);
+    if let Some(SourceModel::Forest(forest)) = model {
+        rows = rows.with_forest(forest);
+    }
+    let mut cells = rows.select_rows(&Vec::from_iter(0..benchmark.get_row_count()));
+    let categories = cells.columns_mut().into_iter().enumerate().map(|(index, mut column)| {
+        let mut texts = rows.get_categories(index).map(Vec::from);
+        if matches!(model, Some(SourceModel::Forest(forest)) if forest.has_float16_column(index)) {
+            let round = |value| InputType::Float16.convert_value(value);
+            match &mut texts {
+                Some(texts) => texts.iter_mut().for_each(|text| {
+                    *text = text.parse().map_or(text.clone(), |value| round(value).to_string());
+                }),
+                None => column.mapv_inplace(round),
+            }
+        }
+        texts
+    });
+    let categories = categories.collect();
+    (cells, categories)
 }

@@ -13,11 +13,12 @@ use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use rand_distr::StandardNormal;
 use zkpot_model::{Benchmark, BenchmarkError, FeatureSchema, MAX_FEATURE_COUNT, SchemaError};
+use zkpot_tables::Dataset;
 
-use crate::{
-    ClassWeight, Dataset, ForestSize, ModelFile, Threshold, TrainError, TrainingOptions,
-    train_forest, train_model,
-};
+use crate::forest::{ForestSize, train_forest};
+use crate::model_file::ModelFile;
+use crate::threshold::Threshold;
+use crate::trainer::{ClassWeight, TrainError, TrainingOptions, train_model};
 
 const PATTERN_COUNT: usize = 8;
 const BENCHMARK_FRAUD_RATE: f64 = 0.05;

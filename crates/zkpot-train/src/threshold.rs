@@ -5,7 +5,7 @@ use std::str::FromStr;
 
 use zkpot_model::{ConfusionMatrix, ForestError, ModelError};
 
-use crate::SchemaMismatch;
+use crate::model_file::SchemaMismatch;
 
 /// Why no threshold can be chosen.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -33,7 +33,8 @@ impl Threshold {
         self.0
     }
 
-    pub(crate) fn round_to_float32(self) -> Self {
+    /// Returns the nearest threshold that a float32 can hold.
+    pub fn round_to_float32(self) -> Self {
         Self((self.0 as f32).clamp(f32::MIN_POSITIVE, 1f32.next_down()).into())
     }
 
@@ -60,12 +61,12 @@ impl FromStr for Threshold {
     }
 }
 
-/// Returns the least logit to predict positive that maximizes `compute_merit`, among the thresholds
+/// Returns the least logit to predict positive that maximizes `compute_metric`, among the thresholds
 /// that predict both classes. It lies halfway between two rows. Of equal ones, the highest wins.
-pub(crate) fn choose_min_logit<Merit: Ord>(
+pub(crate) fn choose_min_logit<MetricValue: Ord>(
     logits: &[i64],
     labels: &[bool],
-    compute_merit: impl Fn(&ConfusionMatrix) -> Merit,
+    compute_metric: impl Fn(&ConfusionMatrix) -> MetricValue,
 ) -> Result<i64, ThresholdError> {
     let mut score = ConfusionMatrix::count_outcomes(labels.iter().map(|&label| (label, false)));
     if score.get_positive_count() == 0 || score.get_negative_count() == 0 {
@@ -81,7 +82,7 @@ pub(crate) fn choose_min_logit<Merit: Ord>(
             score.false_positives += 1;
             score.true_negatives -= 1;
         }
-        (logit > next_logit).then(|| (compute_merit(&score), logit - (logit - next_logit) / 2))
+        (logit > next_logit).then(|| (compute_metric(&score), logit - (logit - next_logit) / 2))
     });
     candidates.max().map(|(_, min_logit)| min_logit).ok_or(ThresholdError::ConstantScore)
 }
@@ -100,17 +101,17 @@ mod tests {
             miss_price in 1u32..5,
         ) {
             let (logits, labels): (Vec<_>, Vec<_>) = rows.iter().copied().unzip();
-            let compute_merit = |score: &ConfusionMatrix| Reverse(score.false_positives + miss_price * score.false_negatives);
-            let compute_merit_at = |min_logit| {
-                compute_merit(&ConfusionMatrix::count_outcomes(rows.iter().map(|&(logit, label)| (label, logit >= min_logit))))
+            let compute_metric = |score: &ConfusionMatrix| Reverse(score.false_positives + miss_price * score.false_negatives);
+            let compute_metric_at = |min_logit| {
+                compute_metric(&ConfusionMatrix::count_outcomes(rows.iter().map(|&(logit, label)| (label, logit >= min_logit))))
             };
             let thresholds = logits.iter().min().unwrap() + 1..=*logits.iter().max().unwrap();
             let expected = if labels.contains(&true) && labels.contains(&false) {
-                thresholds.map(compute_merit_at).max().ok_or(ThresholdError::ConstantScore)
+                thresholds.map(compute_metric_at).max().ok_or(ThresholdError::ConstantScore)
             } else {
                 Err(ThresholdError::SingleClass)
             };
-            prop_assert_eq!(choose_min_logit(&logits, &labels, compute_merit).map(compute_merit_at), expected);
+            prop_assert_eq!(choose_min_logit(&logits, &labels, compute_metric).map(compute_metric_at), expected);
         }
     }
 }

@@ -10,9 +10,11 @@ use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use rayon::prelude::*;
 use zkpot_model::{Architecture, ArchitectureError, ForestShapeError};
+use zkpot_tables::QuantizedDataset;
 
 use crate::batches::{Batch, BatchReader, choose_input_options};
-use crate::{FloatLayer, FloatModel, FloatModelError, QuantizedDataset, SourceForestError};
+use crate::float_model::{FloatLayer, FloatModel, FloatModelError};
+use crate::forest::SourceForestError;
 
 pub(crate) const BATCH_SIZE: usize = 256;
 /// The number of batches that other threads read while one thread applies the previous ones.

@@ -8,12 +8,13 @@ use zkpot_model::{
     Benchmark, ColumnEncoding, FeatureColumn, Knots, MAX_FEATURE_MAGNITUDE, MISSING_CODE, to_code,
     to_feature,
 };
+use zkpot_tables::list_observed_values;
 
-use crate::forest::{KnownValues, SumBuffers, SumRanges, find_last_digit_exponent};
-use crate::original_values::OriginalRows;
-use crate::schema_fitting::list_observed_values;
-use crate::shared_codes::round_value;
-use crate::{SourceForest, SourceModel, SourceNetwork};
+use crate::forest::{SourceForest, SumBuffers, SumRanges};
+use crate::original_rows::OriginalRows;
+use crate::shared_codes::{KnownValues, find_last_digit_exponent, round_value};
+use crate::source_model::SourceModel;
+use crate::source_network::SourceNetwork;
 
 /// No table has a number of a greater magnitude.
 const MAX_VALUE: f64 = f32::MAX as f64;
@@ -43,7 +44,7 @@ impl PossibleChanges {
     }
 
     fn from_forest(forest: &SourceForest, benchmark: &Benchmark, predictions: &[bool]) -> Self {
-        let rows = OriginalRows::new(benchmark, None, None).with_forest(forest);
+        let rows = OriginalRows::new(benchmark, None).with_forest(forest);
         let (schema, sum_ranges) = (benchmark.get_schema(), SumRanges::new(forest, &rows));
         let known_values = forest.list_known_values(schema).unwrap_or_default();
         let exponents: Vec<_> = schema.get_columns().par_iter().map(find_resolution).collect();
@@ -77,7 +78,7 @@ impl PossibleChanges {
     }
 
     fn from_network(network: &SourceNetwork, benchmark: &Benchmark, predictions: &[bool]) -> Self {
-        let rows = OriginalRows::new(benchmark, None, None);
+        let rows = OriginalRows::new(benchmark, None);
         let reader = network.create_reader(benchmark.get_schema(), &rows);
         let select_rows = |row_indexes: Range<usize>| {
             let shape = (row_indexes.len(), reader.variables.len());

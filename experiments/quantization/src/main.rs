@@ -3,8 +3,9 @@
 use std::path::PathBuf;
 
 use zkpot_files::FileFormat;
+use zkpot_import::{ImportOptions, import_model_file};
 use zkpot_model::Benchmark;
-use zkpot_train::{ImportOptions, SourceModel, import_model_file};
+use zkpot_train::SourceModel;
 
 fn main() -> Result<(), Box<dyn std::error::Error>> {
     let mut paths = std::env::args_os().skip(1).map(PathBuf::from);
@@ -15,7 +16,8 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
     let centre = ndarray::Array2::zeros((1, features.ncols()));
     println!("model | product | no correction | bias at centre | bias on rows | and compensation");
     for path in paths {
-        let model = import_model_file(&path, benchmark.get_schema(), &ImportOptions::default())?.source;
+        let model =
+            import_model_file(&path, benchmark.get_schema(), &ImportOptions::default())?.source;
         let SourceModel::Network(model) = model else { return Err("expected a network".into()) };
         let model = model.to_schema_units(benchmark.get_schema())?;
         let logits = model.compute_logits(features.mapv(f64::from));

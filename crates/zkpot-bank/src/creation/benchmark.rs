@@ -5,8 +5,8 @@ use std::path::Path;
 
 use serde::Serialize;
 use zkpot_model::{Benchmark, FeatureColumn, FeatureSchema};
-use zkpot_train::table::{TableOptions, read_dataset, read_schema_dataset};
-use zkpot_train::{OriginalValues, generate_secret};
+use zkpot_tables::{OriginalValues, TableOptions, read_dataset, read_schema_dataset};
+use zkpot_train::generate_secret;
 
 use super::{CreationError, ScoringRows, TableReport};
 

@@ -1,11 +1,12 @@
 //! Why a benchmark or a model was not created.
 
 use zkpot_files::FileError;
+use zkpot_import::UnstatedFact;
 use zkpot_model::{BenchmarkError, SchemaError};
-use zkpot_train::table::TableError;
+use zkpot_tables::TableError;
 use zkpot_train::{
     FidelityError, FloatModelError, QuantizationError, SchemaMismatch, ThresholdError,
-    UncomparedRows, UnstatedFact,
+    UncomparedRows,
 };
 
 /// Why a benchmark or a model was not created.

@@ -3,14 +3,13 @@
 use std::path::Path;
 use std::sync::Arc;
 
+use zkpot_import::{ImportedModel, UnstatedFact};
 use zkpot_ledger::Metric;
 use zkpot_model::{Benchmark, FeatureSchema};
-use zkpot_train::table::{
+use zkpot_tables::{
     CellError, TableError, TableErrorKind, TableOptions, parse_binary_label, read_schema_dataset,
 };
-use zkpot_train::{
-    Evaluation, ImportedModel, ModelFile, SourceModel, UnstatedFact, list_other_category_rows,
-};
+use zkpot_train::{Evaluation, ModelFile, SourceModel, list_other_category_rows};
 
 use super::{CreationError, ModelReport, ScoringRows, TableReport, ValidationReport};
 

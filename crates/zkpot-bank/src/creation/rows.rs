@@ -4,9 +4,8 @@ use std::path::Path;
 
 use zkpot_files::{Access, FileError, FileFormat, IfExists, write_atomically};
 use zkpot_model::Benchmark;
-use zkpot_train::{
-    Evaluation, FidelityError, ModelFile, OriginalValues, SchemaMismatch, check_fidelity,
-};
+use zkpot_tables::OriginalValues;
+use zkpot_train::{Evaluation, FidelityError, ModelFile, SchemaMismatch, check_fidelity};
 
 /// A benchmark or the bank's validation rows.
 pub struct ScoringRows {

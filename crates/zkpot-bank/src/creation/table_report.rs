@@ -4,7 +4,7 @@ use std::fmt;
 
 use serde::Serialize;
 use zkpot_model::{FeatureSchema, MAX_FEATURE_MAGNITUDE, MISSING_CODE, to_feature};
-use zkpot_train::table::TableSummary;
+use zkpot_tables::TableSummary;
 
 /// The text report names this many unused columns. The JSON report names all.
 const MAX_LISTED_COLUMN_COUNT: usize = 50;
@@ -49,7 +49,10 @@ impl TableReport {
     }
 
     /// Describes the `rows` that a model is trained on.
-    pub fn from_training_rows(rows: &zkpot_train::QuantizedDataset, summary: TableSummary) -> Self {
+    pub fn from_training_rows(
+        rows: &zkpot_tables::QuantizedDataset,
+        summary: TableSummary,
+    ) -> Self {
         let features = rows.features.as_slice().expect("rows are in row-major order");
         Self::new(&rows.schema, features, &rows.labels, summary)
     }

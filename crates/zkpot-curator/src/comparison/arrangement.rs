@@ -13,21 +13,21 @@ use crate::share::compute_g_statistic;
 /// The quantile bins of the negative rows, and of the positive ones.
 const BIN_COUNTS: [usize; 2] = [16, 4];
 const MAX_CORRELATION_ROW_COUNT: usize = 8192;
-/// The least decrease of the misfit, beyond the misfit that sampling error alone gives.
+/// The least decrease of the fit error, beyond the fit error that sampling error alone gives.
 const MIN_MISFIT_DECREASE: f64 = 40.0;
-/// The negative rows' misfit for one row after a shift by 0.4 standard deviations. Drift often gives
+/// The negative rows' fit error for one row after a shift by 0.4 standard deviations. Drift often gives
 /// a smaller one that happens to fit an edit, so that is no evidence.
 const MIN_MISFIT_PER_ROW: f64 = 0.15;
-/// The largest increase of the positive rows' misfit.
+/// The largest increase of the positive rows' fit error.
 const MAX_POSITIVE_MISFIT_INCREASE: f64 = 10.0;
-/// Each view has the weights of a [`Misfit`], and the factor by which their sum must fall. See
+/// Each view has the weights of a [`FitError`], and the factor by which their sum must fall. See
 /// `journal/holdout-checks.md` for the factors that drift reached.
 const VIEWS: [([f64; 3], f64); 3] =
     [([1.0, 1.0, 0.0], 25.0), ([0.0, 1.0, 0.0], 10.0), ([1.0, 1.0, 1.0], 10.0)];
 
 /// The chi-squared statistics of a column's values in the negative rows, of those in the positive
 /// rows, and of its correlations with the other columns.
-type Misfit = Array1<f64>;
+type FitError = Array1<f64>;
 
 /// The values of one column in the rows with one label.
 struct Distribution {
@@ -109,7 +109,7 @@ struct ProfilePair {
 
 impl ProfilePair {
     /// Compares the file's column `actual_index`, times `sign`, with the benchmark's `expected_index`.
-    fn compute_misfit(&self, actual_index: usize, expected_index: usize, sign: f64) -> Misfit {
+    fn compute_fit_error(&self, actual_index: usize, expected_index: usize, sign: f64) -> FitError {
         let [negative, positive] = [0, 1].map(|label| {
             let expected = &self.expected.distributions[expected_index][label];
             let actual = &self.actual.distributions[actual_index][label];
@@ -126,22 +126,22 @@ impl ProfilePair {
             .map(|profile| (profile.correlation_row_count as f64).recip())
             .iter()
             .sum();
-        Misfit::from(vec![negative, positive, differences.dot(&differences) / variance])
+        FitError::from(vec![negative, positive, differences.dot(&differences) / variance])
     }
 
-    /// Returns the mean misfit of a column that differs only by sampling error.
-    fn compute_noise(&self) -> Misfit {
+    /// Returns the mean fit error of a column that differs only by sampling error.
+    fn compute_noise(&self) -> FitError {
         // The few positive rows get no allowance for noise, or a drifted column would pass as moved.
         let degrees = [BIN_COUNTS[0] - 1, 0, self.actual.distributions.len()];
-        Misfit::from_iter(degrees.map(|count| count as f64))
+        FitError::from_iter(degrees.map(|count| count as f64))
     }
 
-    /// Returns the misfits of `column_count` columns before and after an edit, in a view in which
+    /// Returns the fit errors of `column_count` columns before and after an edit, in a view in which
     /// the edit explains the file.
-    fn compare_misfits(
+    fn compare_fit_errors(
         &self,
-        before: &Misfit,
-        after: &Misfit,
+        before: &FitError,
+        after: &FitError,
         column_count: f64,
     ) -> Option<[f64; 2]> {
         let noise = self.compute_noise() * column_count;
@@ -156,7 +156,7 @@ impl ProfilePair {
         let views = VIEWS.iter().filter(|_| after[1] - before[1] <= MAX_POSITIVE_MISFIT_INCREASE);
         views.into_iter().find_map(|(weights, min_factor)| {
             let [before, after, noise, evidence] = [before, after, &noise, &evidence]
-                .map(|misfit| misfit.dot(&ndarray::aview1(weights)));
+                .map(|fit_error| fit_error.dot(&ndarray::aview1(weights)));
             (evidence > MIN_MISFIT_DECREASE && before > min_factor * (after - noise))
                 .then_some([before, after])
         })
@@ -176,18 +176,18 @@ pub(super) fn find_rearrangements(
     let [expected, actual] =
         [expected, actual].map(|rows| Profile::new(rows, column_indexes, &code_values));
     let pair = ProfilePair { expected, actual };
-    let misfits =
-        Vec::from_iter((0..columns.len()).map(|index| pair.compute_misfit(index, index, 1.0)));
+    let fit_errors =
+        Vec::from_iter((0..columns.len()).map(|index| pair.compute_fit_error(index, index, 1.0)));
     let is_categorical = |index: usize| columns[index].get_categories().is_some();
     let list_others = |index: usize| {
-        let excess = (&misfits[index] - pair.compute_noise()).mapv(|value| value.max(0.0));
+        let excess = (&fit_errors[index] - pair.compute_noise()).mapv(|value| value.max(0.0));
         let may_differ = excess.sum() > MIN_MISFIT_DECREASE / 2.0;
         (0..columns.len()).filter(move |other| {
             may_differ && *other != index && is_categorical(*other) == is_categorical(index)
         })
     };
     let compare_move = |index: usize, other: usize| {
-        pair.compare_misfits(&misfits[index], &pair.compute_misfit(index, other, 1.0), 1.0)
+        pair.compare_fit_errors(&fit_errors[index], &pair.compute_fit_error(index, other, 1.0), 1.0)
     };
     let mut targets = Vec::from_iter((0..columns.len()).map(|index| {
         Vec::from_iter(list_others(index).filter(|other| compare_move(index, *other).is_some()))
@@ -201,19 +201,23 @@ pub(super) fn find_rearrangements(
         targets.iter_mut().for_each(|others| others.retain(|other| *other != end));
     }
     let describe_column = |index: usize| {
-        let negation =
-            pair.compare_misfits(&misfits[index], &pair.compute_misfit(index, index, -1.0), 1.0);
+        let negation = pair.compare_fit_errors(
+            &fit_errors[index],
+            &pair.compute_fit_error(index, index, -1.0),
+            1.0,
+        );
         let negation = negation.filter(|_| !is_categorical(index));
         let moves = list_others(index).filter_map(|other| {
-            let after =
-                pair.compute_misfit(index, other, 1.0) + pair.compute_misfit(other, index, 1.0);
-            let swap = pair.compare_misfits(&(&misfits[index] + &misfits[other]), &after, 2.0);
+            let after = pair.compute_fit_error(index, other, 1.0)
+                + pair.compute_fit_error(other, index, 1.0);
+            let swap =
+                pair.compare_fit_errors(&(&fit_errors[index] + &fit_errors[other]), &after, 2.0);
             Some((
                 swap.or_else(|| compare_move(index, other).filter(|_| is_moved[other]))?,
                 Some(other),
             ))
         });
-        let edits = moves.chain(negation.map(|misfits| (misfits, None)));
+        let edits = moves.chain(negation.map(|fit_errors| (fit_errors, None)));
         let ([before, after], other) = edits
             .min_by(|left, right| (left.0[1] / left.0[0]).total_cmp(&(right.0[1] / right.0[0])))?;
         let cause = other.map_or("is negated".into(), |other| {

@@ -55,22 +55,22 @@ impl<'a> ColumnPair<'a> {
 
     pub fn compare_values(&self) -> Option<String> {
         let is_categorical = self.column.get_categories().is_some();
-        let departure = if is_categorical {
+        let deviation = if is_categorical {
             let is_gross = |expected, actual| actual - expected > MAX_UNKNOWN_CHANGE;
             self.compare_code(OTHER_CATEGORY_CODE, is_gross)
         } else {
             self.compare_scales().filter(|_| self.follows_row_order != [true; 2])
         };
-        if departure.is_some() || self.is_sequence() {
-            return departure;
+        if deviation.is_some() || self.is_sequence() {
+            return deviation;
         }
         let is_gross = |expected, actual| {
             actual - expected > MAX_VALUE_INCREASE
                 || has_disappeared(1.0 - expected, 1.0 - actual)
                 || is_categorical && has_disappeared(expected, actual)
         };
-        let departure = (0..MISSING_CODE).find_map(|code| self.compare_code(code, is_gross));
-        departure.or_else(|| self.compare_distributions().filter(|_| !is_categorical))
+        let deviation = (0..MISSING_CODE).find_map(|code| self.compare_code(code, is_gross));
+        deviation.or_else(|| self.compare_distributions().filter(|_| !is_categorical))
     }
 
     fn compare_code(&self, code: u16, is_gross: impl Fn(f64, f64) -> bool) -> Option<String> {

@@ -38,7 +38,7 @@ impl<'a> Association<'a> {
         Self { labels, total_scores: labels.map(|labels| vec![0.0; labels.len()]) }
     }
 
-    /// Adds the term of `column`, and describes its departure.
+    /// Adds the term of `column`, and describes its deviation.
     pub fn add_column(&mut self, column: &FeatureColumn, codes: &[Vec<u16>; 2]) -> Option<String> {
         let get_bin = fit_bins(column, &codes[0]);
         let weights = [0, 1].map(|fold| {

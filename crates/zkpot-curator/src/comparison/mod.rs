@@ -1,6 +1,6 @@
-//! Finds gross departures of a file from a benchmark with the same schema.
+//! Finds gross deviations of a file from a benchmark with the same schema.
 //!
-//! A departure is both large, so that drift is none, and statistically significant, so that the
+//! A deviation is both large, so that drift is none, and statistically significant, so that the
 //! sampling error of a small file is none. `journal/holdout-checks.md` has the measured margins.
 
 mod arrangement;
@@ -10,32 +10,32 @@ mod labels;
 
 use zkpot_model::{Benchmark, to_code};
 
-/// Describes each departure of `actual` from `expected`, with its figures.
-pub fn find_departures(
+/// Describes each deviation of `actual` from `expected`, with its figures.
+pub fn find_deviations(
     expected: &Benchmark,
     actual: &Benchmark,
     drifting_columns: &[String],
 ) -> Vec<String> {
-    let mut departures = Vec::from_iter(labels::compare_positive_shares(expected, actual));
+    let mut deviations = Vec::from_iter(labels::compare_positive_shares(expected, actual));
     let mut association = labels::Association::new([expected.get_labels(), actual.get_labels()]);
     let mut stable_indexes = Vec::new();
     for (index, column) in expected.get_schema().get_columns().iter().enumerate() {
         let codes = [expected, actual]
             .map(|rows| Vec::from_iter(rows.iter_rows().map(|row| to_code(row[index]))));
         let pair = columns::ColumnPair::new(column, &codes);
-        let mut departure = pair.compare_missing_values();
+        let mut deviation = pair.compare_missing_values();
         if !drifting_columns.contains(&column.name) {
-            departure = departure.or_else(|| pair.compare_values());
+            deviation = deviation.or_else(|| pair.compare_values());
             if !pair.is_sequence() {
                 stable_indexes.push(index);
-                departure = departure.or_else(|| association.add_column(column, &codes));
+                deviation = deviation.or_else(|| association.add_column(column, &codes));
             }
         }
-        departures.extend(departure.map(|text| format!("column {:?} {text}", column.name)));
+        deviations.extend(deviation.map(|text| format!("column {:?} {text}", column.name)));
     }
-    departures.extend(arrangement::find_rearrangements(expected, actual, &stable_indexes));
-    departures.splice(0..0, association.compare_total_scores());
+    deviations.extend(arrangement::find_rearrangements(expected, actual, &stable_indexes));
+    deviations.splice(0..0, association.compare_total_scores());
     // Duplicates inflate every other statistic, and make most other findings misleading.
     duplicates::compare_duplicate_shares(expected, actual, &stable_indexes)
-        .map_or(departures, |text| vec![text])
+        .map_or(deviations, |text| vec![text])
 }

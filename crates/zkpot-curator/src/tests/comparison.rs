@@ -3,7 +3,7 @@
 use rand::rngs::StdRng;
 use rand::seq::SliceRandom;
 use rand::{RngExt, SeedableRng};
-use zkpot_train::table::read_dataset;
+use zkpot_tables::read_dataset;
 
 use super::*;
 

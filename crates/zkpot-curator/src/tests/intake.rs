@@ -60,8 +60,7 @@ fn holdout_keeps_missing_values_new_categories_and_the_fractions_of_its_new_rows
     let options =
         TableOptions { categorical_columns: vec!["card".into()], ..TableOptions::default() };
     let (dataset, _) =
-        zkpot_train::table::read_dataset(&write_table(".a", 0..200, ""), "fraud", &options)
-            .unwrap();
+        zkpot_tables::read_dataset(&write_table(".a", 0..200, ""), "fraud", &options).unwrap();
     write_table("b", 195..300, ",credit,1\n");
     let new_rows = write_table(".new", 200..300, ",credit,1\n");
     let schema = dataset.fit_schema().unwrap();

@@ -15,7 +15,7 @@ use std::time::SystemTime;
 
 use tempfile::TempDir;
 use zkpot_model::{Benchmark, FeatureColumn, FeatureSchema};
-use zkpot_train::table::TableOptions;
+use zkpot_tables::TableOptions;
 
 use crate::store::{Holdout, Store};
 use crate::withdraw::identify_holdout;

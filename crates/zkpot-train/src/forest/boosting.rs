@@ -4,11 +4,15 @@ use std::fmt;
 
 use rayon::prelude::*;
 use zkpot_model::{FeatureSchema, ForestShape, ForestShapeError, Node, OTHER_CATEGORY_CODE, Tree};
+use zkpot_tables::QuantizedDataset;
 
+use super::builder::ForestBuilder;
+use super::error::SourceForestError;
 use super::histogram::{BinSplit, BinnedColumn, Derivatives, Histogram};
 use super::input::{ForestInput, MISSING_ID, Operation};
-use super::{ForestBuilder, SourceForest, SourceForestError, SourceSplit, SourceTest, SourceTree};
-use crate::{ClassWeight, QuantizedDataset, Threshold, TrainError};
+use super::{SourceForest, SourceSplit, SourceTest, SourceTree};
+use crate::threshold::Threshold;
+use crate::trainer::{ClassWeight, TrainError};
 
 /// The learning rate is this divided by the number of trees, within [`LEARNING_RATES`].
 const TOTAL_LEARNING_RATE: f64 = 10.0;

@@ -4,17 +4,21 @@ use std::collections::{BTreeMap, HashMap};
 
 use zkpot_model::{FeatureColumn, FeatureSchema, Node, Tree};
 
+use super::error::SourceForestError;
 use super::input::{CategoryIds, Cell, ForestInput, MISSING_ID, Operation};
 use super::quantizer::find_max_magnitude;
-use super::{SourceForest, SourceForestError, SourceSplit, SourceTest, SourceTree};
-use crate::categories::{CategoryBinder, MissingSupport};
+use super::{SourceForest, SourceSplit, SourceTest, SourceTree};
+use crate::category_binder::{CategoryBinder, MissingSupport};
 
 /// No provable forest has as many nodes and set members.
 const MAX_SIZE: usize = 1 << 22;
 const MAX_INPUT_COUNT: usize = 1 << 14;
 
-pub(crate) struct ForestBuilder<'a> {
+/// Collects the inputs and category ids of a [`SourceForest`], within the limits on its size.
+pub struct ForestBuilder<'a> {
+    /// The columns that the inputs read.
     pub schema: &'a FeatureSchema,
+    /// The model's categories.
     pub binder: CategoryBinder<'a>,
     category_ids: CategoryIds,
     inputs: Vec<ForestInput>,
@@ -36,6 +40,7 @@ impl<'a> ForestBuilder<'a> {
         Self { schema, binder, category_ids, inputs, input_indexes, size: 0 }
     }
 
+    /// Returns the column of the schema at `column_index`.
     pub fn get_column(&self, column_index: usize) -> &'a FeatureColumn {
         &self.schema.get_columns()[column_index]
     }
@@ -168,6 +173,6 @@ impl<'a> ForestBuilder<'a> {
 }
 
 /// Returns a category of `column` that is neither a number nor a Boolean.
-pub(crate) fn find_text_category(column: &FeatureColumn) -> Option<&String> {
+pub fn find_text_category(column: &FeatureColumn) -> Option<&String> {
     column.get_categories()?.iter().find(|name| Cell::Category(name).to_number().is_none())
 }

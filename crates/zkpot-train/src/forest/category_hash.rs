@@ -1,9 +1,7 @@
 //! The hash by which a CatBoost model names a category.
 
 use unicode_normalization::UnicodeNormalization;
-
-use crate::categories::{format_numeral, to_canonical};
-use crate::table::GROUP_SEPARATORS;
+use zkpot_tables::{GROUP_SEPARATORS, format_numeral, to_canonical};
 
 /// The most zeros that are tried before or after a number, as in SQL's `DECIMAL(38, 18)`.
 const MAX_PADDING_LENGTH: usize = 18;
@@ -11,12 +9,12 @@ const MAX_PADDING_LENGTH: usize = 18;
 const MAX_SPACE_COUNT: usize = 40;
 
 /// Returns the low 32 bits of the CityHash64 of `text`.
-pub(crate) fn hash_category(text: &str) -> i32 {
+pub fn hash_category(text: &str) -> i32 {
     naive_cityhash::cityhash64(text.as_bytes()) as i32
 }
 
 /// Returns the texts that files and data frames have for the schema's `category`, itself first.
-pub(crate) fn list_spellings(category: &str) -> Vec<String> {
+pub fn list_spellings(category: &str) -> Vec<String> {
     let mut spellings = list_trimmed_spellings(category);
     spellings.extend(map_padded_spellings(category, str::to_owned));
     spellings
@@ -81,7 +79,7 @@ fn format_as_python(numeral: &str) -> Option<String> {
 }
 
 /// Returns the hash among the ascending `known_hashes` of a spelling of `category`.
-pub(crate) fn find_known_hash(category: &str, known_hashes: &[i32]) -> Option<i32> {
+pub fn find_known_hash(category: &str, known_hashes: &[i32]) -> Option<i32> {
     let is_known = |hash: &i32| known_hashes.binary_search(hash).is_ok();
     Some(hash_category(category)).filter(is_known).or_else(|| {
         let hashes = list_trimmed_spellings(category).into_iter().map(|text| hash_category(&text));

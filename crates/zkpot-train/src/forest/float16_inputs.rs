@@ -8,12 +8,12 @@ use std::collections::HashSet;
 use half::f16;
 use rayon::prelude::*;
 use zkpot_model::{FeatureColumn, FeatureSchema};
+use zkpot_tables::float16::{classify_number, to_shortest_decimal};
+use zkpot_tables::list_observed_values;
 
 use super::input::{Cell, Operation};
 use super::{SourceForest, SourceTest};
-use crate::InputType;
-use crate::float16::{classify_number, to_shortest_decimal};
-use crate::schema_fitting::list_observed_values;
+use crate::input_type::InputType;
 
 const ROUNDING: [Operation; 2] = [Operation::ReadNumber, Operation::Convert(InputType::Float16)];
 /// Fewer than one in this many operands of splits equal a float16 by chance.
@@ -24,7 +24,7 @@ const MAX_INPUT_COUNT: usize = 4;
 impl SourceForest {
     /// Returns the forest that rounds to float16 each column of `schema` that has only the decimals of
     /// float16 values, if its splits are at the exact values.
-    pub(crate) fn with_float16_columns(mut self, schema: &FeatureSchema) -> Self {
+    pub fn with_float16_columns(mut self, schema: &FeatureSchema) -> Self {
         let mut operands = vec![HashSet::new(); self.inputs.len()];
         for split in self.iter_splits() {
             let values = match &split.test {

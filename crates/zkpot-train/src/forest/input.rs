@@ -5,10 +5,10 @@ use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use zkpot_model::FeatureColumn;
+use zkpot_tables::to_canonical;
 
 use super::category_hash::find_known_hash;
-use crate::InputType;
-use crate::categories::to_canonical;
+use crate::input_type::InputType;
 
 /// The id of a category that the model does not name.
 pub(super) const UNKNOWN_ID: f64 = -1.0;
@@ -19,9 +19,10 @@ pub(super) const UNNAMED_NUMBER: f64 = (1 << 30) as f64;
 
 /// The content of one cell of a table.
 #[derive(Clone, Copy, Debug, PartialEq)]
-pub(crate) enum Cell<'a> {
+pub enum Cell<'a> {
     /// NaN if the cell is missing.
     Number(f64),
+    /// A category whose text is known.
     Category(&'a str),
     /// A category whose text is not known.
     OtherCategory,
@@ -48,6 +49,7 @@ impl<'a> Cell<'a> {
         }
     }
 
+    /// Returns the number that the cell has or spells.
     pub fn to_number(self) -> Option<f64> {
         match self {
             Self::Number(value) => Some(value),
@@ -92,9 +94,10 @@ impl CategoryIds {
 
 /// A step of a stack machine. Truth values are 0 and 1, and `None` stands for NaN.
 #[derive(Clone, Debug, PartialEq, BorshSerialize, BorshDeserialize)]
-pub(crate) enum Operation {
+#[allow(missing_docs, reason = "the undocumented variants are the arithmetic of their names")]
+pub enum Operation {
     ReadNumber,
-    /// Pushes the cell's id in [`CategoryIds`].
+    /// Pushes the cell's id among the model's categories.
     ReadCategory,
     /// Pushes CatBoost's hash of the cell if it is among the ascending `known_hashes`, or else NaN.
     ReadHash {
@@ -148,10 +151,12 @@ impl Operation {
         }
     }
 
+    /// Returns the step that pushes `value`.
     pub fn new_constant(value: f64) -> Self {
         Self::Push(to_option(value))
     }
 
+    /// Returns the step that replaces `from` by `to`. Either may be NaN.
     pub fn new_replacement(from: f64, to: f64) -> Self {
         Self::Replace(to_option(from), to_option(to))
     }
@@ -220,13 +225,15 @@ fn to_option(value: f64) -> Option<f64> {
 
 /// A function of one column, which splits compare with thresholds and sets.
 #[derive(Clone, Debug, PartialEq, BorshSerialize, BorshDeserialize)]
-pub(crate) struct ForestInput {
+pub struct ForestInput {
+    /// The index of the column in the schema.
     pub column_index: usize,
     /// In postfix order.
     pub operations: Vec<Operation>,
 }
 
 impl ForestInput {
+    /// Returns the input that applies `operations` to the column at `column_index`.
     pub fn new(column_index: usize, operations: impl Into<Vec<Operation>>) -> Self {
         Self { column_index, operations: operations.into() }
     }
@@ -241,7 +248,7 @@ impl ForestInput {
     }
 
     /// Returns the input's value, or NaN for a missing one. `stack` is scratch space.
-    pub fn compute_value(&self, cell: Cell, ids: &CategoryIds, stack: &mut Vec<f64>) -> f64 {
+    pub(crate) fn compute_value(&self, cell: Cell, ids: &CategoryIds, stack: &mut Vec<f64>) -> f64 {
         for operation in &self.operations {
             let result = operation.compute_result(cell, ids, stack);
             stack.push(result);

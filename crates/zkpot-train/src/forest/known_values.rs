@@ -4,7 +4,6 @@
 //! interval has a threshold that is itself a value, an integer category or the number that stands
 //! for a missing value, then a row with that code most likely has that number.
 
-use std::collections::BTreeMap;
 use std::ops::Range;
 
 use rayon::prelude::*;
@@ -13,10 +12,13 @@ use zkpot_model::{
 };
 
 use super::category_hash::hash_category;
+use super::error::SourceForestError;
 use super::input::{CategoryIds, Cell, ForestInput, Operation};
-use super::split_quantizer::WorkBudget;
-use super::{SourceForest, SourceForestError, SourceTest};
-use crate::InputType;
+use super::work_budget::WorkBudget;
+use super::{SourceForest, SourceTest, sort_distinct};
+use crate::input_type::InputType;
+use crate::original_rows::OriginalRows;
+use crate::shared_codes::{KnownValues, find_last_digit_exponent};
 
 /// Thresholds of `x <= t` are values, and not midpoints, if one in this many is a knot's value.
 const THRESHOLDS_PER_KNOT: usize = 8;
@@ -32,9 +34,6 @@ const BISECTION_STEP_COUNT: usize = 48;
 const MAX_DIGIT_COUNT: usize = 17;
 /// The integers whose hashes are compared with those of CatBoost's categories.
 const HASHED_INTEGERS: Range<i32> = -9999..1_000_000;
-
-/// The distinct known values of a column, by their code. The last of a code stands for it.
-pub(crate) type KnownValues = BTreeMap<u16, Vec<f64>>;
 
 impl SourceForest {
     /// Returns the known values of each column of `schema`.
@@ -302,19 +301,16 @@ fn list_exponents(values: impl Iterator<Item = f64>) -> Vec<i32> {
     exponents
 }
 
-/// Returns the power of 10 of the last significant digit of `value`, or `None` if it is 0.
-pub(crate) fn find_last_digit_exponent(value: f64) -> Option<i32> {
-    let text = format!("{value:e}");
-    let (mantissa, exponent) = text.split_once('e').filter(|_| value != 0.0)?;
-    Some(exponent.parse::<i32>().ok()? - mantissa.split('.').nth(1).map_or(0, str::len) as i32)
-}
-
-pub(super) fn sort_distinct(values: &mut Vec<f64>) {
-    values.sort_unstable_by(f64::total_cmp);
-    values.dedup();
-}
-
 /// Iterates over `value` with one significant digit, with two, and so on.
 fn iter_roundings(value: f64) -> impl Iterator<Item = f64> {
     (0..MAX_DIGIT_COUNT).filter_map(move |precision| format!("{value:.precision$e}").parse().ok())
+}
+
+impl OriginalRows<'_> {
+    /// Makes an estimate use the values that `forest` shows to occur, and vary those that share a code.
+    pub fn with_forest(self, forest: &SourceForest) -> Self {
+        // Quantizing the forest reports the error.
+        let list_known_values = |schema: &_| forest.list_known_values(schema).unwrap_or_default();
+        self.with_known_values(list_known_values, |index| forest.list_thresholds(index))
+    }
 }

@@ -4,6 +4,7 @@ mod boosting;
 mod builder;
 pub(crate) mod category_hash;
 mod cutting;
+mod error;
 mod float16_inputs;
 mod histogram;
 pub(crate) mod input;
@@ -14,6 +15,7 @@ mod split_quantizer;
 mod sum_ranges;
 mod unnamed_categories;
 mod unnamed_missing_values;
+mod work_budget;
 
 use std::{fmt, io};
 
@@ -21,16 +23,16 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use ndarray::Array2;
 use rayon::prelude::*;
 use zkpot_model::{Benchmark, Forest, Tree, to_code};
+use zkpot_tables::OriginalValues;
 
 pub use self::boosting::{ForestSize, train_forest};
-pub(crate) use self::builder::{ForestBuilder, find_text_category};
-pub(crate) use self::input::Cell;
-use self::input::{CategoryIds, ForestInput, Operation};
-pub(crate) use self::known_values::{KnownValues, find_last_digit_exponent};
-pub use self::quantizer::SourceForestError;
+pub use self::builder::{ForestBuilder, find_text_category};
+pub use self::category_hash::{find_known_hash, hash_category, list_spellings};
+pub use self::error::SourceForestError;
+use self::input::CategoryIds;
+pub use self::input::{Cell, ForestInput, Operation};
 pub(crate) use self::sum_ranges::{SumBuffers, SumRanges};
-use crate::OriginalValues;
-use crate::original_values::OriginalRows;
+use crate::original_rows::OriginalRows;
 
 /// The most input values that a thread holds. One-hot encoders can give thousands per row.
 const MAX_BLOCK_VALUE_COUNT: usize = 1 << 20;
@@ -38,11 +40,12 @@ const MAX_BLOCK_VALUE_COUNT: usize = 1 << 20;
 const SPLITS_PER_LEARNED_DIRECTION: usize = 50;
 
 /// A tree with its library's thresholds and leaf values.
-pub(crate) type SourceTree = Tree<SourceSplit, f64>;
+pub type SourceTree = Tree<SourceSplit, f64>;
 
 /// The values, other than NaN, that go left.
 #[derive(Clone, Debug, PartialEq, BorshSerialize, BorshDeserialize)]
-pub(crate) enum SourceTest {
+pub enum SourceTest {
+    /// Those up to this threshold.
     AtMost(f64),
     /// In ascending order.
     InSet(Box<[f64]>),
@@ -58,10 +61,14 @@ impl SourceTest {
     }
 }
 
+/// A split with its library's test.
 #[derive(Clone, Debug, PartialEq, BorshSerialize, BorshDeserialize)]
-pub(crate) struct SourceSplit {
+pub struct SourceSplit {
+    /// The index of the forest's input that it tests.
     pub input_index: usize,
+    /// The values that go left.
     pub test: SourceTest,
+    /// Whether NaN goes left.
     pub is_missing_left: bool,
 }
 
@@ -108,14 +115,14 @@ impl SourceForest {
     }
 
     /// Returns the forest whose trees read `value` as missing, after rounding both to float32.
-    pub(crate) fn with_missing_value(mut self, value: f64) -> Self {
+    pub fn with_missing_value(mut self, value: f64) -> Self {
         let replacement = Operation::new_replacement((value as f32).into(), f64::NAN);
         self.inputs.iter_mut().for_each(|input| input.operations.push(replacement.clone()));
         self
     }
 
     /// Returns the CatBoost forest that gives `hash` to each cell of a column that has none.
-    pub(crate) fn with_default_hash(mut self, column_index: usize, hash: i32) -> Self {
+    pub fn with_default_hash(mut self, column_index: usize, hash: i32) -> Self {
         for input in self.inputs.iter_mut().filter(|input| input.column_index == column_index) {
             input.operations.push(Operation::new_replacement(f64::NAN, hash.into()));
         }
@@ -129,10 +136,7 @@ impl SourceForest {
     }
 
     /// Iterates over the splits that take a column's number without any preprocessing.
-    pub(crate) fn iter_number_splits(
-        &self,
-        column_index: usize,
-    ) -> impl Iterator<Item = &SourceSplit> {
+    pub fn iter_number_splits(&self, column_index: usize) -> impl Iterator<Item = &SourceSplit> {
         let is_plain = |operation: &Operation| {
             matches!(operation, Operation::ReadNumber | Operation::Convert(_))
         };
@@ -157,18 +161,18 @@ impl SourceForest {
             (input.column_index == column_index && input.operations.iter().all(keeps_unit))
                 .then_some(threshold)
         }));
-        known_values::sort_distinct(&mut thresholds);
+        sort_distinct(&mut thresholds);
         thresholds
     }
 
     /// Returns whether the thresholds on a column send a missing value to both sides. A library that
     /// has seen none there sends it to one.
-    pub(crate) fn has_learned_missing_values(&self, column_index: usize) -> bool {
+    pub fn has_learned_missing_values(&self, column_index: usize) -> bool {
         !self.count_missing_directions(column_index).contains(&0)
     }
 
     /// Equals [`Self::has_learned_missing_values`], but disregards the directions that rounding gives.
-    pub(crate) fn has_many_missing_directions(&self, column_index: usize) -> bool {
+    pub fn has_many_missing_directions(&self, column_index: usize) -> bool {
         let [right_count, left_count] = self.count_missing_directions(column_index);
         right_count.min(left_count) * SPLITS_PER_LEARNED_DIRECTION > right_count + left_count
     }
@@ -192,12 +196,12 @@ impl SourceForest {
         benchmark: &Benchmark,
         original_values: Option<&OriginalValues>,
     ) -> Vec<bool> {
-        let rows = OriginalRows::new(benchmark, original_values, None).with_forest(self);
+        let rows = OriginalRows::new(benchmark, original_values).with_forest(self);
         self.predict_rows(&rows, &Vec::from_iter(0..benchmark.get_row_count()))
     }
 
     /// Returns the predictions for the rows at `row_indexes`.
-    pub(crate) fn predict_rows(&self, rows: &OriginalRows, row_indexes: &[usize]) -> Vec<bool> {
+    pub fn predict_rows(&self, rows: &OriginalRows, row_indexes: &[usize]) -> Vec<bool> {
         let converter = InputConverter::new(self, rows);
         let block_row_count =
             Forest::BLOCK_ROW_COUNT.min(MAX_BLOCK_VALUE_COUNT.div_ceil(self.inputs.len().max(1)));
@@ -305,4 +309,9 @@ impl<'a> InputConverter<'a> {
         });
         columns.collect()
     }
+}
+
+fn sort_distinct(values: &mut Vec<f64>) {
+    values.sort_unstable_by(f64::total_cmp);
+    values.dedup();
 }

@@ -1,32 +1,17 @@
 //! Finds the codes that a source split sends left.
 
 use std::collections::hash_map::{Entry, HashMap};
-use std::sync::atomic::{AtomicUsize, Ordering};
 
 use zkpot_model::{FeatureColumn, MISSING_CODE, Split, SplitTest};
 
+use super::error::SourceForestError;
 use super::input::{CategoryIds, Cell, ForestInput};
-use super::{KnownValues, SourceForestError, SourceSplit, SourceTest};
+use super::work_budget::WorkBudget;
+use super::{SourceSplit, SourceTest};
+use crate::shared_codes::KnownValues;
 
-/// The most operations and tests that quantizing one forest may take, which is a few seconds' work.
-const MAX_WORK: usize = 1 << 31;
 /// The work that a stored code counts as, which bounds the memory.
 const WORK_PER_CODE: usize = 16;
-
-#[derive(Default)]
-pub(super) struct WorkBudget(AtomicUsize);
-
-impl WorkBudget {
-    pub fn spend_work(&self, amount: usize) -> Result<(), SourceForestError> {
-        if self.0.fetch_add(amount, Ordering::Relaxed) + amount > MAX_WORK {
-            return Err(SourceForestError::TooLarge {
-                item: "comparisons of splits with codes",
-                max: MAX_WORK,
-            });
-        }
-        Ok(())
-    }
-}
 
 /// Returns each code of `column` but the missing one, with the cell that stands for it.
 pub(super) fn list_cells<'a>(

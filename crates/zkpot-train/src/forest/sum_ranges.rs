@@ -3,8 +3,8 @@
 use zkpot_model::Node;
 
 use super::input::Cell;
-use super::{InputConverter, SourceForest, SourceTest, known_values};
-use crate::original_values::OriginalRows;
+use super::{InputConverter, SourceForest, SourceTest};
+use crate::original_rows::OriginalRows;
 
 /// Finds the predictions that a forest can make for a row.
 pub(crate) struct SumRanges<'a> {
@@ -30,7 +30,7 @@ impl<'a> SumRanges<'a> {
                 (_, list) => *list = None,
             }
         }
-        thresholds.iter_mut().flatten().for_each(known_values::sort_distinct);
+        thresholds.iter_mut().flatten().for_each(super::sort_distinct);
         Self { converter: InputConverter::new(forest, rows), thresholds }
     }
 

@@ -8,7 +8,7 @@ use zkpot_model::FeatureColumn;
 use super::category_hash::find_known_hash;
 use super::input::{Cell, ForestInput, Operation};
 use super::{SourceForest, SourceSplit, SourceTest};
-use crate::source_model::ANY_NUMBER;
+use crate::category_binder::ANY_NUMBER;
 
 /// Below every real category, as [`Cell::OtherCategory`] is above them.
 const LOW_NUMBER: f64 = -1e9;

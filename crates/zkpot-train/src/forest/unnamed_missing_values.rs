@@ -18,7 +18,7 @@ fn find_sentinel_hash(operation: &Operation, value: f64) -> Option<i32> {
 impl SourceForest {
     /// Returns the numbers that the forest replaces as missing values in `column`, that `column` does
     /// not name, and that some split sends to another side than a new category.
-    pub(crate) fn list_unnamed_missing_values(
+    pub fn list_unnamed_missing_values(
         &self,
         column_index: usize,
         column: &FeatureColumn,
@@ -66,13 +66,13 @@ impl SourceForest {
 
     /// Returns whether a split on the column at `column_index` separates a missing cell from one with
     /// `text`.
-    pub(crate) fn has_split_between(&self, column_index: usize, text: &str) -> bool {
+    pub fn has_split_between(&self, column_index: usize, text: &str) -> bool {
         self.iter_separating_inputs(column_index, text).next().is_some()
     }
 
     /// Returns whether a split that reads the column at `column_index` as a number separates a
     /// missing cell from one with `text`.
-    pub(crate) fn has_number_split_between(&self, column_index: usize, text: &str) -> bool {
+    pub fn has_number_split_between(&self, column_index: usize, text: &str) -> bool {
         let mut inputs = self.iter_separating_inputs(column_index, text);
         inputs.any(|input| input.operations.contains(&Operation::ReadNumber))
     }
@@ -94,7 +94,7 @@ impl SourceForest {
     }
 
     /// Returns whether an input reads the ids of the categories in the column at `column_index`.
-    pub(crate) fn has_category_id_input(&self, column_index: usize) -> bool {
+    pub fn has_category_id_input(&self, column_index: usize) -> bool {
         (self.inputs.iter()).any(|input| {
             input.column_index == column_index
                 && input.operations.contains(&Operation::ReadCategory)
@@ -102,7 +102,7 @@ impl SourceForest {
     }
 
     /// Returns whether a split tests the hash of the category `value` in the column at `column_index`.
-    pub(crate) fn has_hash_split(&self, column_index: usize, value: f64) -> bool {
+    pub fn has_hash_split(&self, column_index: usize, value: f64) -> bool {
         let mut inputs = self.inputs.iter().filter(|input| input.column_index == column_index);
         inputs.any(|input| {
             input.operations.iter().any(|operation| find_sentinel_hash(operation, value).is_some())
@@ -111,7 +111,7 @@ impl SourceForest {
 
     /// Returns whether an input reads the column at `column_index` as a number, or has a hash for
     /// `value`. Such an input lists no categories.
-    pub(crate) fn can_read_sentinel(&self, column_index: usize, value: f64) -> bool {
+    pub fn can_read_sentinel(&self, column_index: usize, value: f64) -> bool {
         let inputs = self.inputs.iter().filter(|input| input.column_index == column_index);
         inputs.flat_map(|input| &input.operations).any(|operation| {
             *operation == Operation::ReadNumber || find_sentinel_hash(operation, value).is_some()
@@ -165,7 +165,7 @@ impl SourceForest {
 
     /// Makes a missing cell and each category without a known text the number `value`, in the column
     /// at `column_index`.
-    pub(crate) fn replace_unnamed_categories(&mut self, column_index: usize, value: f64) {
+    pub fn replace_unnamed_categories(&mut self, column_index: usize, value: f64) {
         let replacements =
             [UNNAMED_NUMBER, f64::NAN].map(|number| Operation::new_replacement(number, value));
         for input in self.inputs.iter_mut().filter(|input| input.column_index == column_index) {

@@ -6,8 +6,8 @@ use ndarray::{Array1, Array2};
 use zkpot_model::{FeatureSchema, InputOptions, NetworkInputs};
 
 use super::variables::{CellFunction, ImportedInputs, Variable, compute_signed_logarithm};
-use crate::FloatLayer;
-use crate::forest::Cell;
+use crate::float_model::FloatLayer;
+use crate::forest::input::Cell;
 
 /// Returns the layer that takes narrow inputs in place of the variables of `source`, and the options
 /// of those inputs. It has missing flags or logarithms only if one of them has a weight.

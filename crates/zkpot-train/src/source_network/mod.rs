@@ -14,14 +14,14 @@ use zkpot_model::{
     Architecture, Benchmark, FeatureColumn, FeatureSchema, InputOptions, MAX_FEATURE_MAGNITUDE,
     NetworkInputs, WIDE_INPUT_BITS, WIDE_INPUT_SCALE,
 };
+use zkpot_tables::OriginalValues;
 
 use self::variables::Units;
-pub(crate) use self::variables::{
-    CellFunction, ImportedInputs, InputType, SourceInput, Variable, VariableReader,
-};
-use crate::original_values::OriginalRows;
-use crate::source_model::ANY_NUMBER;
-use crate::{FloatLayer, FloatModel, FloatModelError, OriginalValues};
+pub(crate) use self::variables::VariableReader;
+pub use self::variables::{CellFunction, ImportedInputs, SourceInput, Variable};
+use crate::category_binder::ANY_NUMBER;
+use crate::float_model::{FloatLayer, FloatModel, FloatModelError};
+use crate::original_rows::OriginalRows;
 
 /// The number of rows that inference holds as floats at a time.
 const BLOCK_ROW_COUNT: usize = 256;
@@ -30,10 +30,11 @@ const BLOCK_ROW_COUNT: usize = 256;
 #[derive(Clone, PartialEq)]
 pub struct SourceNetwork {
     /// Takes the variables of `inputs` if that is present, and otherwise the schema's narrow inputs.
-    pub(crate) network: FloatModel,
-    pub(crate) inputs: Option<ImportedInputs>,
+    pub network: FloatModel,
+    /// The variables of the first layer, if the network is imported.
+    pub inputs: Option<ImportedInputs>,
     /// The least logit that is predicted positive.
-    pub(crate) min_logit: f64,
+    pub min_logit: f64,
     /// Whether the integer model is wide.
     pub(crate) is_wide: bool,
 }
@@ -44,11 +45,8 @@ impl SourceNetwork {
         Self { network, inputs: None, min_logit: 0.0, is_wide: false }
     }
 
-    pub(crate) fn from_imported(
-        network: FloatModel,
-        inputs: ImportedInputs,
-        min_logit: f64,
-    ) -> Self {
+    /// Returns the `network` over `inputs` that predicts positive from `min_logit` on.
+    pub fn from_imported(network: FloatModel, inputs: ImportedInputs, min_logit: f64) -> Self {
         Self { network, inputs: Some(inputs), min_logit, is_wide: false }
     }
 
@@ -101,7 +99,9 @@ impl SourceNetwork {
         benchmark: &Benchmark,
         original_values: Option<&OriginalValues>,
     ) -> Vec<bool> {
-        let rows = OriginalRows::new(benchmark, original_values, Some(self));
+        let rows = OriginalRows::with_imputer(benchmark, original_values, |index| {
+            self.get_imputed_value(index)
+        });
         let reader = self.create_reader(benchmark.get_schema(), &rows);
         let blocks = (0..benchmark.get_row_count()).into_par_iter().chunks(BLOCK_ROW_COUNT);
         let logits = blocks.flat_map_iter(|row_indexes| {
@@ -111,7 +111,7 @@ impl SourceNetwork {
     }
 
     /// Returns the categories outside `column` that have a weight.
-    pub(crate) fn list_unnamed_categories(
+    pub fn list_unnamed_categories(
         &self,
         column_index: usize,
         column: &FeatureColumn,
@@ -131,7 +131,7 @@ impl SourceNetwork {
     }
 
     /// Returns the value that the model's own imputer gives a missing feature.
-    pub(crate) fn get_imputed_value(&self, column_index: usize) -> Option<f64> {
+    pub fn get_imputed_value(&self, column_index: usize) -> Option<f64> {
         self.inputs.as_ref()?.columns[column_index].imputed_value
     }
 

@@ -3,8 +3,9 @@
 use ndarray::Array1;
 use zkpot_model::FeatureColumn;
 
-use super::{CellFunction, SourceNetwork, Variable};
-use crate::{FloatModel, FloatModelError};
+use super::SourceNetwork;
+use super::variables::{CellFunction, Variable};
+use crate::float_model::{FloatModel, FloatModelError};
 
 impl SourceNetwork {
     /// Returns the first layer's weights for `function` of the column at `column_index`, if it has any.

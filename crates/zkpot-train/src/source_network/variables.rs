@@ -7,35 +7,14 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use ndarray::Array2;
 use zkpot_model::{FeatureColumn, FeatureSchema, INPUT_UNIT, Input, InputKind, MISSING_CODE};
 
-use crate::forest::Cell;
-use crate::original_values::OriginalRows;
-
-/// The type to which a value is converted when it is fed to an imported model.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub(crate) enum InputType {
-    #[default]
-    Float64,
-    Float32,
-    Float16,
-    Integer,
-    Boolean,
-}
-
-impl InputType {
-    pub fn convert_value(self, value: f64) -> f64 {
-        match self {
-            Self::Float64 => value,
-            Self::Float32 => (value as f32).into(),
-            Self::Float16 => half::f16::from_f64(value).into(),
-            Self::Integer => value.trunc(),
-            Self::Boolean => (value != 0.0).into(),
-        }
-    }
-}
+use crate::forest::input::Cell;
+use crate::input_type::InputType;
+use crate::original_rows::OriginalRows;
 
 /// How an imported model reads one column as a number.
 #[derive(Clone, Copy, Debug, Default, PartialEq, BorshSerialize, BorshDeserialize)]
-pub(crate) struct SourceInput {
+pub struct SourceInput {
+    /// The type that the cell is converted to.
     pub input_type: InputType,
     /// The replacement of a missing value. Without an imputer, it is the column's centre.
     pub imputed_value: Option<f64>,
@@ -43,7 +22,7 @@ pub(crate) struct SourceInput {
 
 /// A function of one cell.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
-pub(crate) enum CellFunction {
+pub enum CellFunction {
     /// The number, after [`SourceInput`].
     Value,
     /// `ln(1 + value)`.
@@ -54,9 +33,12 @@ pub(crate) enum CellFunction {
     IsCategory(String),
 }
 
+/// One input of a source network's first layer.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
-pub(crate) struct Variable {
+pub struct Variable {
+    /// The index of its column in the schema.
     pub column_index: usize,
+    /// What it computes from the cell.
     pub function: CellFunction,
 }
 
@@ -93,7 +75,7 @@ impl Variable {
 
 /// The variables of an imported network.
 #[derive(Clone, Debug, PartialEq, BorshSerialize, BorshDeserialize)]
-pub(crate) struct ImportedInputs {
+pub struct ImportedInputs {
     /// One for each column of the schema.
     pub columns: Vec<SourceInput>,
     /// One for each input of the network.

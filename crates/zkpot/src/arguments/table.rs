@@ -1,7 +1,7 @@
 //! The options that the commands which read rows share.
 
 use clap::{Args, ValueEnum};
-use zkpot_train::table::{DecimalMark, TableOptions};
+use zkpot_tables::{DecimalMark, TableOptions};
 
 #[derive(Clone, Copy, ValueEnum)]
 enum DecimalMarkArgument {

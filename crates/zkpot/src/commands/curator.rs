@@ -34,7 +34,7 @@ pub struct Arguments {
     #[command(flatten)]
     config: Option<ConfigArgument>,
     /// The directory into which labelled CSV or Parquet files are moved. Each becomes one holdout. A
-    /// file in its subdirectory approved/ may depart from the benchmarks.
+    /// file in its subdirectory approved/ may deviate from the benchmarks.
     #[arg(long, value_name = "DIR", required = true)]
     directory: Option<PathBuf>,
     /// Exit once this round has closed [default: never].

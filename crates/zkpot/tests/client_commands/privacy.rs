@@ -10,7 +10,8 @@ use aho_corasick::AhoCorasick;
 use zkpot_devnet::{Launcher, Supervisor};
 use zkpot_files::FileFormat;
 use zkpot_proof::testing::encode_model_blindings;
-use zkpot_train::{Dataset, ModelFile, SyntheticPopulation};
+use zkpot_tables::Dataset;
+use zkpot_train::{ModelFile, SyntheticPopulation};
 
 use crate::cluster::{AUDITOR, Cluster, PROGRAM, find_entry, select_bank};
 

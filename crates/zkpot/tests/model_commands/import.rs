@@ -12,7 +12,7 @@ use zkpot_model::{Benchmark, FeatureColumn, FeatureSchema};
 
 use crate::Workspace;
 
-const FIXTURES: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../zkpot-train/tests/fixtures");
+const FIXTURES: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../zkpot-import/tests/fixtures");
 
 impl Workspace {
     /// Has the files of `directory`.

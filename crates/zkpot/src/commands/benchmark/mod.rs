@@ -9,7 +9,7 @@ use anyhow::ensure;
 use clap::{Args, Subcommand};
 use zkpot_bank::creation::{BenchmarkReport, SchemaSource, create_benchmark};
 use zkpot_client::prepare_output_path;
-use zkpot_curator::{describe_copied_rows, find_departures};
+use zkpot_curator::{describe_copied_rows, find_deviations};
 use zkpot_files::{FileFormat, IfExists};
 use zkpot_model::{Benchmark, MAX_ROW_COUNT};
 use zkpot_output::Output;
@@ -50,7 +50,7 @@ pub struct CreateArguments {
     /// Salt the digest and make the file owner-only, to keep the rows secret until their release.
     #[arg(long)]
     holdout: bool,
-    /// Create the holdout even if its rows depart grossly from those of --schema-from.
+    /// Create the holdout even if its rows deviate grossly from those of --schema-from.
     #[arg(long, requires = "holdout")]
     approve: bool,
     /// The benchmark file to create.
@@ -70,12 +70,12 @@ impl CreateArguments {
             .expect("clap requires --label-column without --schema-from");
         let (rows, report) = create_benchmark(&self.rows, source, self.holdout, &options)?;
         if let Some(template) = template.filter(|_| self.holdout && !self.approve) {
-            let mut departures = Vec::from_iter(describe_copied_rows(&template, &rows.benchmark));
-            departures.extend(find_departures(&template, &rows.benchmark, &[]));
-            let departures = departures.join("; ");
+            let mut deviations = Vec::from_iter(describe_copied_rows(&template, &rows.benchmark));
+            deviations.extend(find_deviations(&template, &rows.benchmark, &[]));
+            let deviations = deviations.join("; ");
             ensure!(
-                departures.is_empty(),
-                "{} departs from --schema-from: {departures}. If it is right, pass --approve",
+                deviations.is_empty(),
+                "{} deviates from --schema-from: {deviations}. If it is right, pass --approve",
                 self.rows.display()
             );
         }

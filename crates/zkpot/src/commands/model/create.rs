@@ -4,8 +4,9 @@ use std::path::PathBuf;
 
 use clap::Args;
 use zkpot_bank::creation::{ModelInputs, ModelReport, NewModel, ScoringRows, WeightBits};
+use zkpot_import::ImportedModel;
 use zkpot_model::{FeatureSchema, MAX_ROW_COUNT};
-use zkpot_train::{ImportedModel, Threshold};
+use zkpot_train::Threshold;
 
 use super::metric::MetricArguments;
 use crate::arguments::{EncryptArgument, TableArguments};

@@ -13,12 +13,13 @@ use clap::{Args, Subcommand, value_parser};
 use zkpot_bank::creation::{ModelReport, NewModel, ScoringRows, TableReport};
 use zkpot_client::prepare_output_path;
 use zkpot_files::{Access, IfExists, write_atomically};
+use zkpot_import::{ImportOptions, import_model_file, parse_category_lists};
 use zkpot_model::{Architecture, InputOptions};
 use zkpot_output::Output;
-use zkpot_train::table::read_quantized_dataset;
+use zkpot_tables::read_quantized_dataset;
 use zkpot_train::{
-    ClassWeight, ForestSize, ImportOptions, SourceModel, SourceNetwork, TrainingOptions,
-    import_model_file, parse_category_lists, parse_hidden_widths, train_forest, train_model,
+    ClassWeight, ForestSize, SourceModel, SourceNetwork, TrainingOptions, parse_hidden_widths,
+    train_forest, train_model,
 };
 
 use self::create::CreateArguments;
