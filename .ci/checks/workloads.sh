@@ -35,6 +35,7 @@ if unshare --net true && [[ -w /dev/net/tun ]] && command -v ip >/dev/null; then
   $bench run workloads/regions.toml --set 'links="tcp"' --require-receipts
 else
   echo "real TCP was not run: it needs network namespaces, /dev/net/tun and iproute2"
+  exit 77
 fi >"$directory/tcp" &
 tcp_process_id=$!
 
@@ -44,6 +45,7 @@ python3 tests/promises/check_history.py "$directory/history.json" --mutate || st
 wait $cluster_process_id || status=$?
 wait $rolling_process_id || status=$?
 wait $trees_process_id || status=$?
-wait $tcp_process_id || status=$?
+# A missing input must not hide the failure of another workload.
+wait $tcp_process_id || status=$((status == 0 ? $? : status))
 cat "$directory"/{summary,rolling,trees,tcp}
 exit $status
