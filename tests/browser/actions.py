@@ -11,6 +11,11 @@ def select_round(page: Page, number: int | str) -> None:
     page.press("#round", "Enter")
 
 
+def select_bank(page: Page, name: str) -> None:
+    page.fill("#bank", name)
+    page.locator("#bank-matches").get_by_role("button", name=name, exact=True).click()
+
+
 def submit_lookup(page: Page, number: int, submission_id: str) -> None:
     page.fill("#lookup [name=round]", str(number))
     page.fill("#lookup [name=submission]", submission_id)

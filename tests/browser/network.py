@@ -87,12 +87,15 @@ class Network:
             assert time.monotonic() < end_time, "the validators are not ready"
             time.sleep(0.1)
 
-    def create_genesis(self) -> None:
+    def create_genesis(self, extra_bank_keys: dict[str, str] | None = None) -> None:
+        """`extra_bank_keys` maps the names of further banks to their public keys."""
         sections = [SETTINGS, *map(self.create_validator, range(VALIDATOR_COUNT))]
         members = [("banks", name, f"bank-{index}") for index, name in enumerate(BANK_NAMES)]
         for table, name, participant in [*members, ("curators", "Curator", "curator")]:
             public_key = self.create_participant(participant)
             sections.append(f'[[{table}]]\nname = "{name}"\npublic_key = "{public_key}"')
+        for name, public_key in (extra_bank_keys or {}).items():
+            sections.append(f'[[banks]]\nname = "{name}"\npublic_key = "{public_key}"')
         (self.directory / "genesis.toml").write_text("\n".join(sections))
         self.run_command("genesis create genesis.toml --output=genesis.zkc")
 

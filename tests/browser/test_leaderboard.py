@@ -25,7 +25,10 @@ def test_leaderboard_equals_the_verified_record_and_names_stay_text(page, scenar
         ]
     )
     expect(page.locator("#entries")).to_contain_text(MARKUP_NAME)
-    expect(page.locator("#bank")).to_contain_text(MARKUP_NAME)
+    page.fill("#bank", "<img")
+    expect(page.locator("#bank-matches")).to_have_text(MARKUP_NAME)
+    page.press("#bank", "Enter")
+    expect(page.locator("#bank-name")).to_have_text(MARKUP_NAME)
     expect(page.locator("img")).to_have_count(0)
 
 
@@ -33,7 +36,7 @@ def test_a_reload_keeps_the_selection_and_the_round_has_a_date(page, scenario):
     select_round(page, scenario.record["round"])
     page.get_by_role("button", name=MARKUP_NAME).click()
     page.reload()
-    expect(page.locator("#bank")).to_have_value("1")
+    expect(page.locator("#bank-name")).to_have_text(MARKUP_NAME)
     expect(page.locator("#round")).to_have_value(str(scenario.record["round"]))
     deadline = scenario.record["deadline"][:19].replace("T", " ")
     expect(page.locator("#round-summary")).to_contain_text(f"{deadline} UTC")

@@ -1,7 +1,7 @@
 """Look-ups of receipt files and transaction ids."""
 
-from actions import format_figures, submit_lookup
-from network import ROWS
+from actions import find_entry, format_figures, submit_lookup
+from network import MARKUP_NAME, ROWS
 from playwright.sync_api import expect
 
 
@@ -22,6 +22,13 @@ def test_accepts_an_id_as_each_report_prints_it(page, scenario):
     submit_lookup(page, number, "../?x")
     expect(explanation).to_have_text("An id has 8 to 64 hexadecimal digits.")
     expect(page.locator("#lookup-score")).to_be_empty()
+
+
+def test_names_the_bank_of_a_receipt_and_of_an_id(page, scenario):
+    select_receipt(page, scenario, scenario.submission)
+    expect(page.locator("#explanation")).to_contain_text("sent by Occasional Bank.")
+    submit_lookup(page, scenario.record["round"], find_entry(scenario.record, 1)["submission_id"])
+    expect(page.locator("#explanation")).to_contain_text(f"sent by {MARKUP_NAME}.")
 
 
 def test_accepts_a_receipt_and_refuses_other_files(page, scenario):

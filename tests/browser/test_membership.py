@@ -4,6 +4,7 @@ from contextlib import ExitStack
 
 import network as network_module
 import pytest
+from actions import select_round
 from network import ROWS, Network
 from playwright.sync_api import expect
 from test_outages import pause_processes
@@ -45,10 +46,22 @@ def test_the_header_counts_only_member_banks(browser, network):
 def test_a_removed_bank_sees_its_own_history_and_the_refusal_of_its_key(browser, network):
     with network.start_explorer("bank-2") as (url, _), browser.new_page() as page:
         page.goto(url)
-        expect(page.locator("#bank")).to_have_value("2")
+        expect(page.locator("#bank-name")).to_have_text("Occasional Bank")
         expect(page.locator("#history-summary")).to_contain_text("no ranked submission")
         expect(page.locator("#ledger-warning")).to_contain_text("refuse the configured key")
         expect(page.locator("#health")).to_contain_text("4 of 4 are ready")
+
+
+def test_a_removed_bank_sees_its_last_round(browser, network):
+    with network.start_explorer("bank-2") as (url, _), browser.new_page() as page:
+        last_round = page.request.get(f"{url}api/consortium").json()["last_readable_round"]
+        network.wait_for_record(last_round + 1, lambda _: True)
+        page.goto(url)
+        summary = page.locator("#round-summary")
+        expect(summary).to_contain_text(f"Round {last_round}, closed")
+        expect(page.locator("#timeline-summary")).to_contain_text("Only current members")
+        select_round(page, last_round + 1)
+        expect(summary).to_contain_text(f"only up to its last round, {last_round}.")
 
 
 def test_continues_with_a_rotated_key_once_that_replaces_the_key_file(browser, network):
@@ -60,11 +73,11 @@ def test_continues_with_a_rotated_key_once_that_replaces_the_key_file(browser, n
         expect(warning).to_contain_text("refuse the configured key")
         expect(warning).not_to_contain_text("Fewer than a quorum")
         page.reload()
-        expect(page.locator("#bank")).to_have_value("3")
+        expect(page.locator("#bank-name")).to_have_text("Idle Bank")
         (network.directory / "rotated.key").replace(network.directory / "bank-3.key")
         expect(warning).to_have_text("No holdout is in force, so rounds pay nothing.")
         expect(page.locator("#history-summary")).to_contain_text("no ranked submission")
-        expect(page.locator("#bank")).to_have_value("3")
+        expect(page.locator("#bank-name")).to_have_text("Idle Bank")
 
 
 def test_silent_validators_are_named_and_leave_the_holdout_unknown(browser, network):

@@ -3,7 +3,7 @@
 import signal
 from contextlib import contextmanager
 
-from actions import patch_responses, select_round, submit_lookup
+from actions import patch_responses, select_bank, select_round, submit_lookup
 from playwright.sync_api import expect
 
 
@@ -46,7 +46,7 @@ def test_a_new_selection_clears_the_previous_figures(page, scenario):
     expect(messages).to_contain_text([f"Round {number}", "Ranked in", "It ranks 1"])
     with pause_processes(scenario.network.validators):
         select_round(page, number - 1)
-        page.select_option("#bank", label="Idle Bank")
+        select_bank(page, "Idle Bank")
         submit_lookup(page, number, entries[1]["submission_id"])
         assert messages.all_inner_texts() == ["Loading…"] * 3
         assert page.locator("#entries tr, #charts svg, #standings tr").count() == 0
@@ -63,7 +63,7 @@ def test_shows_killed_validators_and_recovers_after_their_restart(page, scenario
     for validator in network.validators:
         validator.kill()
         validator.wait()
-    page.select_option("#bank", label="Occasional Bank")
+    select_bank(page, "Occasional Bank")
     expect(page.locator("#history-summary.error")).to_have_text("The validators do not answer.")
     expect(page.locator("#charts svg, #standings tr")).to_have_count(0)
     network.start_validators()
@@ -72,8 +72,9 @@ def test_shows_killed_validators_and_recovers_after_their_restart(page, scenario
 
 def test_warns_of_a_lost_quorum_a_fork_and_a_duplicated_key(page):
     row = {"name": "first", "error": "timeout", "duplicated_peers": ["second"]}
-    fields = {"ready_count": 2, "conflicting_round": 7, "validators": [row]}
+    fields = {"conflicting_round": 7, "validators": [row]}
     patch_responses(page, "status", lambda _: fields)
+    patch_responses(page, "validators", lambda _: {"validators": [row]})
     page.reload()
     for text in ["Fewer than a quorum", "Round 7 has two conflicting", "the key of second"]:
         expect(page.get_by_role("alert").filter(has_text=text)).to_be_visible()

@@ -25,7 +25,7 @@ use crate::latency_health::{LatencyHealth, LatencySample};
 const STATUS_TIMEOUT: Duration = Duration::from_secs(8);
 /// A round counts as delayed if it is not final this long after its deadline. While a quorum is ready,
 /// it counts as stalled only after the settlement interval as well.
-const STALL_THRESHOLD_MS: u64 = 3_000;
+pub const STALL_THRESHOLD_MS: u64 = 3_000;
 /// A correct validator gives its latest header, and two as evidence of a fork.
 const MAX_HEADER_COUNT: usize = 3;
 

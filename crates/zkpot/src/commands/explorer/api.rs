@@ -9,15 +9,19 @@ use axum::routing::{get, post};
 use axum::{Json, Router};
 use serde::{Deserialize, Serialize};
 use zkpot_bank::{Explanation, explain_transaction};
-use zkpot_bank::{ReceiptReport, fetch_record_if_final};
+use zkpot_bank::{ReceiptReport, fetch_record_if_final, verify_receipt};
 use zkpot_client::{LedgerReader, ReadError, Session, StoredReceipt, get_time_ms};
 use zkpot_files::FileFormat;
-use zkpot_ledger::{BankId, ChainError, ChainId, FinalRecord, Outcome, Round, Timing};
+use zkpot_ledger::{
+    BankId, ChainError, ChainId, ConfigurationHash, FinalRecord, Header, Outcome, Round, Timing,
+};
 
+use super::availability::{AvailabilityReport, fetch_availability};
 use super::error::LookupError;
 use super::history::{BankHistory, HistoryCache};
 use super::id_prefix::IdPrefix;
 use super::membership::Member;
+use super::timeline::Timeline;
 use crate::health;
 use crate::record_report::RecordReport;
 
@@ -32,8 +36,12 @@ pub fn build_router(session: Session) -> Router {
     Router::new()
         .route("/consortium", get(describe_consortium))
         .route("/status", get(query_status))
+        .route("/validators", get(query_availability))
+        .route("/final-round", get(fetch_final_round))
         .route("/rounds/{round}", get(fetch_round))
         .route("/rounds/{round}/entries", get(explain_entry))
+        .route("/rounds/{round}/timeline", get(fetch_timeline))
+        .route("/banks", get(list_bank_names))
         .route("/banks/{bank_id}", get(fetch_history))
         .route("/receipts", post(explain_receipt))
         .with_state(Arc::new(Explorer {
@@ -47,25 +55,43 @@ struct Consortium {
     chain_id: ChainId,
     timing: Timing,
     time_ms: u64,
-    /// Indexed by bank id.
-    bank_names: Vec<String>,
+    /// The page fetches the banks' names only when this changes.
+    configuration_hash: ConfigurationHash,
     /// The banks that have not left.
     member_bank_count: usize,
     own_bank_id: Option<BankId>,
+    /// Set if the own bank has left.
+    last_readable_round: Option<Round>,
 }
 
 /// Asks no validator, so the page also uses it as a heartbeat.
 async fn describe_consortium(State(explorer): SharedExplorer) -> Json<Consortium> {
     let chain = explorer.member.get_session().get_reader().get_chain();
-    let configuration = chain.get_newest();
+    let (configuration, membership) = (chain.get_newest(), explorer.member.get_membership());
     Json(Consortium {
         chain_id: configuration.chain_id,
         timing: configuration.timing,
         time_ms: get_time_ms(),
-        bank_names: configuration.banks.iter().map(|bank| bank.name.clone()).collect(),
+        configuration_hash: configuration.get_hash(),
         member_bank_count: configuration.get_member_count(),
-        own_bank_id: explorer.member.get_membership().bank_id,
+        own_bank_id: membership.bank_id,
+        last_readable_round: membership.last_round,
     })
+}
+
+/// The result is indexed by bank id.
+async fn list_bank_names(State(explorer): SharedExplorer) -> Json<Vec<String>> {
+    let chain = explorer.member.get_session().get_reader().get_chain();
+    Json(chain.get_newest().banks.iter().map(|bank| bank.name.clone()).collect())
+}
+
+async fn query_availability(State(explorer): SharedExplorer) -> Json<AvailabilityReport> {
+    Json(fetch_availability(explorer.member.get_session().get_reader()).await)
+}
+
+/// Unlike `query_status`, this does not wait for every validator.
+async fn fetch_final_round(State(explorer): SharedExplorer) -> Result<Json<Round>, LookupError> {
+    Ok(Json(explorer.member.get_session().get_reader().fetch_final_round().await?.value))
 }
 
 #[derive(Serialize)]
@@ -105,6 +131,7 @@ async fn fetch_round(
 ) -> Result<Json<RoundReport>, LookupError> {
     let session = explorer.member.get_session();
     let reader = session.get_reader();
+    explorer.member.check_access(round)?;
     let final_record = fetch_final_record(reader, round).await?;
     let metric = final_record.record.header.metric;
     let ineligible_ranks = final_record.record.entries.iter().filter_map(|entry| {
@@ -115,6 +142,14 @@ async fn fetch_round(
     let first_ineligible_rank = ineligible_ranks.min();
     let record = RecordReport::new(&reader.get_configuration(round), final_record);
     Ok(Json(RoundReport { record, first_ineligible_rank }))
+}
+
+async fn fetch_timeline(
+    State(explorer): SharedExplorer,
+    Path(round): Path<Round>,
+) -> Result<Json<Timeline>, LookupError> {
+    explorer.member.check_access(round)?;
+    Ok(Json(Timeline::fetch(explorer.member.get_session().get_reader(), round).await?))
 }
 
 async fn fetch_history(
@@ -131,23 +166,46 @@ struct EntryQuery {
     id: String,
 }
 
+/// The report of a transaction, with its sender's name if that is a bank.
+#[derive(Serialize)]
+struct Lookup<T> {
+    #[serde(flatten)]
+    report: T,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    bank: Option<String>,
+}
+
+impl<T> Lookup<T> {
+    fn new(reader: &LedgerReader, header: &Header, report: T) -> Self {
+        let configuration = reader.get_configuration(header.round);
+        let bank_id = configuration.find_bank_id(&header.sender);
+        Self { report, bank: bank_id.map(|id| configuration.banks[id as usize].name.clone()) }
+    }
+}
+
 async fn explain_entry(
     State(explorer): SharedExplorer,
     Path(round): Path<Round>,
     Query(EntryQuery { id }): Query<EntryQuery>,
-) -> Result<Json<Explanation>, LookupError> {
+) -> Result<Json<Lookup<Explanation>>, LookupError> {
     let prefix: IdPrefix = id.parse()?;
+    explorer.member.check_access(round)?;
     let session = explorer.member.get_session();
     let entries = fetch_final_record(session.get_reader(), round).await?.record.entries;
     let index = (prefix.find_index(entries.iter().map(|entry| entry.header.compute_id()))?)
         .with_context(|| format!("the record of round {round} does not contain {prefix}"))?;
-    Ok(Json(explain_transaction(&session, &entries[index].header).await?))
+    let header = &entries[index].header;
+    let explanation = explain_transaction(&session, header).await?;
+    Ok(Json(Lookup::new(session.get_reader(), header, explanation)))
 }
 
 async fn explain_receipt(
     State(explorer): SharedExplorer,
     file: Bytes,
-) -> Result<Json<ReceiptReport>, LookupError> {
+) -> Result<Json<Lookup<ReceiptReport>>, LookupError> {
     let StoredReceipt(proof) = StoredReceipt::decode_file(&file).context("cannot read the file")?;
-    Ok(Json(ReceiptReport::explain_receipt(&explorer.member.get_session(), &proof).await?))
+    let session = explorer.member.get_session();
+    let report = ReceiptReport::explain_receipt(&session, &proof).await?;
+    let reader = session.get_reader();
+    Ok(Json(Lookup::new(reader, verify_receipt(reader, &proof)?, report)))
 }

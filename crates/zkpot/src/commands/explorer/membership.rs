@@ -2,6 +2,7 @@
 
 use std::sync::{Arc, Mutex};
 
+use anyhow::bail;
 use tokio::sync::Semaphore;
 use zkpot_api::FormerMembers;
 use zkpot_client::Session;
@@ -46,6 +47,16 @@ impl Member {
         let mut cache = self.membership.lock().expect("the lock is never held across a panic");
         cache.take_if(|(cached_inputs, _)| *cached_inputs != inputs);
         cache.get_or_insert_with(|| (inputs, find_membership(&chain, &key))).1
+    }
+
+    /// Fails if the key's bank left before `round`.
+    pub fn check_access(&self, round: Round) -> anyhow::Result<()> {
+        match self.get_membership().last_round {
+            Some(last_round) if round > last_round => {
+                bail!("a former member can read only up to its last round, {last_round}")
+            }
+            _ => Ok(()),
+        }
     }
 
     /// Continues with the key that the key file now holds, if the validators refuse only the old one.

@@ -1,11 +1,13 @@
 //! `zkpot explorer`: a read-only page on a loopback port, fed by verified reads.
 
 mod api;
+mod availability;
 mod error;
 mod history;
 mod id_prefix;
 mod membership;
 mod routes;
+mod timeline;
 
 use std::fmt;
 use std::net::Ipv4Addr;

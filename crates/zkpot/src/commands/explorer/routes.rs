@@ -12,9 +12,10 @@ use zkpot_client::Session;
 use super::api;
 
 const JAVASCRIPT: &str = "text/javascript; charset=utf-8";
-const ASSETS: [(&str, &str, &str); 13] = [
+const ASSETS: [(&str, &str, &str); 16] = [
     ("/", "text/html; charset=utf-8", include_str!("assets/index.html")),
     ("/explorer.css", "text/css; charset=utf-8", include_str!("assets/explorer.css")),
+    ("/banks.js", JAVASCRIPT, include_str!("assets/banks.js")),
     ("/chart.js", JAVASCRIPT, include_str!("assets/chart.js")),
     ("/dom.js", JAVASCRIPT, include_str!("assets/dom.js")),
     ("/explorer.js", JAVASCRIPT, include_str!("assets/explorer.js")),
@@ -26,6 +27,8 @@ const ASSETS: [(&str, &str, &str); 13] = [
     ("/lookup.js", JAVASCRIPT, include_str!("assets/lookup.js")),
     ("/panel.js", JAVASCRIPT, include_str!("assets/panel.js")),
     ("/request.js", JAVASCRIPT, include_str!("assets/request.js")),
+    ("/rounds.js", JAVASCRIPT, include_str!("assets/rounds.js")),
+    ("/timeline.js", JAVASCRIPT, include_str!("assets/timeline.js")),
 ];
 const SECURITY_HEADERS: [(header::HeaderName, &str); 3] = [
     (header::CONTENT_SECURITY_POLICY, "default-src 'self'; img-src data:; frame-ancestors 'none'"),

@@ -1,40 +1,61 @@
 // Connects the controls, the URL and the polling loops to the panels.
 
+import { bankNames, connectBankSearch, findBankId, loadBankNames } from "./banks.js";
 import { getElement, setText } from "./dom.js";
 import { formatTime } from "./format.js";
-import { renderHeader } from "./header.js";
-import { finalRound, resetHealth, updateHealth } from "./health.js";
+import { getTimeMs, renderHeader } from "./header.js";
+import { resetHealth, updateAvailability, updateStatus } from "./health.js";
 import { updateHistory } from "./history.js";
 import { moveFocus, updateLeaderboard } from "./leaderboard.js";
 import { resetLookup, selectReceipt, selectTransaction, updateLookup } from "./lookup.js";
 import { fetchResult } from "./request.js";
+import { finalRound, getClosedRound, updateFinalRound } from "./rounds.js";
+import { updateTimeline } from "./timeline.js";
 
 const POLL_INTERVAL_MS = 2000;
+const FINAL_ROUND_POLL_INTERVAL_MS = 500;
 const HEARTBEAT_TIMEOUT_MS = 4000;
 
-const [roundInput, bankSelect, receiptInput, lookupForm] = ["round", "bank", "receipt", "lookup"].map(getElement);
-/** The selected `round` and `bank`. They are in the URL, so that they survive a reload. */
-const parameters = new URLSearchParams(location.search);
+const [roundInput, receiptInput, lookupForm] = ["round", "receipt", "lookup"].map(getElement);
 let consortium = null;
 let isConnected = false;
 
+/** The selected `round` and `bank` are in the URL, so that a reload and the Back button work. */
+function getParameter(name) {
+  return new URLSearchParams(location.search).get(name) ?? "";
+}
+
 function setParameter(name, value) {
+  if (value === getParameter(name)) return;
+  const parameters = new URLSearchParams(location.search);
   if (value) parameters.set(name, value);
   else parameters.delete(name);
-  history.replaceState(null, "", `?${parameters}`);
+  history.pushState(null, "", `?${parameters}`);
   updatePanels();
 }
 
+function restoreSelection() {
+  roundInput.value = getParameter("round");
+  updatePanels();
+}
+
+const getCurrentClosedRound = () => getClosedRound(consortium.timing, getTimeMs());
+
 function updatePanels() {
-  if (!consortium) return;
-  const { bank_names: bankNames, own_bank_id: ownBankId } = consortium;
-  const requestedBankId = Number.parseInt(parameters.get("bank"));
-  const selectedBankId = requestedBankId in bankNames ? requestedBankId : (ownBankId ?? 0);
-  // Banks are only ever appended. Changing the other options would disturb the open list.
-  for (let id = bankSelect.length; id < bankNames.length; id++) bankSelect.add(new Option(bankNames[id], id));
-  if (bankSelect.selectedIndex !== selectedBankId) bankSelect.selectedIndex = selectedBankId;
-  const view = { roundText: parameters.get("round") ?? "", finalRound, selectedBankId, ownBankId };
+  if (!consortium || !bankNames) return;
+  const { own_bank_id: ownBankId, last_readable_round: lastReadableRound } = consortium;
+  const bankText = getParameter("bank");
+  const view = {
+    roundText: getParameter("round"),
+    bankText,
+    closedRound: getCurrentClosedRound(),
+    finalRound: finalRound && Math.min(finalRound, lastReadableRound ?? Infinity),
+    isFormerMember: lastReadableRound !== null && finalRound > lastReadableRound,
+    selectedBankId: bankText ? findBankId(bankText) : (ownBankId ?? 0),
+    ownBankId,
+  };
   updateLeaderboard(view);
+  updateTimeline(view);
   updateHistory(view);
   updateLookup(view);
 }
@@ -47,23 +68,34 @@ async function checkConnection() {
   if (!isConnected) return resetHealth();
   consortium = data;
   renderHeader(consortium);
+  loadBankNames(consortium.configuration_hash).then(updatePanels);
+}
+
+async function checkFinalRound() {
+  const previousRound = finalRound;
+  await updateFinalRound(getCurrentClosedRound());
+  if (finalRound !== previousRound) updatePanels();
+}
+
+async function checkStatus() {
+  await updateStatus(getCurrentClosedRound());
   updatePanels();
 }
 
-async function checkHealth() {
-  if (!isConnected || document.hidden) return resetHealth();
-  await updateHealth();
-  updatePanels();
-}
-
-async function repeatTask(runTask) {
+async function repeatTask(runTask, intervalMs = POLL_INTERVAL_MS) {
   await runTask();
-  setTimeout(repeatTask, POLL_INTERVAL_MS, runTask);
+  setTimeout(repeatTask, intervalMs, runTask, intervalMs);
 }
 
-roundInput.value = parameters.get("round");
+/** Repeats `runTask` only while the page is visible and the explorer process answers. */
+function pollValidators(runTask, intervalMs) {
+  repeatTask(() => (isConnected && !document.hidden ? runTask() : resetHealth()), intervalMs);
+}
+
+restoreSelection();
+window.onpopstate = restoreSelection;
 roundInput.onchange = () => setParameter("round", roundInput.value.trim());
-bankSelect.onchange = () => setParameter("bank", bankSelect.value);
+connectBankSearch((bankId) => setParameter("bank", bankId));
 getElement("entries").onclick = ({ target }) => {
   if (target.matches("button")) setParameter("bank", target.value);
 };
@@ -82,4 +114,7 @@ lookupForm.onsubmit = (event) => {
 };
 
 await repeatTask(checkConnection);
-repeatTask(checkHealth);
+// Each has its own loop, so that a silent validator delays only the answers that need it.
+pollValidators(checkFinalRound, FINAL_ROUND_POLL_INTERVAL_MS);
+pollValidators(updateAvailability);
+pollValidators(checkStatus);

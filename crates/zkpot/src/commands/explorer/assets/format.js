@@ -2,6 +2,7 @@
 
 export const formatAmount = (amount) => amount.toLocaleString("en");
 export const formatCount = (count, noun) => `${formatAmount(count)} ${noun}${count === 1 ? "" : "s"}`;
+export const formatDuration = (durationMs) => (durationMs < 10_000 ? `${durationMs} ms` : `${formatDecimal(durationMs / 1000, 1)} s`);
 export const formatHash = (hash) => hash.slice(0, 16);
 export const formatTime = (time) => `${new Date(time).toISOString().slice(0, 19).replace("T", " ")} UTC`;
 

@@ -1,5 +1,6 @@
 // One bank's scores, ranks and rewards in the recent rounds, as charts and as a table.
 
+import { bankNames } from "./banks.js";
 import { drawChart } from "./chart.js";
 import { createCell, createElement, getElement, setText } from "./dom.js";
 import { describeMetric, formatAmount, formatScore, formatTime } from "./format.js";
@@ -8,7 +9,9 @@ import { fetchResult } from "./request.js";
 
 const panel = new Panel("history-summary", renderHistory, clearHistory);
 
-export function updateHistory({ selectedBankId, finalRound }) {
+export function updateHistory({ bankText, selectedBankId, finalRound }) {
+  setText(getElement("bank-name"), bankNames[selectedBankId] ?? "");
+  if (selectedBankId === null) return panel.resetSelection(`No bank has the id or name “${bankText}”.`, true);
   panel.loadSelection(selectedBankId, finalRound, (signal) => fetchResult(`banks/${selectedBankId}`, { signal }));
 }
 

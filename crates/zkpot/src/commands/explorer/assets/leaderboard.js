@@ -1,24 +1,41 @@
 // The ranked banks of one round.
 
 import { createCell, createElement, getElement, setText } from "./dom.js";
-import { describeMetric, describeRanking, formatAmount, formatCount, formatHash, formatScore, formatTime } from "./format.js";
+import { describeMetric, describeRanking, formatAmount, formatCount, formatDuration, formatHash, formatScore, formatTime } from "./format.js";
 import { Panel } from "./panel.js";
 import { fetchRoundResult } from "./request.js";
 
 const panel = new Panel("round-summary", renderRecord, clearRecord);
 const tableBody = getElement("entries");
 let markedBanks = {};
+/** Whether the user selected a bank whose row has not been scrolled into view yet. */
+let isScrollPending = false;
+let shownRound = null;
+let lateRound = null;
 
 /** An empty `roundText` follows `finalRound`. */
-export function updateLeaderboard({ roundText, finalRound, selectedBankId, ownBankId }) {
-  markedBanks = { selectedBankId, ownBankId };
-  markRows();
+export function updateLeaderboard({ roundText, bankText, finalRound, selectedBankId, ownBankId }) {
+  if (selectedBankId !== markedBanks.selectedBankId || ownBankId !== markedBanks.ownBankId) {
+    markedBanks = { selectedBankId, ownBankId };
+    isScrollPending = bankText !== "";
+    markRows();
+  }
   if (!roundText && !finalRound) {
     return panel.resetSelection(finalRound === 0 ? "No round is final yet." : "Waiting for the latest round…");
   }
   // A final record never changes, so later rounds are no new revision of it.
   const revision = Math.min(Number(roundText) || Infinity, finalRound);
   panel.loadSelection(roundText, revision, (signal) => fetchRoundResult(roundText || finalRound, "", { signal }));
+}
+
+/** Marks the record of `lateness.round` as `lateness.delayMs` late. `lateness` can be null. */
+export function setLateRound(lateness) {
+  lateRound = lateness;
+  renderLateness();
+}
+
+function renderLateness() {
+  setText(getElement("lateness"), lateRound?.round === shownRound ? `${formatDuration(lateRound.delayMs)} late` : "");
 }
 
 /** Moves the focus between the banks, because the whole table is one Tab stop. */
@@ -33,6 +50,8 @@ export function moveFocus(event) {
 }
 
 function clearRecord() {
+  shownRound = null;
+  renderLateness();
   replaceRows([]);
   setText(getElement("metric"), "Score");
   setText(getElement("record-details"), "");
@@ -41,6 +60,8 @@ function clearRecord() {
 function renderRecord(record) {
   const { round, deadline, metric, benchmark, upcoming, entries, record_hash, signature_count } = record;
   const rows = entries.filter((entry) => entry.rank !== null).map(createRow);
+  shownRound = round;
+  renderLateness();
   replaceRows(rows);
   setText(getElement("metric"), describeMetric(metric).title);
   const signatures = `Record ${formatHash(record_hash)}, signed by ${formatCount(signature_count, "validator")}.`;
@@ -75,14 +96,30 @@ function replaceRows(rows) {
   tableBody.replaceChildren(...rows);
   markRows();
   if (!focusedButton) return;
-  const target = tableBody.querySelector(`button[value="${focusedButton.value}"]`) ?? tableBody.closest(".scroll");
+  const target = findButton(focusedButton.value) ?? tableBody.closest(".scroll");
   target.focus({ preventScroll: true });
 }
 
 function markRows() {
-  for (const row of tableBody.rows) {
-    const bankId = Number(row.querySelector("button").value);
-    row.classList.toggle("selected", bankId === markedBanks.selectedBankId);
-    row.classList.toggle("own", bankId === markedBanks.ownBankId);
-  }
+  const [selectedRow, ownRow] = [markedBanks.selectedBankId, markedBanks.ownBankId].map((id) => findButton(id)?.closest("tr"));
+  for (const row of tableBody.querySelectorAll(".selected, .own")) row.className = "";
+  selectedRow?.classList.add("selected");
+  // The own row is sticky, so it must be measured before it is marked.
+  if (selectedRow && isScrollPending) scrollToRow(selectedRow);
+  ownRow?.classList.add("own");
+}
+
+function findButton(bankId) {
+  return tableBody.querySelector(`button[value="${bankId}"]`);
+}
+
+/** Centers `row` in the table unless it is in view. The page itself does not scroll. */
+function scrollToRow(row) {
+  isScrollPending = false;
+  const container = row.closest(".scroll");
+  const [rowBox, box] = [row, container].map((element) => element.getBoundingClientRect());
+  // The header and the own row cover the edges.
+  const margin = rowBox.height;
+  if (rowBox.top >= box.top + margin && rowBox.bottom <= box.bottom - margin) return;
+  container.scrollTop += (rowBox.top + rowBox.bottom - box.top - box.bottom) / 2;
 }

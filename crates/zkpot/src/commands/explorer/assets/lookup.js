@@ -42,7 +42,8 @@ function clearExplanation() {
 function renderExplanation(report) {
   setText(getElement("lookup-score"), report.metric ? describeScore(report) : "");
   setText(getElement("lookup-warning"), report.warning ? `${report.warning} Keep the receipt file.` : "");
-  return `Transaction ${formatHash(report.submission_id)} of round ${report.round}. ${report.explanation}`;
+  const sender = report.bank ? `, sent by ${report.bank}` : "";
+  return `Transaction ${formatHash(report.submission_id)} of round ${report.round}${sender}. ${report.explanation}`;
 }
 
 function describeScore(score) {

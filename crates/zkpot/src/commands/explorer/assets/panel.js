@@ -38,11 +38,11 @@ export class Panel {
   }
 
   /** Cancels any request, and replaces the figures with `text`. */
-  resetSelection(text) {
+  resetSelection(text, isError = false) {
     this.#abortController?.abort();
     this.#abortController = this.#selection = null;
     this.#clearFigures();
-    this.#showMessage(text, false);
+    this.#showMessage(text, isError);
   }
 
   #showMessage(text, isError) {
