@@ -76,7 +76,11 @@ def test_scrolls_to_a_low_rank_and_back_restores_the_selection(page, scenario):
     ]
     patch_responses(page, "rounds/1", lambda _: {"entries": entries})
     select_round(page, 1)
-    page.wait_for_selector("#entries button[value='11999']", state="attached", timeout=120_000)
+    page_range = page.locator("#page-range")
+    expect(page_range).to_have_text("1 to 200 of 12,000")
+    page.get_by_role("button", name="Next").click()
+    expect(page_range).to_have_text("201 to 400 of 12,000")
+    expect(page.locator("#entries button")).to_have_text([BANK_NAMES[0], *ALL_BANK_NAMES[200:400]])
     selected_row = page.locator("#entries .selected")
     for name in ["bank-11500", "bank-6000"]:
         select_bank(page, name)

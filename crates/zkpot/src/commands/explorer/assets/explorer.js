@@ -6,7 +6,7 @@ import { formatTime } from "./format.js";
 import { getTimeMs, renderHeader } from "./header.js";
 import { resetHealth, updateAvailability, updateStatus } from "./health.js";
 import { updateHistory } from "./history.js";
-import { moveFocus, updateLeaderboard } from "./leaderboard.js";
+import { moveFocus, movePage, updateLeaderboard } from "./leaderboard.js";
 import { resetLookup, selectReceipt, selectTransaction, updateLookup } from "./lookup.js";
 import { fetchResult } from "./request.js";
 import { finalRound, getClosedRound, updateFinalRound } from "./rounds.js";
@@ -100,6 +100,8 @@ getElement("entries").onclick = ({ target }) => {
   if (target.matches("button")) setParameter("bank", target.value);
 };
 getElement("entries").closest(".scroll").onkeydown = moveFocus;
+getElement("previous-page").onclick = () => movePage(-1);
+getElement("next-page").onclick = () => movePage(1);
 receiptInput.onchange = () => {
   lookupForm.reset();
   if (receiptInput.files.length) selectReceipt(receiptInput.files[0]);

@@ -5,8 +5,13 @@ import { describeMetric, describeRanking, formatAmount, formatCount, formatDurat
 import { Panel } from "./panel.js";
 import { fetchRoundResult } from "./request.js";
 
+/** The browser needs seconds to lay out a table of 12,000 rows. */
+const PAGE_LENGTH = 200;
+
 const panel = new Panel("round-summary", renderRecord, clearRecord);
 const tableBody = getElement("entries");
+let rankedEntries = [];
+let pageIndex = 0;
 let markedBanks = {};
 /** Whether the user selected a bank whose row has not been scrolled into view yet. */
 let isScrollPending = false;
@@ -16,9 +21,9 @@ let lateRound = null;
 /** An empty `roundText` follows `finalRound`. */
 export function updateLeaderboard({ roundText, bankText, finalRound, selectedBankId, ownBankId }) {
   if (selectedBankId !== markedBanks.selectedBankId || ownBankId !== markedBanks.ownBankId) {
-    markedBanks = { selectedBankId, ownBankId };
-    isScrollPending = bankText !== "";
-    markRows();
+    markedBanks = { selectedBankId, ownBankId, isExplicit: bankText !== "" };
+    isScrollPending = markedBanks.isExplicit;
+    renderPage();
   }
   if (!roundText && !finalRound) {
     return panel.resetSelection(finalRound === 0 ? "No round is final yet." : "Waiting for the latest round…");
@@ -38,6 +43,13 @@ function renderLateness() {
   setText(getElement("lateness"), lateRound?.round === shownRound ? `${formatDuration(lateRound.delayMs)} late` : "");
 }
 
+export function movePage(offset) {
+  pageIndex += offset;
+  isScrollPending = false;
+  renderPage();
+  tableBody.closest(".scroll").scrollTop = 0;
+}
+
 /** Moves the focus between the banks, because the whole table is one Tab stop. */
 export function moveFocus(event) {
   if (event.altKey || event.ctrlKey || event.metaKey) return;
@@ -52,22 +64,23 @@ export function moveFocus(event) {
 function clearRecord() {
   shownRound = null;
   renderLateness();
-  replaceRows([]);
+  [rankedEntries, pageIndex, isScrollPending] = [[], 0, markedBanks.isExplicit];
+  renderPage();
   setText(getElement("metric"), "Score");
   setText(getElement("record-details"), "");
 }
 
 function renderRecord(record) {
   const { round, deadline, metric, benchmark, upcoming, entries, record_hash, signature_count } = record;
-  const rows = entries.filter((entry) => entry.rank !== null).map(createRow);
+  rankedEntries = entries.filter((entry) => entry.rank !== null);
   shownRound = round;
   renderLateness();
-  replaceRows(rows);
+  renderPage();
   setText(getElement("metric"), describeMetric(metric).title);
   const signatures = `Record ${formatHash(record_hash)}, signed by ${formatCount(signature_count, "validator")}.`;
   setText(getElement("record-details"), signatures + describeNextHoldout(round, upcoming?.holdouts ?? []));
   const result = benchmark
-    ? `${formatCount(rows.length, "bank")} ${describeRanking(record)}`
+    ? `${formatCount(rankedEntries.length, "bank")} ${describeRanking(record)}`
     : "no benchmark was in force, so it paid nothing";
   return `Round ${round}, closed ${formatTime(deadline)}: ${result}.${explainZeroRewards(record)}`;
 }
@@ -90,6 +103,21 @@ function createRow(entry) {
   return createElement("tr", {}, createCell(entry.rank), bank, ...figures.map(createCell));
 }
 
+/** Shows the banks of one page, and the own bank. A pending scroll selects the page of its bank. */
+function renderPage() {
+  const selectedIndex = rankedEntries.findIndex((entry) => entry.bank_id === markedBanks.selectedBankId);
+  if (isScrollPending && selectedIndex >= 0) pageIndex = Math.floor(selectedIndex / PAGE_LENGTH);
+  const pageCount = Math.ceil(rankedEntries.length / PAGE_LENGTH);
+  pageIndex = Math.max(0, Math.min(pageIndex, pageCount - 1));
+  const [start, end] = [pageIndex * PAGE_LENGTH, Math.min((pageIndex + 1) * PAGE_LENGTH, rankedEntries.length)];
+  const isShown = (entry, index) => (index >= start && index < end) || entry.bank_id === markedBanks.ownBankId;
+  replaceRows(rankedEntries.filter(isShown).map(createRow));
+  getElement("pager").hidden = pageCount < 2;
+  getElement("previous-page").disabled = pageIndex === 0;
+  getElement("next-page").disabled = pageIndex >= pageCount - 1;
+  setText(getElement("page-range"), `${formatAmount(start + 1)} to ${formatAmount(end)} of ${formatAmount(rankedEntries.length)}`);
+}
+
 /** Keeps the keyboard focus on its bank, or in the table if `rows` lack that bank. */
 function replaceRows(rows) {
   const focusedButton = tableBody.contains(document.activeElement) && document.activeElement;
@@ -102,7 +130,6 @@ function replaceRows(rows) {
 
 function markRows() {
   const [selectedRow, ownRow] = [markedBanks.selectedBankId, markedBanks.ownBankId].map((id) => findButton(id)?.closest("tr"));
-  for (const row of tableBody.querySelectorAll(".selected, .own")) row.className = "";
   selectedRow?.classList.add("selected");
   // The own row is sticky, so it must be measured before it is marked.
   if (selectedRow && isScrollPending) scrollToRow(selectedRow);
