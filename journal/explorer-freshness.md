@@ -34,3 +34,20 @@ The browser tests share one ledger of four TLS validators with 2 s rounds, which
 the first tests run. They find their rounds in the records, so a missed deadline only costs time. The broken promise is real: the
 validators sign a receipt, lose all their data, and start again from the genesis. Responses are substituted for 60 banks, the
 metrics accuracy, F1 and MCC, the status warnings, and a pending receipt, which would otherwise race the deadline.
+
+## 12,000 banks and slow validators
+
+A trial with 12,000 banks and 7 validators found that the page learned everything from one status request, which waits up to 8 s for each validator.
+With one validator paused, a round appeared after 11.6 s. Three that were paused for 6 s answered within that timeout, so they were shown as ready. The heartbeat carried every bank's name.
+
+| Change | Result |
+| --- | --- |
+| The latest final round has its own request, every 0.5 s from a deadline until that round is final. | With one of four validators paused, four rounds appeared 0.30 to 0.34 s after their deadlines. |
+| Availability has its own request: one message to each validator, with a timeout of 2 s. | Three paused validators were named after 2.1 s, in one trial. The poll interval can add 2 s. |
+| The names are fetched once for each configuration. The full status is fetched after a change, or every 10 s. | The heartbeat has 326 bytes. The names have 145 KB. |
+| The leaderboard has pages of 200 banks. | 12,000 entries appear in 1.7 s, which includes substituting them in the test. The first version drew all rows, and its browser test took 11.6 s. |
+
+These are from Chromium and four validators on four shared cores, with 12,000 banks in the genesis. Two options were rejected without being built. A long poll for the next round would hold
+one of the browser's six connections for each tab. A shorter timeout for the full status would change what `zkpot status` reports for a slow name server.
+
+The timeline marks a round as late by the threshold of `status`, 3 s, so that the two agree. Its bars show medians, because liars can choose the other figures.
