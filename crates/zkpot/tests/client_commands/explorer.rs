@@ -69,15 +69,22 @@ fn a_receipt_that_is_absent_from_its_record_is_a_broken_promise() {
     });
     let explorer = Explorer::start(&cluster, AUDITOR);
     let explain_receipt = || cluster.run_command(format!("receipt explain receipt {AUDITOR}"));
+    // The explorer adds only the bank's name to the command's report.
+    let look_up_receipt = |receipt: &[u8]| {
+        let mut report = explorer.send_request("POST", "receipts", receipt).unwrap();
+        let bank = report.as_object_mut().unwrap().remove("bank").unwrap();
+        assert_eq!(bank, cluster.devnet.get_genesis().banks[0].name.as_str());
+        report
+    };
 
     let receipt = write_unrecorded_receipt(&cluster, &signers, 1_000_000);
-    let report = explorer.send_request("POST", "receipts", &receipt).unwrap();
+    let report = look_up_receipt(&receipt);
     assert_eq!((&report["status"], &report["warning"]), (&"pending".into(), &Value::Null));
     assert_eq!(explain_receipt(), Ok(report));
 
     let (receipt, record) =
         (write_unrecorded_receipt(&cluster, &signers, 1), cluster.read_record(1));
-    let report = explorer.send_request("POST", "receipts", &receipt).unwrap();
+    let report = look_up_receipt(&receipt);
     assert_eq!(report["status"], "absent");
     assert_eq!(report["record_hash"], record["record_hash"]);
     assert!(report["warning"].as_str().unwrap().contains("prove that a quorum broke its promise"));
