@@ -3,6 +3,11 @@
 One file per design decision or check: the problem, the options with their numbers, and what failed. An entry describes the code at the time of
 its writing, so [the manual](../README.md#manual) is the authority on today's behaviour. Every review here is a model's, and none is an outside audit.
 
+## The main job
+
+- [Where the time goes at the target size](where-the-time-goes.md)
+- [Round timelines](round-timelines.md)
+
 ## Admission and receipts, as shipped
 
 - [Two-phase admission](two-phase-admission.md)
@@ -20,7 +25,10 @@ its writing, so [the manual](../README.md#manual) is the authority on today's be
 - [Who verifies which proof, and when](verification-order.md)
 - [Not waiting for a validator that can add nothing](exhaustive-announcements.md)
 - [The latency table of release 0.3](latency-table.md)
+- [Performance of release 0.3](performance-0.3.md)
 - [What remains of a receipt's cost, and whether the throttle pays](receipt-misses.md)
+- [Which proofs wait for a full batch](verification-batches.md)
+- [A bank's total verification cost in a round](sender-weight.md)
 
 ## Admission in releases 0.1 and 0.2
 
@@ -48,6 +56,7 @@ its writing, so [the manual](../README.md#manual) is the authority on today's be
 - [Peer transport and client limits](transport.md)
 - [Validators behind a load balancer](load-balancers.md)
 - [The cost of an idle validator](idle-cost.md)
+- [The validator's crates and modules](node-layout.md)
 
 ## Storage and history
 
@@ -79,6 +88,12 @@ its writing, so [the manual](../README.md#manual) is the authority on today's be
 - [Proving tree ensembles](tree-proof.md)
 - [Hiding a forest's size in the time of its submission](submission-time.md)
 - [Proof measurements for release 0.2](proof-measurements.md)
+- [A verifier that reads no benchmark row](committed-benchmark.md)
+- [Who computes a benchmark's tables, and when](table-distribution.md)
+- [A faster forest prover for proof version 3](forest-prover.md)
+- [The verifier's speed in proof version 3](verifier-speed-v3.md)
+- [Bounding a proof's verification time](verification-time.md)
+- [Proof version 3 against release 0.4.2](proof-3-timing.md)
 
 ## Models and tables
 
@@ -99,6 +114,8 @@ its writing, so [the manual](../README.md#manual) is the authority on today's be
 - [Passphrases, tokens and proxies](protected-keys.md)
 - [Ordinary files, tokens and proxies](ordinary-setups.md)
 - [Keeping the explorer's figures current](explorer-freshness.md)
+- [Splitting the client](client-structure.md)
+- [One subdirectory for each bank](bank-directories.md)
 
 ## Test methods
 
@@ -110,6 +127,8 @@ its writing, so [the manual](../README.md#manual) is the authority on today's be
 - [The workload runner and the devnet](workload-runner.md)
 - [Fault campaign](fault-campaign.md)
 - [Checking the rolling upgrade](upgrade-check.md)
+- [A load generator that explains its runs and sends like real banks](load-generator.md)
+- [Running CI in lanes](ci-lanes.md)
 
 ## Reviews and release checks
 
@@ -135,6 +154,9 @@ its writing, so [the manual](../README.md#manual) is the authority on today's be
 - [Promise check of release 0.3](promise-check-0.3.md)
 - [A second reading of three exemptions in the simulator's monitor](monitor-exemptions.md)
 - [Leads in the models and the bank's clients that were no bugs](leads-in-models-and-clients.md)
+- [The review of proof version 3](proof-3-review.md)
+- [A second verifier for proof version 3](reference-verifier-v3.md)
+- [An independent trial of rules version 4](independent-trial-rules-4.md)
 
 ## Bugs
 

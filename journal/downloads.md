@@ -81,7 +81,7 @@ The slow finality recurred and is explained below. That traffic did not recur on
 
 ### All later runs
 
-[Performance](../docs/performance.md#a-banks-whole-round) has the machines. Their limit of 20,000 file descriptors allows 13,916 connections, where the manual asks for 52,096 descriptors.
+[Performance](performance-0.3.md#a-banks-whole-round) has the machines. Their limit of 20,000 file descriptors allows 13,916 connections, where the manual asks for 52,096 descriptors.
 Build A has changes 1 to 3 below, and build B all five. Both also logged two lines for each download, and restarted the timer of change 2 at each answer.
 No on-time submission was missing in any run.
 

@@ -3,7 +3,7 @@
 ## Problem
 
 [The last table](one-route-on-separate-machines.md) predates exhaustive announcements, `verdict_timeout` and the verifiers' throttle, and no run with 100 validators had ever given a summary.
-[Performance](../docs/performance.md#receipts-and-finality) has the machines and the method. Of 27 machines for load generators we dropped five that were slow or had much steal time, before the first run. We kept every validator's machine.
+[Performance](performance-0.3.md#receipts-and-finality) has the machines and the method. Of 27 machines for load generators we dropped five that were slow or had much steal time, before the first run. We kept every validator's machine.
 
 ## All runs of `6c324e0`
 
@@ -68,7 +68,7 @@ The generators started requests 4 to 6 s late. A profile of the third showed the
 
 ## Light loads on one machine
 
-[Performance](../docs/performance.md#other-loads) has the method and the single runs of `churn-wan` and `lying-wan`. Their medians were 185 and 189 ms connected, against 193 and 198 in release 0.2, and a floor of 160.
+[Performance](performance-0.3.md#other-loads) has the method and the single runs of `churn-wan` and `lying-wan`. Their medians were 185 and 189 ms connected, against 193 and 198 in release 0.2, and a floor of 160.
 There, 124 validators share 32 cores, and all verify a proof at the same moment, so the tails are not comparable with those of separate machines.
 
 `slow-uplink` had a p99 of 1,342, 1,345 and 1,340 ms, against 1,344, 1,400 and 1,381. Its median is 30 ms worse than 0.2's, at 1,330 ms; we did not trace that.

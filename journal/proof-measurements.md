@@ -1,6 +1,6 @@
 # Proof measurements for release 0.2
 
-The runs behind the proof figures of [the performance page](../docs/performance.md#proofs), with their ranges, the comparison with release 0.1 and the targets.
+The runs behind the proof figures of [the performance page](performance-0.3.md#proofs), with their ranges, the comparison with release 0.1 and the targets.
 
 ## Machines and method
 

@@ -71,3 +71,128 @@ Question, written before the run: with a verifier that reads no rows, is `target
 from 0.5 s and its report from 1.1 s: the slowest machine of an exact quorum, the requests' signatures and connections, or the second verification? And where does the same
 system saturate when 4,800 of these proofs arrive in 2 s? One machine cannot answer that. The validators alone need about 100 × 40 CPU-s within the burst's 30 s, and only
 the full size has 1.2 million connections and a quorum of 67 separate machines. So the cluster is the smallest that has four cores for each validator and unsaturated load generators.
+
+**The receipt's p99 fell from 46 s to 1.13 and 1.35 s, and the report from 121 s to 2.3 and 2.4 s. Verification no longer limits either. The target of 1 s is missed.
+Three of five runs were ruined by overloaded senders.**
+
+Each validator of commit `b9d79497` had a virtual machine with 4 vCPUs of a shared host with AVX-512, a tunnel that uses those vCPUs, and 20,000 file descriptors.
+The load generators ran on 22 to 25 machines with 8 vCPUs. The links had a delay but no slow start, proofs were made beforehand, and no bank had a processor.
+Release 0.4.2's machines had only AVX2, and the two releases did not run alternately, because each needs its own 12,000 proofs.
+[On one processor](../docs/performance.md#proofs), version 2 takes 14 times as long to verify such a forest.
+
+### Every run
+
+| Run | Workload, and changes to the machines | Receipt p50; p99, s | Last report, s | Outcome |
+| --- | --- | --- | --- | --- |
+| 1 | `target-forests` | 0.61; 1.12 without one generator machine | 61.1 | That machine collapsed and was stopped. Its 480 banks are not counted, and the checker reported their recorded submissions as never sent. |
+| 2 | The same, with the 10 most starved live hosts replaced, and without 3 generator machines | 0.65; 66.7 without one more | 61.2 | Two other generator machines collapsed, and one was stopped. The history was not checked. |
+| 3 | The same hosts. Without the 3 machines that had collapsed, with IP addresses, and with 2 threads for each generator | 0.58; **1.13** | **2.27** | 0 of 11,699 on-time submissions missing, and no violation. 39 of the last second's 301 were late. |
+| 4 | As 3, with 7 starved hosts exchanged for hosts of paused validators | 0.59; **1.35** | **2.36** | 11,962 receipts, against 11,961 in run 3. The check of the history was stopped for lack of time. |
+| 5 | `target-spike`, on the machines of 4 | 0.62; 46.5 | 62.5 | Four generator machines collapsed, and **519 of 12,000 on-time banks had no receipt**. The history was not checked. |
+
+### Run 3: `target-forests`
+
+This is the output of `zkpot-bench run`, without its list of 17 starved hosts.
+
+Rounds: 1. Receipts: 11961. Validators: 100, of which at least 67 were live. Hosts: 100, with 400 cores in all. Load generators: 110. T is the deadline.
+**The receipt's p99 is 1.13 s, against a limit of 0.500 s.**
+**The last live validator reports after 2.27 s, against a limit of 1.02 s.**
+
+| Phase, in seconds | Limit | Half | 90% | 99% | Last |
+| --- | --- | --- | --- | --- | --- |
+| The generator starts the request | 0.000 | 0.000 | 0.001 | 0.007 | 0.041 |
+| A quorum of votes | 0.250 | 0.291 | 0.464 | 0.610 | 0.759 |
+| Then 34 verdicts | 0.000 | 0.000 | 0.005 | 0.011 | 0.029 |
+| Then a quorum of acks | 0.250 | 0.283 | 0.474 | 0.615 | 0.748 |
+| **Receipt** | 0.500 | 0.580 | 0.922 | 1.13 | 1.37 |
+| A live validator has answered every request, after T | 0.000 | 0.024 | 0.037 | 0.208 | 0.208 |
+| It closes | 0.271 | 0.671 | 0.698 | 0.718 | 0.718 |
+| It seals | 0.396 | 0.870 | 0.892 | 0.916 | 0.916 |
+| It has the notarization | 0.771 | 1.68 | 1.70 | 1.71 | 1.71 |
+| It decides | 0.896 | 1.88 | 1.90 | 1.93 | 1.93 |
+| It has stored the record | 0.896 | 1.93 | 1.97 | 2.09 | 2.09 |
+| It has verified every proof | 0.021 | 0.041 | 0.392 | 0.421 | 0.421 |
+| **It reports, after T** | 1.02 | 2.23 | 2.26 | 2.27 | 2.27 |
+| A bank has its result, after T | 1.15 | 2.98 | 6.71 | 12.5 | 22.5 |
+
+A receipt needs 0.500 s of round trips to its nearest quorum, and the longer of two queues: 0.000 s to send 67 copies of the proof over its uplink, and 0.000 s for 34 verifications on all cores of the running validators. Each is the 99th percentile for this run's arrivals. A verification costs 1.53 ms in a full batch on generator 0.
+
+The last certificate can arrive at T + 0.271 s, 1.5 round trips after its request. A report needs 3 further round trips of 0.250 s, and the validator's own verification of every proof, which can end at T + 0.021 s. A result needs half a round trip more. Signatures, connections and disks count as free.
+
+| Median host, percent of its cores | Proofs | Signatures | Connections | Consensus, storage | Sending, receiving | Kernel, other | Stolen | Waiting for the disk | Waiting | Disk busy, % | Mbit/s out | Mbit/s in |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| T − 30 to T − 2.33, when 90% of the burst has a receipt | 28 | 5 | 2 | 5 | 2 | 13 | 12 | 4 | 30 | 41 | 60 | 60 |
+| The same, on the busiest host | 38 | 7 | 2 | 4 | 2 | 5 | 38 | 0 | 4 | 51 | 60 | 61 |
+| T to T + 2.26, when 90% have reported | 2 | 1 | 3 | 3 | 1 | 14 | 2 | 1 | 74 | 5 | 19 | 15 |
+| The same, on the busiest host | 4 | 1 | 2 | 4 | 3 | 6 | 58 | 1 | 20 | 19 | 23 | 15 |
+| T + 2.26 to T + 6.71, when 90% have a result | 0 | 0 | 1 | 0 | 1 | 10 | 4 | 0 | 83 | 1 | 4 | 3 |
+| The same, on the busiest host | 0 | 0 | 2 | 1 | 3 | 12 | 56 | 1 | 26 | 8 | 3 | 3 |
+
+- Before T, idle cores wait for requests. From T to its report, a live validator waited on average for `bank` 0.629 s, `ballots` 0.530 s, `stored` 0.291 s, `proposal` 0.256 s, `manifests` 0.215 s, `closed` 0.200 s, `disk` 0.045 s, `fetch` 0.022 s, `verifier` 0.022 s, `requests` 0.018 s.
+- The timelines of round 1 show that a bank held votes without sending its admission (up to 0.636 s, bank-1155); the process was paused, or got no processor (up to 0.537 s, validator-12, validator-17, validator-20, validator-21, validator-22, 26 more); proofs waited for the verifiers (up to 0.537 s, validator-44, validator-85).
+- The 120 slowest receipts took at least 1.13 s. They waited 0.305 s longer than the median for the acks, while the median host was 62% busy. 60% waited last for validator 4, against 14% of all. 100% were sent during the fault pause of 33 validators, against 40% of all. 48% were sent in the second from T − 10, against 3% of all.
+- Validator 4 reported round 1 last, after 2.27 s, against 2.23 for the median. The tail from the 90% is 0.017 s. The reason is a slower machine. Its wait `verifier` took 0.270 s, against 0.012. Since the burst began, its CPU time was 64.7 s, against 52.1. The hypervisor took 39% of its host, against 6%.
+
+### Run 5: `target-spike`
+
+Its list of starved machines is omitted too. The hypervisor took 59 to 73% of the first of them, all generators.
+
+Rounds: 1. Receipts: 11481. Validators: 100, of which at least 67 were live. Hosts: 100, with 400 cores in all. Load generators: 110. T is the deadline.
+**The receipt's p99 is 46.5 s, against a limit of 0.501 s.**
+**The last live validator reports after 62.5 s, against a limit of 0.750 s.**
+
+| Phase, in seconds | Limit | Half | 90% | 99% | Last |
+| --- | --- | --- | --- | --- | --- |
+| The generator starts the request | 0.000 | 0.000 | 0.002 | 0.011 | 0.699 |
+| A quorum of votes | 0.250 | 0.304 | 3.24 | 17.2 | 62.1 |
+| Then 34 verdicts | 0.001 | 0.000 | 0.221 | 1.46 | 3.81 |
+| Then a quorum of acks | 0.250 | 0.299 | 2.45 | 26.6 | 82.5 |
+| **Receipt** | 0.501 | 0.624 | 5.73 | 46.5 | 94.3 |
+| A live validator has answered every request, after T | 0.000 | 0.031 | 1.51 | 1.91 | 1.91 |
+| It closes | 0.000 | 60.0 | 60.0 | 60.0 | 60.0 |
+| It seals | 0.125 | 60.1 | 60.2 | 60.3 | 60.3 |
+| It has the notarization | 0.500 | 61.1 | 61.1 | 61.4 | 61.4 |
+| It decides | 0.625 | 61.2 | 61.3 | 62.1 | 62.1 |
+| It has stored the record | 0.625 | 61.3 | 61.4 | 62.2 | 62.2 |
+| It has verified every proof | 0.000 | 60.0 | 60.2 | 61.6 | 61.6 |
+| **It reports, after T** | 0.750 | 61.4 | 61.5 | 62.5 | 62.5 |
+| A bank has its result, after T | 0.875 | 61.6 | 61.7 | 66.9 | 89.9 |
+
+A receipt needs 0.500 s of round trips to its nearest quorum, and the longer of two queues: 0.000 s to send 67 copies of the proof over its uplink, and 0.001 s for 34 verifications on all cores of the running validators. Each is the 99th percentile for this run's arrivals. A verification costs 1.46 ms in a full batch on generator 0.
+
+The last certificate can arrive at T + 0.000 s, 1.5 round trips after its request. A report needs 3 further round trips of 0.250 s, and the validator's own verification of every proof, which can end at T + 0.000 s. A result needs half a round trip more. Signatures, connections and disks count as free.
+
+| Median host, percent of its cores | Proofs | Signatures | Connections | Consensus, storage | Sending, receiving | Kernel, other | Stolen | Waiting for the disk | Waiting | Disk busy, % | Mbit/s out | Mbit/s in |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| T − 5 to T + 9.93, when 90% of the burst has a receipt | 21 | 5 | 3 | 4 | 2 | 16 | 5 | 1 | 43 | 19 | 92 | 92 |
+| The same, on the busiest host | 29 | 5 | 3 | 4 | 3 | 7 | 41 | 1 | 7 | 35 | 97 | 101 |
+| T to T + 61.49, when 90% have reported | 2 | 1 | 2 | 1 | 2 | 13 | 8 | 0 | 71 | 3 | 24 | 14 |
+| The same, on the busiest host | 6 | 1 | 3 | 2 | 3 | 14 | 44 | 0 | 27 | 10 | 19 | 13 |
+| T + 61.49 to T + 61.71, when 90% have a result | 0 | 0 | 2 | 1 | 4 | 18 | 6 | 0 | 68 | 1 | 19 | 7 |
+| The same, on the busiest host | 0 | 0 | 2 | 11 | 2 | 1 | 72 | 0 | 12 | 0 | 9 | 9 |
+
+- Before T, idle cores wait for requests. From T to its report, a live validator waited on average for `bank` 59.2 s, `manifests` 0.528 s, `verifier` 0.491 s, `requests` 0.314 s, `proposal` 0.298 s, `ballots` 0.268 s, `closed` 0.149 s, `stored` 0.126 s, `disk` 0.090 s, `fetch` 0.036 s, `stall` 0.006 s.
+- The timelines of round 1 show that a bank held votes without sending its admission (up to 59.5 s); proofs waited for the verifiers (up to 3.00 s); the process was paused, or got no processor (up to 0.543 s, validator-12, validator-17, validator-20, validator-21, validator-22, 28 more).
+- The 115 slowest receipts took at least 46.5 s. They waited 33.3 s longer than the median for the acks, while the median host was 41% busy. 66% were sent in the second from T − 5, against 20% of all.
+- Validator 70 reported round 1 last, after 62.5 s, against 61.4 for the median. The tail from the 90% is 1.02 s. The reason is a slower machine. Its wait `verifier` took 1.35 s, against 0.304. Since the burst began, its CPU time was 37.0 s, against 31.1. The hypervisor took 44% of its host, against 9%.
+
+### What stands in the way
+
+1. **A slow sender collapses, and everybody's record waits.** A generator machine opens about 75,000 connections in a healthy run. Those that collapsed opened over 600,000 in that run, and in runs 1 and 2
+   retransmitted 1.5 to 3 million segments. The hypervisor took half of their time or more, which started it. Their banks then held votes without a certificate, so idle validators waited for the whole
+   settlement interval. In run 2 all the slowest receipts were in flight when the 33 validators paused. Clients must add no work under overload, and a submitter needs a shorter timeout than the validators.
+2. **The tail is the slowest machine of an exact quorum.** With 33 paused, every receipt needs all 67 others. All of the slowest 1% were sent during the pause, and 60% and 85% of them waited last for one validator,
+   whose hypervisor took 38% and 48% of its time. The median receipt is within 17% of the limit, and the median host is a third idle. Less work for each request would leave a starved host more margin.
+3. **A proof still costs a validator about 3.5 ms in the burst,** against 1.5 in a full batch: 28% of four cores at 320 a second, including the second verification.
+   A receipt's proofs [do not wait for a batch](verification-batches.md).
+4. **Results have a long tail.** The last validator reports after 2.3 s, but 10% of the banks have their result after 6.7 s, and the last after 22.5 s, while the validators are 83% idle.
+   When the report came after the pause had ended, in run 1, all had it within 0.4 s. So they probably ask paused validators first. That is not traced.
+5. **The report takes 2.2 times its limit.** Closing ends 0.4 s after its limit, while banks of the last second finish. From sealing to the notarization takes 0.8 s instead of 0.375.
+
+### Wrong guesses
+
+- After run 2 we blamed the collapse on name look-ups, because the machines' load averages were 150 to 210. Run 3 had addresses and did not collapse, but run 5 had them too, and did.
+- Replacing starved hosts did not lower the tail. Steal time moved to other hosts within minutes.
+- Making the 12,000 proofs took about 13 core-hours, and 77 minutes beside other work. They have 203 MB on disk, and serve every workload with the same seed, banks, models and rows.
+
+`target-processors` has not run at this size, nor has any run with production-size forests or with AVX2 validators.
