@@ -8,7 +8,7 @@ One failure by chance rejects a whole submission, so reliability ranks above the
 ## Measurements
 
 Each step ran once, on the given number of cores of a machine whose other cores were busy, and often beside other steps. The times are therefore upper estimates.
-A full run prints the current figures.
+A full run prints the current figures. On 32 otherwise mostly idle cores, with the dependencies already compiled, one took 22 minutes, and `portable-prover` ended last.
 
 | Step | Cores | Time, s | CPU, s |
 | --- | --- | --- | --- |

@@ -78,7 +78,7 @@ Three of five runs were ruined by overloaded senders.**
 Each validator of commit `b9d79497` had a virtual machine with 4 vCPUs of a shared host with AVX-512, a tunnel that uses those vCPUs, and 20,000 file descriptors.
 The load generators ran on 22 to 25 machines with 8 vCPUs. The links had a delay but no slow start, proofs were made beforehand, and no bank had a processor.
 Release 0.4.2's machines had only AVX2, and the two releases did not run alternately, because each needs its own 12,000 proofs.
-[On one processor](../docs/performance.md#proofs), version 2 takes 14 times as long to verify such a forest.
+[On one processor](proof-3-timing.md), version 2 takes 14 times as long to verify a forest on these rows.
 
 ### Every run
 
@@ -179,10 +179,10 @@ The last certificate can arrive at T + 0.000 s, 1.5 round trips after its reques
 ### What stands in the way
 
 1. **A slow sender collapses, and everybody's record waits.** A generator machine opens about 75,000 connections in a healthy run. Those that collapsed opened over 600,000 in that run, and in runs 1 and 2
-   retransmitted 1.5 to 3 million segments. The hypervisor took half of their time or more, which started it. Their banks then held votes without a certificate, so idle validators waited for the whole
+   retransmitted 1.5 to 3 million segments. The hypervisor took over half of the time of those whose samples we read, which probably started it. Their banks then held votes without a certificate, so idle validators waited for the whole
    settlement interval. In run 2 all the slowest receipts were in flight when the 33 validators paused. Clients must add no work under overload, and a submitter needs a shorter timeout than the validators.
 2. **The tail is the slowest machine of an exact quorum.** With 33 paused, every receipt needs all 67 others. All of the slowest 1% were sent during the pause, and 60% and 85% of them waited last for one validator,
-   whose hypervisor took 38% and 48% of its time. The median receipt is within 17% of the limit, and the median host is a third idle. Less work for each request would leave a starved host more margin.
+   whose hypervisor took 38% and 48% of its time. The median receipt is within 18% of the limit, and the median host is a third idle. Less work for each request would leave a starved host more margin.
 3. **A proof still costs a validator about 3.5 ms in the burst,** against 1.5 in a full batch: 28% of four cores at 320 a second, including the second verification.
    A receipt's proofs [do not wait for a batch](verification-batches.md).
 4. **Results have a long tail.** The last validator reports after 2.3 s, but 10% of the banks have their result after 6.7 s, and the last after 22.5 s, while the validators are 83% idle.
