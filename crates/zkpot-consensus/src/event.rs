@@ -45,8 +45,8 @@ pub enum Event {
     Message(PublicKey, Message),
     /// The link to a peer can carry messages, but earlier ones may have been lost in either
     /// direction. The host reports this after every connect and after every queue overflow. It is
-    /// enough that the host at one end does.
-    PeerConnected(PublicKey),
+    /// enough that the host at one end does. The number is the link's wire version.
+    PeerConnected(PublicKey, u32),
     /// The peer's control connection closed, so it is suspected without waiting for a timeout.
     PeerDisconnected(PublicKey),
     /// The last [`Effect::Write`] is durable. After a failed write the host must stop instead.

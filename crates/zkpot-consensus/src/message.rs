@@ -12,8 +12,9 @@ use crate::id_set::IdSet;
 
 /// The version of the encoding of [`Message`] that every peer must support.
 pub const WIRE_VERSION: u32 = 5;
-/// The highest version that the hosts of a link may negotiate.
-pub const NEWEST_WIRE_VERSION: u32 = 5;
+/// The highest version that the hosts of a link may negotiate. A version only adds messages, so every
+/// message has one encoding.
+pub const NEWEST_WIRE_VERSION: u32 = 6;
 
 /// The most ids in a [`Message::TransactionRequest`].
 pub const MAX_TRANSACTIONS_PER_REQUEST: usize = 32;

@@ -46,6 +46,8 @@ pub(crate) struct Peer {
     /// Its last `WriteLatency` message, unless a later one may have been lost.
     write_latency: Duration,
     link_epoch: u64,
+    /// The wire version of its last link, or 0 before the first.
+    wire_version: u32,
     is_heartbeat_due: bool,
     needs_resend: bool,
     next_resend_at: Duration,
@@ -157,6 +159,12 @@ impl Peers {
         self.get(key).is_some_and(Peer::is_reachable)
     }
 
+    /// Returns whether the link to `key` is known to carry the messages of `wire_version`.
+    #[allow(dead_code, reason = "no message needs version 6 yet")]
+    pub fn has_wire_version(&self, key: &PublicKey, wire_version: u32) -> bool {
+        self.get(key).is_some_and(|peer| peer.wire_version >= wire_version)
+    }
+
     /// Returns whether, by its last heartbeat, `key` is too far behind to have opened `round`.
     pub fn is_lagging(&self, key: &PublicKey, round: Round) -> bool {
         self.get(key).is_some_and(|peer| peer.get_final_round().saturating_add(2) < round)
@@ -197,11 +205,12 @@ impl Peers {
         }
     }
 
-    pub fn handle_connected(&mut self, key: PublicKey, now: Duration) {
+    pub fn handle_connected(&mut self, key: PublicKey, wire_version: u32, now: Duration) {
         self.counter += 1;
         let link_epoch = self.counter;
         let peer = self.get_or_insert(key, now);
         peer.link_epoch = link_epoch;
+        peer.wire_version = wire_version;
         peer.write_latency = Duration::ZERO;
         peer.is_heartbeat_due = true;
         peer.needs_resend = true;

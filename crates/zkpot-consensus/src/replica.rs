@@ -304,9 +304,9 @@ impl Replica {
                 unreachable!("the checker converts every request")
             }
             Event::Message(peer, message) => self.route_message(peer, message)?,
-            Event::PeerConnected(peer) if peer == context.own_key => {}
-            Event::PeerConnected(peer) => {
-                context.peers.handle_connected(peer, now);
+            Event::PeerConnected(peer, _) if peer == context.own_key => {}
+            Event::PeerConnected(peer, wire_version) => {
+                context.peers.handle_connected(peer, wire_version, now);
                 self.recovery.iter().for_each(|state| state.handle_link_reset(peer, context));
             }
             Event::PeerDisconnected(peer) => context.peers.handle_disconnected(peer, now),

@@ -50,8 +50,9 @@ pub trait MessageHandler: Send + Sync {
         permit: OwnedSemaphorePermit,
     );
 
-    /// The link to the replica's peer `peer` can send, and may have dropped earlier messages.
-    fn handle_connection(&self, peer: PublicKey);
+    /// The link to the replica's peer `peer` can send the messages of `wire_version`, and may have dropped
+    /// earlier ones.
+    fn handle_connection(&self, peer: PublicKey, wire_version: u32);
 
     /// The link to `peer` has failed.
     fn handle_disconnection(&self, peer: PublicKey);

@@ -37,7 +37,7 @@ use prometheus_client::metrics::counter::Counter;
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::{Notify, watch};
 use tokio_util::sync::CancellationToken;
-use zkpot_consensus::{Message, Parameters, Timestamp, TrafficClass};
+use zkpot_consensus::{Message, Parameters, Timestamp, TrafficClass, WIRE_VERSION};
 use zkpot_ledger::{BootId, ConfigurationHash, PublicKey, Validator};
 use zkpot_tls::Identity;
 
@@ -386,10 +386,15 @@ impl Peer {
         *self.roles.lock()
     }
 
+    /// Returns the version of the link, or the oldest while the link is down.
+    fn get_wire_version(&self) -> u32 {
+        self.queues[TrafficClass::Control as usize].get_wire_version().unwrap_or(WIRE_VERSION)
+    }
+
     /// Makes the replica send what the link has dropped. It would take a retired peer for an active one.
     fn report_connection(&self, context: &Context) {
         if self.get_roles().is_replica_peer() {
-            context.handler.handle_connection(self.public_key);
+            context.handler.handle_connection(self.public_key, self.get_wire_version());
         }
     }
 }

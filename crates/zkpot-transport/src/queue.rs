@@ -75,7 +75,11 @@ impl SendQueue {
     }
 
     pub fn is_open(&self) -> bool {
-        self.state.lock().wire_version.is_some()
+        self.get_wire_version().is_some()
+    }
+
+    pub fn get_wire_version(&self) -> Option<u32> {
+        self.state.lock().wire_version
     }
 
     pub fn get_byte_count(&self) -> usize {

@@ -71,8 +71,9 @@ impl MessageHandler for RecordingHandler {
 
     fn handle_archive_message(&self, _: PublicKey, _: ArchiveMessage, _: OwnedSemaphorePermit) {}
 
-    fn handle_connection(&self, peer: PublicKey) {
-        let _ = self.0.send(Envelope { event: Event::PeerConnected(peer), permit: None });
+    fn handle_connection(&self, peer: PublicKey, wire_version: u32) {
+        let event = Event::PeerConnected(peer, wire_version);
+        let _ = self.0.send(Envelope { event, permit: None });
     }
 
     fn handle_disconnection(&self, peer: PublicKey) {
@@ -192,7 +193,10 @@ impl TestPeer {
 
     fn wait_for_connection(&self, index: u8) {
         let key = get_key(index);
-        self.wait_for_event(|e| matches!(e, Event::PeerConnected(k) if k == key).then_some(()));
+        self.wait_for_event(|e| {
+            matches!(e, Event::PeerConnected(k, zkpot_consensus::NEWEST_WIRE_VERSION) if k == key)
+                .then_some(())
+        });
     }
 
     fn receive_message(&self) -> (PublicKey, Message) {
@@ -360,7 +364,9 @@ fn closes_a_connection_that_sends_an_undecodable_frame() {
 fn accepts_only_the_supported_wire_versions() {
     let network = TestNetwork::new();
     let listener = network.start_peer(0, &[1]);
-    for (protocol, expected) in [("zkpot/4", false), ("zkpot/5", true), ("zkpot/99", false)] {
+    for (protocol, expected) in
+        [("zkpot/4", false), ("zkpot/5", true), ("zkpot/6", true), ("zkpot/99", false)]
+    {
         let protocols = vec![protocol.into(), format!("zkpot-peer/{}", get_key(1)).into()];
         let result = listener.runtime.block_on(async {
             let stream = TcpStream::connect(network.get_address(0)).await?;

@@ -69,8 +69,8 @@ impl MessageHandler for MessageDispatcher {
         self.mailbox.deliver_archive_message(peer, message, permit);
     }
 
-    fn handle_connection(&self, peer: PublicKey) {
-        self.inbox.send_event(Event::PeerConnected(peer));
+    fn handle_connection(&self, peer: PublicKey, wire_version: u32) {
+        self.inbox.send_event(Event::PeerConnected(peer, wire_version));
     }
 
     fn handle_disconnection(&self, peer: PublicKey) {

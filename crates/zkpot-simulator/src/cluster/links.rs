@@ -3,7 +3,7 @@
 use std::rc::Rc;
 
 use rand::RngExt;
-use zkpot_consensus::{Event, Message, RoundMessage};
+use zkpot_consensus::{Event, Message, NEWEST_WIRE_VERSION, RoundMessage, WIRE_VERSION};
 use zkpot_ledger::{PublicKey, Signer};
 
 use super::host::Host;
@@ -58,7 +58,8 @@ impl Cluster {
                 let is_connected = self.accepts_peer(host, peer) && self.accepts_peer(peer, host);
                 let key = self.get_key(peer);
                 let event = if is_connected {
-                    self.links.connections[host].insert(peer).then_some(Event::PeerConnected(key))
+                    let event = Event::PeerConnected(key, self.get_wire_version(host, peer));
+                    self.links.connections[host].insert(peer).then_some(event)
                 } else {
                     // A killed process closes its connections; a power loss does not.
                     let is_noticed =
@@ -79,7 +80,8 @@ impl Cluster {
         {
             let (host, peer) =
                 if self.random.random() { (sender, recipient) } else { (recipient, sender) };
-            self.schedule_event(0, host, Event::PeerConnected(self.get_key(peer)));
+            let event = Event::PeerConnected(self.get_key(peer), self.get_wire_version(host, peer));
+            self.schedule_event(0, host, event);
         }
     }
 
@@ -205,6 +207,9 @@ impl Cluster {
     }
 
     fn transmit_message(&mut self, sender: HostIndex, recipient: HostIndex, message: Rc<Message>) {
+        if message.get_wire_version() > self.get_wire_version(sender, recipient) {
+            return;
+        }
         let (kind, class) = (MessageKind::from_message(&message), message.get_class());
         let delivery = self.network.plan_delivery(
             Transmission { sender, recipient, kind, class },
@@ -223,6 +228,11 @@ impl Cluster {
         {
             self.queue.push_after(delay_ms, Task::Reconnect(sender, recipient));
         }
+    }
+
+    fn get_wire_version(&self, host: HostIndex, peer: HostIndex) -> u32 {
+        let is_old = |index: HostIndex| self.setup.old_wire_hosts.contains(index);
+        if is_old(host) || is_old(peer) { WIRE_VERSION } else { NEWEST_WIRE_VERSION }
     }
 
     fn accepts_peer(&self, host: HostIndex, peer: HostIndex) -> bool {

@@ -65,6 +65,8 @@ pub struct Setup {
     pub max_disk_loss_count: usize,
     /// The rules version of the genesis.
     pub genesis_rules_version: u32,
+    /// The hosts whose links have the oldest wire version, which predates rules version 4.
+    pub old_wire_hosts: HostSet,
     /// The ledger's setting of that name, which needs rules version 3.
     pub settlement_interval_seconds: Option<u32>,
     /// The time between two deadlines.
@@ -101,6 +103,7 @@ impl Setup {
             behaviors: EnumSet::empty(),
             max_disk_loss_count: usize::MAX,
             genesis_rules_version: NEWEST_RULES_VERSION,
+            old_wire_hosts: HostSet::EMPTY,
             settlement_interval_seconds: None,
             round_duration_ms: 10_000,
             holdout_round: None,
