@@ -15,7 +15,7 @@ use zkpot_devnet::{Consortium, KeySource, ValidatorKeys};
 use zkpot_files::{FileFormat, IfExists};
 use zkpot_ledger::{ModelLimit, Round, SecretKey, Signer, ValidatorIndex};
 use zkpot_model::{Benchmark, PrivateModel};
-use zkpot_proof::{ProofContext, get_proof_length};
+use zkpot_proof::ProofContext;
 use zkpot_train::ModelFile;
 
 use crate::model_kind::ModelKind;
@@ -175,14 +175,6 @@ impl Scenario {
     /// Returns the index of the model of `bank`, which may be a non-member, in `workload.models`.
     pub fn get_model_index(&self, bank: usize) -> usize {
         self.model_indexes[bank % self.model_indexes.len()]
-    }
-
-    /// Returns the length of a proof about the largest model of the kind that `bank` trains.
-    pub fn get_max_proof_length(&self, bank: usize) -> usize {
-        let Workload { models, feature_count, benchmark_rows, .. } = &self.workload;
-        let shape = models[self.get_model_index(bank)].kind.to_shape(*feature_count);
-        let version = self.consortium.settings.get_proof_version();
-        get_proof_length(&shape.expect("the workload is valid"), *benchmark_rows, version)
     }
 
     /// Returns all inputs of [`Self::train_model`]. Cached files are named by them.

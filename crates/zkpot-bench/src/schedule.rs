@@ -111,7 +111,8 @@ pub fn build_schedule(scenario: &Scenario) -> Vec<ScheduledRequest> {
 pub fn build_shard_schedule(scenario: &Scenario, shard: Shard) -> Vec<ScheduledRequest> {
     let mut requests = build_schedule(scenario);
     requests.retain(|request| {
-        shard.index == request.proof.map_or(0, |_| shard.find_generator(request.bank))
+        shard.index
+            == request.proof.map_or(0, |_| shard.find_generator(&scenario.topology, request.bank))
     });
     requests
 }

@@ -1,5 +1,6 @@
 //! The region and the uplink of each bank and validator, drawn from the seed.
 
+use std::collections::BTreeMap;
 use std::iter;
 use std::time::Duration;
 
@@ -26,6 +27,8 @@ pub struct Topology {
     /// That of the curator, the operators and the non-members.
     default_site: Site,
     pub processor_sites: Vec<Site>,
+    /// The lowest bank of each processor that has one.
+    first_hosted_banks: BTreeMap<usize, usize>,
 }
 
 impl Topology {
@@ -45,6 +48,9 @@ impl Topology {
         let (processor_sites, mut shares) = list_processors(workload)?;
         shares.push((1.0 - shares.iter().sum::<f64>()).max(0.0));
         let hosts = assign_shares(*bank_count, &shares, &mut create_rng(*seed, "processors", 0));
+        let first_hosted_banks = (hosts.iter().copied().zip(0..*bank_count).rev())
+            .filter(|(host, _)| *host < processor_sites.len())
+            .collect();
         let independent_count = hosts.iter().filter(|host| **host == processor_sites.len()).count();
         let mut bank_regions =
             draw_regions("bank regions", independent_count, Region::get_bank_share).into_iter();
@@ -64,12 +70,25 @@ impl Topology {
             bank_sites: bank_sites.collect(),
             default_site,
             processor_sites,
+            first_hosted_banks,
         })
     }
 
     /// Returns the site of a bank, or of any other client.
     pub fn get_site(&self, bank: Option<usize>) -> Site {
         *bank.and_then(|bank| self.bank_sites.get(bank)).unwrap_or(&self.default_site)
+    }
+
+    /// Returns the bank whose key authenticates the connections of the agent that serves `bank`. A
+    /// processor runs one agent for all of its banks.
+    pub fn get_agent_bank(&self, bank: usize) -> usize {
+        let processor = self.get_site(Some(bank)).processor;
+        processor.map_or(bank, |index| self.first_hosted_banks[&index])
+    }
+
+    /// Iterates over the results of [`Self::get_agent_bank`] for the first `bank_count` banks.
+    pub fn iterate_agent_banks(&self, bank_count: usize) -> impl Iterator<Item = usize> {
+        (0..bank_count).filter(|bank| self.get_agent_bank(*bank) == *bank)
     }
 
     pub fn get_region_count(&self) -> usize {

@@ -28,7 +28,7 @@ use crate::run::{
 };
 use crate::scenario::Scenario;
 use crate::schedule::build_shard_schedule;
-use crate::workload::{Connections, Links, Workload};
+use crate::workload::{Connections, Links};
 
 const READINESS_POLL_INTERVAL: Duration = Duration::from_millis(50);
 
@@ -157,7 +157,7 @@ impl Arguments {
         // Each bank has its own connections. A system may refuse, and its limit may still suffice.
         let limit = getrlimit(Resource::Nofile);
         let _ = setrlimit(Resource::Nofile, Rlimit { current: limit.maximum, ..limit });
-        check_descriptor_limit(&scenario.workload, self.get_shard())?;
+        check_descriptor_limit(scenario, self.get_shard())?;
         let schedule = build_shard_schedule(scenario, self.get_shard());
         let load = prepare_requests(scenario, schedule, cache_directory)?;
         BurstAllocator::enable();
@@ -197,8 +197,11 @@ impl Arguments {
 }
 
 /// Refuses a run whose lasting connections alone would use up the file descriptors.
-fn check_descriptor_limit(workload: &Workload, shard: Shard) -> anyhow::Result<()> {
-    let bank_count = shard.iterate_banks(get_agent_count(workload)).count();
+fn check_descriptor_limit(
+    Scenario { workload, topology, .. }: &Scenario,
+    shard: Shard,
+) -> anyhow::Result<()> {
+    let bank_count = shard.iterate_agent_banks(topology, get_agent_count(workload)).count();
     let connection_count = (bank_count * workload.validator_count) as u64;
     let limit = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX);
     ensure!(

@@ -4,7 +4,6 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use tokio::time::Instant;
 use zkpot_client::{Connector, TcpConnector};
 use zkpot_ledger::{PublicKey, Validator};
 
@@ -24,14 +23,8 @@ pub struct ClientLinks {
 }
 
 impl ClientLinks {
-    /// `other_uploads` lists, for each processor, when the other load generators send how many bytes
-    /// over its uplink. The validators' links are divided evenly among the generators.
-    pub fn new(
-        scenario: Arc<Scenario>,
-        validators: &[Validator],
-        generator_count: usize,
-        other_uploads: Vec<Vec<(Instant, usize)>>,
-    ) -> Self {
+    /// The validators' links are divided evenly among the generators.
+    pub fn new(scenario: Arc<Scenario>, validators: &[Validator], generator_count: usize) -> Self {
         let Scenario { workload, topology, .. } = &*scenario;
         let link_mbit_s = (workload.validator_link_mbit_s)
             .filter(|_| !workload.has_real_validator_links && workload.links != Links::External)
@@ -42,9 +35,8 @@ impl ClientLinks {
                 validators.iter().map(|validator| validator.public_key).zip(round_trips).collect(),
             )
         });
-        let uplinks = topology.processor_sites.iter().zip(other_uploads).map(|(site, uploads)| {
-            Arc::new(Transmitter::with_other_traffic(site.uplink_mbit_s, uploads))
-        });
+        let uplinks = (topology.processor_sites.iter())
+            .map(|site| Arc::new(Transmitter::new(site.uplink_mbit_s)));
         Self {
             shared: Arc::new(SharedLinks::new(validators, link_mbit_s)),
             round_trips: round_trips.collect(),

@@ -19,7 +19,7 @@ const RETRY_DELAY: Duration = Duration::from_secs(1);
 /// The time from the last agent's start until the workload's first event.
 const START_LEAD_US: i64 = 3_000_000;
 
-/// What a bank keeps from round to round, until its key is replaced.
+/// What an independent bank or a processor keeps from round to round, until its key is replaced.
 #[derive(Clone)]
 pub struct Agent {
     pub client: Submitter,
@@ -81,7 +81,8 @@ pub fn get_start_offsets_us(workload: &Workload) -> Option<Range<i64>> {
 pub fn spawn_agents(session: &Arc<Session>) -> JoinSet<()> {
     let workload = &session.scenario.workload;
     let Some(offsets_us) = get_start_offsets_us(workload) else { return JoinSet::new() };
-    let banks = session.shard.iterate_banks(get_agent_count(workload));
+    let banks =
+        session.shard.iterate_agent_banks(&session.scenario.topology, get_agent_count(workload));
     let draw_start_us = || session.get_time_us(rand::random_range(offsets_us.clone()));
     banks.map(|bank| run_agent(Arc::clone(session), bank, draw_start_us())).collect()
 }

@@ -50,7 +50,7 @@ pub struct Measurement {
     pub is_refused: bool,
     /// The index in the history's submissions; `None` for a read.
     pub submission_index: Option<usize>,
-    /// When the notice was written to a socket, by process index. It is empty for extra traffic.
+    /// When the notice was written to a socket, by process index. It is empty for extra traffic and hosted banks.
     pub notice_times_us: Vec<Option<u64>>,
     /// Its length includes all that the bank received since its previous result, except holdouts.
     pub result: Option<Transfer>,

@@ -158,7 +158,7 @@ fn observe_receipt(session: &Session, measurement: &Measurement) -> ReceiptObser
         phases: measurement.phases,
         proving_us: measurement.proving_us,
         result_us: measurement.result.and_then(|result| result.end_us),
-        generator: session.shard.find_generator(bank),
+        generator: session.shard.find_generator(topology, bank),
         sender,
     }
 }

@@ -60,7 +60,13 @@ impl RoundFigures {
             (Vec::from_iter(receipts.iter().filter_map(|entry| entry.result)), &load.downloads);
         let result_ms = compute_end_times(history, &results, 0);
         let payload_lengths = scenario.holdouts.values().map(|rows| rows.encode_file().len());
-        let payload_length = payload_lengths.sum::<usize>() * scenario.workload.bank_count;
+        let agent_count =
+            scenario.topology.iterate_agent_banks(scenario.workload.bank_count).count();
+        let payload_length = payload_lengths.sum::<usize>() * agent_count;
+        let independent_results = receipts.iter().filter_map(|entry| {
+            let site = scenario.topology.get_site(Some(entry.request.bank));
+            entry.result.filter(|_| site.processor.is_none())
+        });
         let received_length: u64 = downloads.iter().map(|entry| entry.received_length).sum();
         let has_holdout = !downloads.is_empty();
         let bursts =
@@ -69,7 +75,7 @@ impl RoundFigures {
             last_receipt_ms: receipt_times.reduce(f64::max),
             last_result_ms: result_ms.max,
             result_ms,
-            result_bytes_per_bank: results.iter().map(|result| result.received_length).max(),
+            result_bytes_per_bank: independent_results.map(|result| result.received_length).max(),
             result_reads: TransferCounts::new(&results),
             validator_cpu_ms_per_receipt: bursts
                 .clone()

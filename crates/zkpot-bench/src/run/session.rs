@@ -22,7 +22,6 @@ use zkpot_ledger::{
 
 use super::Shard;
 use super::agent::Agent;
-use super::senders::list_other_uploads;
 use crate::breakdown::ReceiptPhases;
 use crate::clock::{convert_instant, get_duration_until, get_time_us};
 use crate::network::{ByteCounter, ClientLinks, Switch, WriteTimes};
@@ -86,10 +85,9 @@ impl Session {
         if !remote_hosts.is_empty() {
             history.clock_tolerance_us = REMOTE_CLOCK_TOLERANCE_US;
         }
-        let other_uploads = list_other_uploads(&scenario, &genesis, shard);
         Self {
             process_indexes: history.validator_keys.iter().copied().zip(0..).collect(),
-            links: ClientLinks::new(Arc::clone(&scenario), &validators, shard.count, other_uploads),
+            links: ClientLinks::new(Arc::clone(&scenario), &validators, shard.count),
             sampler: Sampler::start(true),
             auditor: LedgerReader::new(
                 Arc::clone(&genesis),
@@ -160,8 +158,9 @@ impl Session {
         self.create_client_with_transitions(Some(bank), &key, usize::MAX, counter).client
     }
 
-    /// Returns the agent that has the key of `bank` in `round`.
+    /// Returns the agent that serves `bank` in `round`.
     pub fn get_agent(&self, bank: usize, round: Round) -> Agent {
+        let bank = self.scenario.topology.get_agent_bank(bank);
         let generation = self.scenario.get_key_generation(bank, round);
         let create_agent = || self.create_returning_client(bank, round, &ByteCounter::default());
         let mut agents = self.agents.lock().expect("no holder panics");

@@ -15,6 +15,7 @@ use super::transfers::get_result_timeout_us;
 use super::{LoadRecord, Session, check_start_time, load, observer};
 use crate::clock::{SECOND_US, get_duration_until};
 use crate::requests::Request;
+use crate::topology::Topology;
 
 /// The time that a generator needs to deliver its results, after its last read has timed out.
 const DELIVERY_MARGIN_US: u64 = 30 * SECOND_US;
@@ -34,14 +35,25 @@ pub struct Shard {
 }
 
 impl Shard {
-    /// Returns the index of the generator that sends for `bank`.
-    pub fn find_generator(self, bank: usize) -> usize {
-        bank % self.count
+    /// Returns the index of the generator that sends for `bank`. The processors take the last
+    /// generators, and share them with independent banks only if no other is left.
+    pub fn find_generator(self, topology: &Topology, bank: usize) -> usize {
+        let processor_count = topology.processor_sites.len();
+        match topology.get_site(Some(bank)).processor {
+            Some(processor) => self.count - 1 - processor % self.count,
+            None if self.count > processor_count => bank % (self.count - processor_count),
+            None => bank % self.count,
+        }
     }
 
-    /// Iterates over this generator's banks among the first `bank_count`.
-    pub fn iterate_banks(self, bank_count: usize) -> impl Iterator<Item = usize> {
-        (0..bank_count).filter(move |bank| self.find_generator(*bank) == self.index)
+    /// Iterates over this generator's agents for the first `bank_count` banks.
+    pub fn iterate_agent_banks(
+        self,
+        topology: &Topology,
+        bank_count: usize,
+    ) -> impl Iterator<Item = usize> {
+        let banks = topology.iterate_agent_banks(bank_count);
+        banks.filter(move |bank| self.find_generator(topology, *bank) == self.index)
     }
 }
 
@@ -93,4 +105,21 @@ pub async fn merge_shards(session: &Session, collector: &Collector, load: &mut L
         }
     }
     load.measurements.sort_by_key(|measurement| measurement.scheduled_us);
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::workload::tests::parse_workload;
+
+    #[test]
+    fn gives_each_processor_one_agent_on_a_generator_of_its_own() {
+        let workload = parse_workload("processors = [{ share = 0.4, count = 2 }]").unwrap();
+        let topology = Topology::new(&workload).unwrap();
+        let count_agents = |index, count| {
+            Shard { index, count }.iterate_agent_banks(&topology, workload.bank_count).count()
+        };
+        assert_eq!([0, 1, 2].map(|index| count_agents(index, 3)), [60, 1, 1]);
+        assert_eq!((count_agents(0, 1), count_agents(0, 2) + count_agents(1, 2)), (62, 62));
+    }
 }

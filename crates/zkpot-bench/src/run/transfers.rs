@@ -11,6 +11,7 @@ use zkpot_ledger::{BenchmarkDigest, Header, Round};
 use super::{Session, agent, get_heal_offset_us};
 use crate::clock::{SECOND_US, get_duration_until, get_time_us};
 use crate::network::ByteCounter;
+use crate::scenario::Scenario;
 
 /// How long after the end of all faults a bank tries to read its result.
 const RESULT_TIMEOUT_US: u64 = 120 * SECOND_US;
@@ -56,12 +57,13 @@ pub async fn read_result(session: &Session, bank: usize, header: &Header) -> Tra
     measure_transfer(round, get_result_timeout_us(session), &counter, read).await
 }
 
-/// Has each bank of this load generator download each holdout, until its first round's deadline.
+/// Has each agent of this load generator download each holdout, until its first round's deadline.
 pub async fn download_holdouts(session: &Arc<Session>) -> anyhow::Result<Vec<Transfer>> {
     let mut tasks = Vec::new();
     for (&round, benchmark) in &session.scenario.holdouts {
         let digest = BenchmarkDigest(benchmark.get_digest());
-        tasks.extend(session.shard.iterate_banks(session.scenario.workload.bank_count).map(
+        let Scenario { topology, workload, .. } = &*session.scenario;
+        tasks.extend(session.shard.iterate_agent_banks(topology, workload.bank_count).map(
             |bank| {
                 let session = Arc::clone(session);
                 tokio::spawn(async move {
