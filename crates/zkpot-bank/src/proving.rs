@@ -142,7 +142,7 @@ impl Bank {
             .into_iter()
             .find(|stored| Binding::from_header(stored.get_header()) == expected)
             .unwrap_or(transaction);
-        send_log.store_transaction(&selected)?;
+        send_log.stage_transaction(&selected)?;
         Ok(selected)
     }
 

@@ -17,7 +17,7 @@ type Endpoints = HashMap<(PublicKey, String), Arc<Endpoint>>;
 /// sender. Clones share the connections, which close when the last clone is dropped.
 #[derive(Clone, Debug)]
 pub struct ConnectionSet {
-    identity: Option<Identity>,
+    identity: Arc<Mutex<Option<Identity>>>,
     connector: Arc<dyn Connector>,
     endpoints: Arc<Mutex<Endpoints>>,
 }
@@ -35,15 +35,26 @@ impl ConnectionSet {
     }
 
     pub(crate) fn with_identity(identity: Option<Identity>, connector: Arc<dyn Connector>) -> Self {
-        Self { identity, connector, endpoints: Arc::default() }
+        Self { identity: Arc::new(Mutex::new(identity)), connector, endpoints: Arc::default() }
+    }
+
+    /// Makes all clones authenticate with `identity`. The requests in progress keep their connections.
+    pub(crate) fn replace_identity(&self, identity: Identity) {
+        let mut endpoints = self.lock_endpoints();
+        *self.lock_identity() = Some(identity);
+        endpoints.drain().for_each(|(_, endpoint)| endpoint.close_channel());
+    }
+
+    fn lock_identity(&self) -> MutexGuard<'_, Option<Identity>> {
+        self.identity.lock().expect("the lock is never held across a panic")
     }
 
     /// Returns the shared connections to `validator`.
     pub fn get_endpoint(&self, validator: &Validator) -> Arc<Endpoint> {
         let key = (validator.public_key, validator.api_url.clone());
         let create_endpoint = || {
-            let (identity, connector) = (self.identity.as_ref(), Arc::clone(&self.connector));
-            Arc::new(Endpoint::with_connector(validator.clone(), identity, connector))
+            let (identity, connector) = (self.lock_identity(), Arc::clone(&self.connector));
+            Arc::new(Endpoint::with_connector(validator.clone(), identity.as_ref(), connector))
         };
         Arc::clone(self.lock_endpoints().entry(key).or_insert_with(create_endpoint))
     }

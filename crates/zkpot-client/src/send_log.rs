@@ -11,13 +11,14 @@
 
 use std::collections::BTreeSet;
 use std::fs;
+use std::os::unix::fs::DirBuilderExt;
 use std::path::PathBuf;
 use std::time::Duration;
 
 use rand::RngExt;
 use zkpot_api::{AdmissionProof, ApiError, ErrorCode};
 use zkpot_files::{
-    Access, FileError, FileFormat, IfExists, describe_io, list_directory, write_atomically,
+    Access, FileError, FileFormat, describe_io, list_directory, sync_paths, write_without_sync,
 };
 use zkpot_ledger::{
     Body, BodyKind, ChainError, Header, InclusionProof, PublicKey, Round, Signer, Transaction,
@@ -25,7 +26,7 @@ use zkpot_ledger::{
 use zkpot_secrets::TrackedSigner;
 use zkpot_submission::Answer;
 
-use crate::files::remove_file;
+use crate::files::{create_directory, get_directory, remove_file};
 use crate::{
     BankIds, Session, SessionError, StoredReceipt, SubmitOptions, SubmitOutcome, SubmitReport,
     verify_admission,
@@ -105,16 +106,13 @@ impl<'a> SendLog<'a> {
         }
         let was_closed = header.round < self.session.get_reader().get_open_round();
         key.check_signature(&transaction.signed_header.signature)?;
-        self.store_transaction(transaction)?;
+        self.stage_transaction(transaction)?;
         let nonce: u64 = rand::rng().random();
         // The marker migrates if the requests learn the bank's id.
         let marker_extension = format!("{nonce:016x}.{UNANSWERED_EXTENSION}");
-        write_atomically(
-            &self.prepare_path(header, &marker_extension)?,
-            &[],
-            Access::Public,
-            IfExists::Fail,
-        )?;
+        let marker_path = self.prepare_path(header, &marker_extension)?;
+        fs::File::create_new(&marker_path).map_err(describe_io(&marker_path))?;
+        self.sync_transaction(header)?;
 
         let signer = TrackedSigner::new(key);
         let result = self.session.get_submitter().submit(&signer, transaction, options).await;
@@ -168,11 +166,27 @@ impl<'a> SendLog<'a> {
 
     /// Stores `transaction`, unless its file is intact.
     pub fn store_transaction(&self, transaction: &Transaction) -> Result<(), FileError> {
+        self.stage_transaction(transaction)?;
+        self.sync_transaction(transaction.get_header())
+    }
+
+    /// Like [`SendLog::store_transaction`], but the file becomes durable only when it is sent.
+    pub fn stage_transaction(&self, transaction: &Transaction) -> Result<(), FileError> {
         let path = self.prepare_path(transaction.get_header(), TRANSACTION_EXTENSION)?;
         if Transaction::read_file(&path).is_ok_and(|stored| stored == *transaction) {
             return Ok(());
         }
-        self.session.store_file(&path, transaction)
+        let directory = get_directory(&path);
+        create_directory(get_directory(directory), Access::OwnerOnly)?;
+        let result = fs::DirBuilder::new().recursive(true).mode(0o700).create(directory);
+        result.map_err(describe_io(directory))?;
+        write_without_sync(&path, &transaction.encode_file(), Transaction::ACCESS)
+    }
+
+    /// Makes the transaction of `header`, its markers and the directory of its round durable.
+    fn sync_transaction(&self, header: &Header) -> Result<(), FileError> {
+        let path = self.prepare_path(header, TRANSACTION_EXTENSION)?;
+        sync_paths(&Vec::from_iter(path.ancestors().take(3)))
     }
 
     /// Returns the outcome of a transaction that the configured key cannot send. The participant's

@@ -88,6 +88,15 @@ pub struct Session {
     keyring: Keyring,
     submitter: Submitter,
     bank_directories: BankDirectories,
+    shared_files: Arc<SharedFiles>,
+}
+
+/// The files that a session shares with those of [`Session::create_sibling`].
+#[derive(Debug)]
+struct SharedFiles {
+    /// The state directory with the benchmarks and tables.
+    directory: PathBuf,
+    transitions_path: PathBuf,
     stored_revision: Mutex<HistoryRevision>,
 }
 
@@ -120,6 +129,41 @@ impl Session {
         Self::from_config(self.config.clone(), Some(key), self.keyring.clone()).map(Some)
     }
 
+    /// Returns the session of `key`, which was read from `location`, with its own `state_directory` and
+    /// `keyring`. It shares this session's connections, configurations, benchmarks and tables.
+    pub fn create_sibling(
+        &self,
+        (key, location): (MemberKey, KeyLocation),
+        state_directory: PathBuf,
+        keyring: Keyring,
+    ) -> Self {
+        let owner = Some((key.get_public_key(), &location));
+        Self {
+            bank_directories: BankDirectories::new(
+                state_directory.clone(),
+                self.get_reader().clone(),
+                owner,
+            ),
+            config: ClientConfig { key: Some(location), state_directory, ..self.config.clone() },
+            genesis: Arc::clone(&self.genesis),
+            key: Some(key),
+            keyring,
+            submitter: self.submitter.clone(),
+            shared_files: Arc::clone(&self.shared_files),
+        }
+    }
+
+    /// Returns this session for a process that sends the transactions of many siblings.
+    pub fn into_processor(self) -> Self {
+        Self { submitter: Submitter::new(self.get_reader().clone()), ..self }
+    }
+
+    /// Makes the connections of this session and its siblings authenticate with this session's key.
+    pub fn authenticate_connections(&self) -> Result<(), SessionError> {
+        self.get_reader().get_connections().replace_identity(self.get_key()?.create_identity()?);
+        Ok(())
+    }
+
     fn from_config(
         config: ClientConfig,
         key: Option<MemberKey>,
@@ -135,9 +179,14 @@ impl Session {
             submitter.get_reader().clone(),
             key.as_ref().map(Signer::get_public_key).zip(config.key.as_ref()),
         );
-        let (chain_id, stored_revision) = (genesis.chain_id, Mutex::default());
+        let shared_files = Arc::new(SharedFiles {
+            directory: config.state_directory.clone(),
+            transitions_path: bank_directories.get_chain_path(None, "configurations.zkt"),
+            stored_revision: Mutex::default(),
+        });
+        let chain_id = genesis.chain_id;
         let session =
-            Self { config, genesis, key, keyring, submitter, bank_directories, stored_revision };
+            Self { config, genesis, key, keyring, submitter, bank_directories, shared_files };
         let is_foreign = |stored: RecordHashes| stored.chain_id != chain_id;
         let path = select_owned_path(session.get_chain_path("records.zkh"), chain_id, is_foreign);
         session.get_reader().records.attach_file(path);
@@ -151,7 +200,8 @@ impl Session {
     /// not lead there.
     fn load_chain(&self) -> Result<ConfigurationChain, SessionError> {
         let load_from = |trusted| {
-            load_history(&self.get_transitions_path(), ConfigurationChain::new(trusted, &Ed25519))
+            let chain = ConfigurationChain::new(trusted, &Ed25519);
+            load_history(&self.shared_files.transitions_path, chain)
         };
         let chain = load_from(Arc::clone(&self.genesis));
         let Some(path) = &self.config.checkpoint else { return Ok(chain) };
@@ -285,14 +335,14 @@ impl Session {
         }
         let revision = get_revision(&history);
         if revision != *stored_revision && revision.0 >= stored_revision.0 {
-            store_history(&self.get_transitions_path(), history)?;
+            store_history(&self.shared_files.transitions_path, history)?;
             *stored_revision = revision;
         }
         Ok(())
     }
 
     fn lock_stored_revision(&self) -> MutexGuard<'_, HistoryRevision> {
-        self.stored_revision.lock().expect("the lock is never held across a panic")
+        self.shared_files.stored_revision.lock().expect("the lock is never held across a panic")
     }
 
     /// Returns the benchmark with `digest` from the configured files or earlier downloads.
@@ -323,7 +373,7 @@ impl Session {
         benchmark: &Arc<Benchmark>,
         kind: TableKind,
     ) -> Result<BenchmarkTable, TableError> {
-        let directory = self.get_state_path("tables");
+        let directory = self.shared_files.directory.join("tables");
         let path = directory.join(format!("{}.{kind}", BenchmarkDigest(benchmark.get_digest())));
         let (stored_path, rows) = (path.clone(), Arc::clone(benchmark));
         let read_table = move || {
@@ -343,17 +393,13 @@ impl Session {
     }
 
     fn remove_old_benchmarks(&self) {
-        remove_old_files(&self.get_state_path("benchmarks"), |path, extension| {
+        remove_old_files(&self.shared_files.directory.join("benchmarks"), |path, extension| {
             extension == "zkb" && !self.config.benchmarks.iter().any(|own| own == path)
         });
     }
 
-    fn get_transitions_path(&self) -> PathBuf {
-        self.get_chain_path("configurations.zkt")
-    }
-
     fn get_benchmark_path(&self, digest: BenchmarkDigest) -> PathBuf {
-        self.get_state_path(format!("benchmarks/{digest}.zkb"))
+        self.shared_files.directory.join(format!("benchmarks/{digest}.zkb"))
     }
 }
 

@@ -7,9 +7,10 @@ mod temporary;
 
 use std::fmt::Display;
 use std::fs::{self, DirBuilder, File};
-use std::io::{self, Read};
+use std::io::{self, Read, Write};
 use std::os::unix::fs::{DirBuilderExt, PermissionsExt};
 use std::path::{Path, PathBuf};
+use std::thread;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::de::DeserializeOwned;
@@ -236,8 +237,7 @@ pub fn write_atomically_with<B: AsRef<[u8]>>(
     if_exists: IfExists,
 ) -> Result<(), FileError> {
     attach_path(path, || {
-        let directory =
-            path.parent().filter(|parent| !parent.as_os_str().is_empty()).unwrap_or(Path::new("."));
+        let directory = get_parent(path);
         let file = temporary::write_temporary_file(directory, create_content, access)?;
         let persisted = match if_exists {
             IfExists::Fail => file.persist_noclobber(path),
@@ -249,6 +249,40 @@ pub fn write_atomically_with<B: AsRef<[u8]>>(
         })?;
         Ok(File::open(directory)?.sync_all()?)
     })
+}
+
+/// Replaces `path` atomically for other processes, without waiting for the disk. A power loss can damage
+/// the file until [`sync_paths`] has returned for it and its directory.
+pub fn write_without_sync(path: &Path, bytes: &[u8], access: Access) -> Result<(), FileError> {
+    attach_path(path, || {
+        let directory = get_parent(path);
+        let file =
+            temporary::fill_temporary_file(directory, access, |mut file| file.write_all(bytes))?;
+        Ok(file.persist(path).map_err(|failure| failure.error)?)
+    })
+}
+
+/// Makes the files and directories at `paths` durable. The calls overlap, so the disk is awaited once.
+pub fn sync_paths(paths: &[&Path]) -> Result<(), FileError> {
+    let sync_path = |path| File::open(path)?.sync_all();
+    let Some((&first, others)) = paths.split_first() else { return Ok(()) };
+    thread::scope(|scope| {
+        let spawn_thread =
+            |path| thread::Builder::new().spawn_scoped(scope, move || sync_path(path));
+        let threads = Vec::from_iter(others.iter().map(|&path| (path, spawn_thread(path))));
+        sync_path(first).map_err(describe_io(first))?;
+        threads.into_iter().try_for_each(|(path, thread)| {
+            let result = match thread {
+                Ok(thread) => thread.join().expect("`sync_path` does not panic"),
+                Err(_) => sync_path(path),
+            };
+            result.map_err(describe_io(path))
+        })
+    })
+}
+
+fn get_parent(path: &Path) -> &Path {
+    path.parent().filter(|parent| !parent.as_os_str().is_empty()).unwrap_or(Path::new("."))
 }
 
 /// Creates the directory `path` and its missing ancestors, durably.

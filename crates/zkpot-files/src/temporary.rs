@@ -21,7 +21,7 @@ pub(crate) fn write_temporary_file<B: AsRef<[u8]>>(
     })
 }
 
-fn fill_temporary_file(
+pub(crate) fn fill_temporary_file(
     directory: &Path,
     access: Access,
     fill_file: impl Fn(&File) -> io::Result<()>,

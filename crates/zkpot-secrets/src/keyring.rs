@@ -1,6 +1,8 @@
 //! Finds the passphrase of an encrypted file.
 
 use std::env;
+use std::fs::File;
+use std::io::Read;
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, Mutex, MutexGuard};
 
@@ -26,6 +28,8 @@ struct State {
     may_prompt: bool,
     /// The one that was last added or that last matched comes first.
     passphrases: Vec<Passphrase>,
+    /// The passphrase that is tried if there is no passphrase file.
+    fallback: Option<Passphrase>,
 }
 
 impl Default for Keyring {
@@ -43,7 +47,27 @@ impl Keyring {
         let passphrase_path = passphrase_path
             .or(variable.map(PathBuf::from))
             .or_else(|| source::find_credential(PASSPHRASE_CREDENTIAL));
-        Self(Arc::new(Mutex::new(State { passphrase_path, may_prompt, passphrases: Vec::new() })))
+        let state = State { passphrase_path, may_prompt, passphrases: Vec::new(), fallback: None };
+        Self(Arc::new(Mutex::new(state)))
+    }
+
+    /// Creates the keyring of another owner, which never prompts. Without a `passphrase_path`, it takes
+    /// this keyring's passphrase file, or else its last passphrase, once a file needs one.
+    pub fn create_sibling(&self, passphrase_path: Option<PathBuf>) -> Self {
+        let state = self.lock_state();
+        Self(Arc::new(Mutex::new(State {
+            passphrase_path: passphrase_path.or(state.passphrase_path.clone()),
+            may_prompt: false,
+            passphrases: Vec::new(),
+            fallback: state.passphrases.first().or(state.fallback.as_ref()).cloned(),
+        })))
+    }
+
+    /// Returns whether the file at `path` is encrypted, or false if it cannot be read.
+    pub fn is_encrypted_file(path: &Path) -> bool {
+        let mut prefix = Vec::new();
+        File::open(path).and_then(|file| file.take(64).read_to_end(&mut prefix)).is_ok()
+            && encryption::is_encrypted(&Zeroizing::new(prefix))
     }
 
     /// Makes `passphrase` the first that is tried.
@@ -126,7 +150,7 @@ impl Keyring {
                 let text = source::prompt_secret(&format!("Passphrase for {}", path.display()));
                 text.map(Passphrase::new).transpose()?
             }
-            Ok(passphrase) => passphrase,
+            Ok(passphrase) => passphrase.or_else(|| self.lock_state().fallback.clone()),
             Err(error) => return report_failure(&format!("cannot read the passphrase: {error}")),
         };
         if let Some(passphrase) = passphrase {

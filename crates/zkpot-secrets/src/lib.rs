@@ -18,5 +18,5 @@ mod token;
 pub use directory::SecretDirectory;
 pub use keyring::Keyring;
 pub use member_key::{KeyError, KeyLocation, MemberKey, TrackedSigner};
-pub use passphrase::Passphrase;
+pub use passphrase::{MAX_CONCURRENT_DERIVATION_COUNT, Passphrase};
 pub use token::{TokenError, has_refused_pin, stop_token_calls};

@@ -1,12 +1,12 @@
 //! A passphrase, with the results of its key derivations.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 use std::fmt;
 use std::path::Path;
-use std::sync::{Arc, Mutex, MutexGuard};
+use std::sync::{Arc, Condvar, Mutex, MutexGuard};
 
 use age::secrecy::{ExposeSecret, SecretString};
-use age::{DecryptError, Identity, scrypt};
+use age::{DecryptError, EncryptError, Identity, Recipient, scrypt};
 use age_core::format::{FileKey, Stanza};
 use zkpot_files::{FileError, FileErrorKind, FileFormat, IfExists, attach_path};
 
@@ -16,6 +16,45 @@ use crate::{encryption, source};
 const WORK_FACTOR: u8 = 18;
 /// A derivation takes 1 GiB.
 pub(crate) const MAX_WORK_FACTOR: u8 = 20;
+
+/// The key derivations that one process runs at a time, which bounds their memory.
+pub const MAX_CONCURRENT_DERIVATION_COUNT: usize = 4;
+
+static DERIVATION_COUNT: Mutex<usize> = Mutex::new(0);
+static DERIVATION_ENDED: Condvar = Condvar::new();
+
+/// Counts toward [`MAX_CONCURRENT_DERIVATION_COUNT`] until it is dropped.
+struct DerivationPermit;
+
+impl DerivationPermit {
+    fn acquire() -> Self {
+        let count = DERIVATION_COUNT.lock().and_then(|count| {
+            DERIVATION_ENDED.wait_while(count, |count| *count >= MAX_CONCURRENT_DERIVATION_COUNT)
+        });
+        *count.expect("the lock is never held across a panic") += 1;
+        Self
+    }
+}
+
+impl Drop for DerivationPermit {
+    fn drop(&mut self) {
+        *DERIVATION_COUNT.lock().expect("the lock is never held across a panic") -= 1;
+        DERIVATION_ENDED.notify_one();
+    }
+}
+
+/// A recipient whose derivation holds a [`DerivationPermit`].
+struct LimitedRecipient(scrypt::Recipient);
+
+impl Recipient for LimitedRecipient {
+    fn wrap_file_key(
+        &self,
+        file_key: &FileKey,
+    ) -> Result<(Vec<Stanza>, HashSet<String>), EncryptError> {
+        let _permit = DerivationPermit::acquire();
+        self.0.wrap_file_key(file_key)
+    }
+}
 
 /// The salt, the work factor and the wrapped key of one file.
 type StanzaId = (Vec<String>, Vec<u8>);
@@ -82,10 +121,10 @@ impl Passphrase {
         encryption::write_bytes(&self.create_recipient(), plaintext, path, if_exists)
     }
 
-    fn create_recipient(&self) -> scrypt::Recipient {
+    fn create_recipient(&self) -> LimitedRecipient {
         let mut recipient = scrypt::Recipient::new(self.text.clone());
         recipient.set_work_factor(WORK_FACTOR);
-        recipient
+        LimitedRecipient(recipient)
     }
 
     fn lock_file_keys(&self) -> MutexGuard<'_, HashMap<StanzaId, Option<FileKey>>> {
@@ -99,6 +138,7 @@ impl Identity for Passphrase {
         if !self.lock_file_keys().contains_key(&id) {
             let mut identity = scrypt::Identity::new(self.text.clone());
             identity.set_max_work_factor(MAX_WORK_FACTOR);
+            let _permit = DerivationPermit::acquire();
             let file_key = match identity.unwrap_stanza(stanza)? {
                 Ok(file_key) => Some(file_key),
                 Err(DecryptError::DecryptionFailed) => None,

@@ -5,11 +5,12 @@
 
 mod migration;
 
+use std::collections::BTreeSet;
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, Mutex, OnceLock};
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use zkpot_files::{FileError, FileFormat, IfExists, lock_path};
+use zkpot_files::{FileError, FileFormat, IfExists, list_directory, lock_path};
 use zkpot_ledger::{BankId, ConfigurationChain, ConfigurationHash, Header, PublicKey};
 use zkpot_secrets::KeyLocation;
 
@@ -112,9 +113,9 @@ impl BankDirectories {
         let current =
             key.and_then(|key| open.find_bank_id(&key).or_else(|| find_bank_id(&chain, &key)));
         let banks = &chain.get_newest().banks;
-        let earlier = (0..current.unwrap_or(0))
-            .rev()
-            .filter(|id| banks[*id as usize].public_key.is_none() && self.is_successor(*id));
+        let earlier = self.list_bank_ids().into_iter().rev().filter(|&id| {
+            Some(id) < current && banks[id as usize].public_key.is_none() && self.is_successor(id)
+        });
         let ids = BankIds { current, earlier: earlier.collect(), is_migrated: OnceLock::new() };
         Arc::clone(&cached.insert((hashes, Arc::new(ids))).1)
     }
@@ -168,6 +169,12 @@ impl BankDirectories {
             Some(_) => Ownership::Other,
             None => Ownership::Unknown,
         }
+    }
+
+    /// Returns the ids that have a subdirectory.
+    fn list_bank_ids(&self) -> BTreeSet<BankId> {
+        let paths = list_directory(&self.state_directory.join(BANKS_DIRECTORY)).unwrap_or_default();
+        paths.iter().filter_map(|path| path.file_name()?.to_str()?.parse().ok()).collect()
     }
 
     fn is_successor(&self, bank_id: BankId) -> bool {

@@ -7,6 +7,7 @@ use std::path::Path;
 use borsh::{BorshDeserialize, BorshSerialize};
 use zkpot_files::{
     FileError, FileErrorKind, FileFormat, IfExists, list_directory, lock_path, select_owned_path,
+    write_atomically,
 };
 use zkpot_ledger::{ConfigurationChain, ConfigurationHistory, ConfigurationTransition, Round};
 
@@ -54,21 +55,61 @@ pub(super) fn store_history(path: &Path, history: ConfigurationHistory) -> Resul
     let Some(root_hash) = history.get_root_hash() else { return Ok(()) };
     let history = StoredHistory(history);
     let (bytes, StoredHistory(history)) = (history.encode_file(), history);
-    // All processes of a directory learn a change at once. Decoding a large configuration under the lock
-    // would take each of them half a second.
-    let _lock = lock_path(path)?;
-    if fs::read(path).is_ok_and(|stored| stored == bytes) {
-        return Ok(());
-    }
-    let path = select_owned_path(path.to_owned(), root_hash, |StoredHistory(stored)| {
-        stored.get_root_hash().is_some_and(|hash| hash != root_hash)
-    });
     let get_unapproved_round =
         |history: &ConfigurationHistory| history.find_unapproved_round().unwrap_or(Round::MAX);
-    let is_stored = StoredHistory::read_file(&path).is_ok_and(|StoredHistory(stored)| {
-        let hashes = history.iterate_hashes();
-        stored.iterate_hashes().take(hashes.len()).eq(hashes)
-            && get_unapproved_round(&stored) >= get_unapproved_round(&history)
-    });
-    if is_stored { Ok(()) } else { StoredHistory(history).write_file(&path, IfExists::Replace) }
+    // All processes of a directory learn a change at once, and decoding a large configuration takes half
+    // a second. So each decides without the lock, and writes only if the file is still the same.
+    loop {
+        let previous_bytes = fs::read(path).ok();
+        if previous_bytes.as_ref() == Some(&bytes) {
+            return Ok(());
+        }
+        let owned_path = select_owned_path(path.to_owned(), root_hash, |StoredHistory(stored)| {
+            stored.get_root_hash().is_some_and(|hash| hash != root_hash)
+        });
+        let stored_bytes = fs::read(&owned_path).ok();
+        let stored = stored_bytes.as_ref().and_then(|bytes| StoredHistory::decode_file(bytes).ok());
+        if stored.is_some_and(|StoredHistory(stored)| {
+            let hashes = history.iterate_hashes();
+            stored.iterate_hashes().take(hashes.len()).eq(hashes)
+                && get_unapproved_round(&stored) >= get_unapproved_round(&history)
+        }) {
+            return Ok(());
+        }
+        let _lock = lock_path(path)?;
+        if fs::read(path).ok() == previous_bytes && fs::read(&owned_path).ok() == stored_bytes {
+            return write_atomically(&owned_path, &bytes, StoredHistory::ACCESS, IfExists::Replace);
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::time::Duration;
+
+    use zkpot_ledger::Edit;
+    use zkpot_ledger::testing::TestConsortium;
+
+    use super::*;
+
+    #[test]
+    fn a_history_that_another_process_has_stored_needs_no_lock() {
+        let directory = tempfile::tempdir().unwrap();
+        let path = directory.path().join("configurations.zkt");
+        let mut configuration = TestConsortium::new(1, 4, 1).build_genesis();
+        let mut history = ConfigurationHistory::default();
+        let histories = [3, 5].map(|round| {
+            let edits = vec![Edit::SetMaxHiddenUnits(round)].into();
+            let change = zkpot_ledger::Change { parent_hash: configuration.get_hash(), edits };
+            configuration = change.apply_to(&configuration, round.into()).unwrap().into();
+            history.push_configuration(configuration.clone());
+            history.clone()
+        });
+        store_history(&path, history).unwrap();
+        let (_lock, (sender, receiver)) = (lock_path(&path).unwrap(), std::sync::mpsc::channel());
+        std::thread::spawn(move || {
+            sender.send(histories.map(|history| store_history(&path, history).is_ok()))
+        });
+        assert_eq!(receiver.recv_timeout(Duration::from_secs(20)), Ok([true; 2]));
+    }
 }

@@ -1,51 +1,97 @@
-//! Stops a running proof from another thread.
+//! Pauses or stops a running proof from another thread.
 //!
-//! A cancellable proof has a thread pool of its own, whose threads know its flag. A step that finds
-//! the flag set unwinds without a panic message, so no step needs a parameter or an error path.
+//! A cancellable proof has a thread pool of its own, whose threads know its state. A step that finds
+//! it cancelled unwinds without a panic message, so no step needs a parameter or an error path.
 
 use std::cell::OnceCell;
 use std::panic::{AssertUnwindSafe, catch_unwind, resume_unwind};
-use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::{Arc, Condvar, Mutex, MutexGuard};
 
 use rayon::{ThreadPoolBuildError, ThreadPoolBuilder};
 
 thread_local! {
-    static FLAG: OnceCell<Arc<AtomicBool>> = const { OnceCell::new() };
+    static CONTROL: OnceCell<Arc<Control>> = const { OnceCell::new() };
 }
 
 /// The payload with which a cancelled step unwinds.
 struct Cancelled;
 
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+enum State {
+    #[default]
+    Running,
+    Paused,
+    Cancelled,
+}
+
+#[derive(Debug, Default)]
+struct Control {
+    state: Mutex<State>,
+    state_changed: Condvar,
+}
+
+impl Control {
+    fn lock_state(&self) -> MutexGuard<'_, State> {
+        self.state.lock().expect("the lock is never held across a panic")
+    }
+
+    fn set_state(&self, state: State) {
+        if std::mem::replace(&mut *self.lock_state(), state) == State::Paused {
+            self.state_changed.notify_all();
+        }
+    }
+
+    /// Waits until the proof is not paused, and returns its state.
+    fn wait_for_resumption(&self) -> State {
+        let state = self.state_changed.wait_while(self.lock_state(), |s| *s == State::Paused);
+        *state.expect("the lock is never held across a panic")
+    }
+}
+
 /// Cancels the proofs of its [`CancellationToken`] when it is dropped.
 #[derive(Debug, Default)]
-pub struct CancellationGuard(Arc<AtomicBool>);
+pub struct CancellationGuard(Arc<Control>);
 
 impl CancellationGuard {
-    /// Returns the token that the proving thread uses.
+    /// Returns the token that the proving thread uses. Its pool has rayon's default number of threads.
     pub fn create_token(&self) -> CancellationToken {
-        CancellationToken(Arc::clone(&self.0))
+        CancellationToken { control: Arc::clone(&self.0), thread_count: 0 }
+    }
+
+    /// While `is_paused`, each thread of the proofs waits at its next step. They keep their memory.
+    pub fn set_paused(&self, is_paused: bool) {
+        self.0.set_state(if is_paused { State::Paused } else { State::Running });
     }
 }
 
 impl Drop for CancellationGuard {
     fn drop(&mut self) {
-        self.0.store(true, Ordering::Relaxed);
+        self.0.set_state(State::Cancelled);
     }
 }
 
 /// Runs proofs until its [`CancellationGuard`] is dropped.
 #[derive(Debug)]
-pub struct CancellationToken(Arc<AtomicBool>);
+pub struct CancellationToken {
+    control: Arc<Control>,
+    /// 0 selects rayon's default.
+    thread_count: usize,
+}
 
 impl CancellationToken {
+    /// Returns this token, for a pool of `thread_count` threads.
+    pub fn with_thread_count(self, thread_count: usize) -> Self {
+        Self { thread_count, ..self }
+    }
+
     /// Runs `prove` on a new thread pool. Returns `None` if a proof in it was cancelled.
     pub fn run_cancellable<T: Send>(
         self,
         prove: impl FnOnce() -> T + Send,
     ) -> Result<Option<T>, ThreadPoolBuildError> {
-        let set_flag = move |_| FLAG.with(|flag| _ = flag.set(Arc::clone(&self.0)));
-        let pool = ThreadPoolBuilder::new().start_handler(set_flag).build()?;
+        let builder = ThreadPoolBuilder::new().num_threads(self.thread_count);
+        let set_control = move |_| CONTROL.with(|cell| _ = cell.set(Arc::clone(&self.control)));
+        let pool = builder.start_handler(set_control).build()?;
         match catch_unwind(AssertUnwindSafe(|| pool.install(prove))) {
             Ok(result) => Ok(Some(result)),
             Err(payload) if payload.is::<Cancelled>() => Ok(None),
@@ -54,25 +100,46 @@ impl CancellationToken {
     }
 }
 
-/// Unwinds if this thread's proof has been cancelled. The caller must hold no lock.
+/// Waits while this thread's proof is paused, and unwinds if it has been cancelled. The caller must
+/// hold no lock.
 pub(crate) fn check_cancellation() {
-    if FLAG.with(|flag| flag.get().is_some_and(|flag| flag.load(Ordering::Relaxed))) {
+    let state = CONTROL.with(|cell| cell.get().map(|control| control.wait_for_resumption()));
+    if state == Some(State::Cancelled) {
         resume_unwind(Box::new(Cancelled));
     }
 }
 
 #[cfg(test)]
 mod tests {
+    use std::time::Duration;
+
     use super::*;
+
+    fn run_steps() -> usize {
+        rayon::broadcast(|_| check_cancellation()).len()
+    }
 
     #[test]
     fn parallel_steps_stop_only_after_the_guard_is_dropped() {
-        let run_steps = || rayon::broadcast(|_| check_cancellation()).len();
         let guard = CancellationGuard::default();
         let (first, second) = (guard.create_token(), guard.create_token());
         assert!(first.run_cancellable(run_steps).unwrap() > Some(0));
         drop(guard);
         assert_eq!(second.run_cancellable(run_steps).unwrap(), None);
-        assert!(run_steps() > 0, "the global pool has no flag");
+        assert!(run_steps() > 0, "the global pool has no state");
+    }
+
+    #[test]
+    fn paused_steps_wait_until_they_are_resumed_or_cancelled() {
+        for (is_resumed, expected) in [(true, Some(3)), (false, None)] {
+            let guard = CancellationGuard::default();
+            guard.set_paused(true);
+            let token = guard.create_token().with_thread_count(3);
+            let proof = std::thread::spawn(|| token.run_cancellable(run_steps).unwrap());
+            std::thread::sleep(Duration::from_millis(100));
+            assert!(!proof.is_finished());
+            let _guard = is_resumed.then_some(guard).inspect(|guard| guard.set_paused(false));
+            assert_eq!(proof.join().unwrap(), expected);
+        }
     }
 }
