@@ -5,7 +5,6 @@
 
 mod admission;
 mod conflict;
-mod error;
 mod former_members;
 mod manifest;
 pub mod paths;
@@ -16,7 +15,6 @@ mod timeline;
 
 pub use admission::{AdmissionProof, BenchmarkRelease};
 pub use conflict::{ClaimSubject, Conflict, InvalidConflict, RoundClaim, SignedClaim};
-pub use error::{ApiError, ErrorCode};
 pub use former_members::{FormerMember, FormerMembers};
 pub use manifest::Manifest;
 pub use reads::{
@@ -29,6 +27,7 @@ pub use timeline::{
     AckLatency, MAX_OPEN_VOTE_COUNT, MAX_TIMELINE_PAGE_LENGTH, MAX_VIEW_COUNT, OpenVote, PeerTimes,
     PhaseTimes, ProposalState, RoundTimeline, STORED_TIMELINE_COUNT, ViewTimeline, Wait,
 };
+pub use zkpot_ledger::{ApiError, ErrorCode};
 
 /// The media type of Borsh bodies.
 pub const BORSH_MEDIA_TYPE: &str = "application/octet-stream";

@@ -26,7 +26,7 @@ pub enum ClientFrame {
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 #[allow(clippy::large_enum_variant, reason = "the large variant is the frequent one")]
 pub enum ServerFrame {
-    /// A response to the request with this number. A request can have none, one or two.
+    /// A response to the request with this number. A request can have none, or several before its final one.
     Response(u32, Result<DirectResponse, ApiError>),
     /// The newest configuration that the validator knows. It precedes each error, and answers a ping.
     Configuration(ConfigurationHash),

@@ -110,6 +110,7 @@ impl Evidence {
     pub fn add_receipt(&mut self, proof: AdmissionProof) {
         let round = match &proof {
             AdmissionProof::Receipt(receipt) => receipt.header.round,
+            AdmissionProof::BatchReceipt(receipt) => receipt.header.round,
             AdmissionProof::Inclusion(inclusion) => inclusion.final_header.header.round,
         };
         self.add_fact(round, Fact::Receipt(proof));

@@ -70,6 +70,7 @@ struct ReceiptReport {
 enum Evidence {
     Receipt(Box<zkpot_ledger::Receipt>),
     Inclusion(Box<zkpot_ledger::InclusionProof>),
+    BatchReceipt(Box<zkpot_ledger::BatchReceipt>),
 }
 
 impl SendReport {
@@ -103,6 +104,7 @@ impl SendReport {
             receipt: match proof {
                 AdmissionProof::Receipt(receipt) => Evidence::Receipt(receipt),
                 AdmissionProof::Inclusion(inclusion) => Evidence::Inclusion(inclusion),
+                AdmissionProof::BatchReceipt(receipt) => Evidence::BatchReceipt(receipt),
             },
         });
         let (error_code, message) = failure.unzip();
@@ -152,10 +154,7 @@ impl SendReport {
 
 /// Returns the number of validators that signed `proof`.
 pub fn count_signatures(proof: &AdmissionProof) -> usize {
-    match proof {
-        AdmissionProof::Receipt(receipt) => receipt.certificate.signatures.len(),
-        AdmissionProof::Inclusion(proof) => proof.final_header.certificate.signatures.len(),
-    }
+    proof.list_signers().len()
 }
 
 impl fmt::Display for SendReport {

@@ -3,7 +3,7 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use zkpot_api::AdmissionProof;
 use zkpot_files::FileFormat;
-use zkpot_ledger::{ChainError, ConfigurationChain, Header, MAX_HEADER_LENGTH, Receipt};
+use zkpot_ledger::{ChainError, ConfigurationChain, Header, MAX_HEADER_LENGTH};
 
 /// A receipt file. It holds an inclusion proof if the round was already final at the resend.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -20,12 +20,5 @@ pub fn verify_admission<'a>(
     chain: &ConfigurationChain,
     proof: &'a AdmissionProof,
 ) -> Result<&'a Header, ChainError> {
-    match proof {
-        AdmissionProof::Receipt(receipt) => {
-            chain.verify_receipt(Receipt::clone(receipt)).map(|_| &receipt.header)
-        }
-        AdmissionProof::Inclusion(inclusion) => {
-            chain.verify_inclusion((**inclusion).clone()).map(|_| &inclusion.entry.header)
-        }
-    }
+    proof.verify(chain)
 }

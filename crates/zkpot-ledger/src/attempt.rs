@@ -99,6 +99,10 @@ impl SignedIntent {
     }
 }
 
-fn compute_intent_digest(attempt: Attempt, validator: PublicKey, intent: Intent) -> Digest {
+pub(crate) fn compute_intent_digest(
+    attempt: Attempt,
+    validator: PublicKey,
+    intent: Intent,
+) -> Digest {
     compute_hash(Domain::Intent, &(attempt, validator, intent))
 }

@@ -10,9 +10,10 @@ use crate::claims::{Ack, Finalize};
 use crate::record::compute_entries_root;
 use crate::schedule::ACTIVATION_DELAY;
 use crate::{
-    Certificate, CertificateError, ChainId, Change, Committee, Configuration, ConfigurationHash,
-    ConfigurationHistory, FinalHeader, FinalRecord, Header, InclusionProof, RecordError,
-    RecordHeader, Round, Settings, SignatureScheme, UnsupportedRules, Verified, merkle,
+    BatchReceipt, Certificate, CertificateError, ChainId, Change, Committee, Configuration,
+    ConfigurationHash, ConfigurationHistory, FinalHeader, FinalRecord, Header, InclusionProof,
+    RecordError, RecordHeader, Round, Settings, SignatureScheme, UnsupportedRules, Verified,
+    merkle,
 };
 
 /// A quorum's promise that a transaction is in its round's record.
@@ -160,6 +161,12 @@ impl ConfigurationChain {
         let is_match = certificate.claim.transaction_id == header.compute_id();
         check_hash(is_match, "transaction", header.round)?;
         Ok(Verified(receipt))
+    }
+
+    /// Checks that a quorum acknowledged the receipt's header as a member of its batch.
+    pub fn verify_batch_receipt(&self, receipt: &BatchReceipt) -> Result<(), ChainError> {
+        self.check_chain_id(receipt.header.chain_id)?;
+        Ok(receipt.verify(&self.get_committee(receipt.header.round)?)?)
     }
 
     /// Checks that a record's header is final.

@@ -4,7 +4,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
-use crate::{AttemptId, Claim, Digest, Domain, RecordHash, TransactionId};
+use crate::{AttemptId, Claim, Digest, Domain, MemberSet, RecordHash, TransactionId};
 
 /// The number of a view within one round's agreement, from 0.
 pub type View = u32;
@@ -30,6 +30,27 @@ pub struct UnverifiedVote(pub Vote);
 pub struct Ack {
     /// The transaction.
     pub transaction_id: TransactionId,
+}
+
+/// An [`UnverifiedVote`] for some members of a batch, and a [`Vote`] for some of those. It needs rules
+/// version 4.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, BorshSerialize)]
+pub struct MemberVotes {
+    /// The batch.
+    pub batch_id: AttemptId,
+    /// The members that the signer has accepted and stored.
+    pub stored: MemberSet,
+    /// Those of them whose proofs it has verified.
+    pub verified: MemberSet,
+}
+
+/// An [`Ack`] for some members of a batch. It needs rules version 4.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, BorshSerialize)]
+pub struct MemberAcks {
+    /// The batch.
+    pub batch_id: AttemptId,
+    /// The members that the signer's manifest lists, or will.
+    pub members: MemberSet,
 }
 
 /// The round's deadline has passed, and the attempts that the signer knows of have ended.
@@ -83,3 +104,4 @@ macro_rules! implement_claim {
 }
 
 implement_claim!(Vote, UnverifiedVote, Ack, Closed, Manifest, Notarize, Nullify, Finalize);
+implement_claim!(MemberVotes, MemberAcks);

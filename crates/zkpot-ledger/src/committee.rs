@@ -4,8 +4,8 @@ use std::sync::Arc;
 
 use crate::{
     Certificate, Claim, Configuration, ConfigurationHash, Digest, PublicKey, Round,
-    SignatureScheme, Signed, SignedDigest, Signer, Threshold, ValidatorSignature, Verified,
-    compute_hash,
+    SignatureScheme, Signed, SignedDigest, Signer, Threshold, TransactionId, ValidatorSignature,
+    Verified, compute_hash,
 };
 
 /// A validator's index in one configuration.
@@ -46,6 +46,12 @@ pub enum CertificateError {
     TooFewVerifiedVotes { expected: usize, actual: usize },
     #[error("a validator signature is invalid")]
     InvalidSignature,
+    #[error("a batch needs rules version 4, but the round has version {0}")]
+    BatchNotAdmitted(u32),
+    #[error("transaction {0} is not a member of the batch, or is repeated")]
+    UnknownMember(TransactionId),
+    #[error("a signature covers a member that its batch lacks, or no member")]
+    InvalidMemberSet,
 }
 
 /// The validators of one round.

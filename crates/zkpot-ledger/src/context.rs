@@ -153,7 +153,8 @@ impl RoundContext {
         Ok(Verified(transaction))
     }
 
-    fn check_signed_header(
+    /// Checks everything about a transaction except its proof.
+    pub fn check_signed_header(
         &self,
         signed_header: &SignedHeader,
         scheme: &dyn SignatureScheme,

@@ -6,7 +6,8 @@ use utoipa::ToSchema;
 
 use crate::claims::{Ack, UnverifiedVote, Vote};
 use crate::{
-    Admission, AdmissionCertificate, Attempt, ConfigurationHash, InclusionProof,
+    Admission, AdmissionCertificate, Attempt, BatchRequest, BatchResponse, BatchVote,
+    ConfigurationHash, InclusionProof, MAX_BATCH_LENGTH, MAX_HEADER_LENGTH, MAX_MEMBER_COUNT,
     MAX_VALIDATOR_COUNT, Nonce, PublicKey, Round, Signature, Signed, SignedDigest, SignedIntent,
     Signer, Transaction, TransactionId, VoteSignature,
 };
@@ -69,12 +70,16 @@ pub enum DirectRequest {
     Vote(VoteRequest) = 3,
     /// Renews or withdraws an attempt.
     Intent(SignedIntent) = 4,
+    /// Any of those for a batch. It needs rules version 4.
+    Batch(BatchRequest) = 5,
 }
 
 impl DirectRequest {
     /// No encoded request is longer, in bytes. The constant term covers the fixed fields.
-    pub const MAX_ENCODED_LENGTH: usize =
-        256 + MAX_VALIDATOR_COUNT * size_of::<VoteSignature>() + Transaction::MAX_ENCODED_LENGTH;
+    pub const MAX_ENCODED_LENGTH: usize = 256
+        + MAX_MEMBER_COUNT * size_of::<TransactionId>()
+        + MAX_VALIDATOR_COUNT * BatchVote::ENCODED_LENGTH
+        + MAX_BATCH_LENGTH;
 
     /// Returns the round of the transaction.
     pub fn get_round(&self) -> Round {
@@ -82,15 +87,17 @@ impl DirectRequest {
             Self::Vote(request) => request.transaction.get_header().round,
             Self::Admission(admission) => admission.header.round,
             Self::Intent(signed) => signed.round,
+            Self::Batch(request) => request.get_round(),
         }
     }
 
-    /// Returns the id of the transaction.
+    /// Returns the id of the transaction, or of the batch's first member.
     pub fn get_transaction_id(&self) -> TransactionId {
         match self {
             Self::Vote(request) => request.transaction.get_header().compute_id(),
             Self::Admission(admission) => admission.header.compute_id(),
             Self::Intent(signed) => signed.attempt.transaction_id,
+            Self::Batch(request) => request.get_batch().get_member_ids()[0],
         }
     }
 }
@@ -139,4 +146,21 @@ pub enum DirectResponse {
     Progress(Progress) = 0,
     /// The round's record is final and contains it.
     Included(Box<InclusionProof>) = 2,
+    /// The answer to a [`DirectRequest::Batch`], or to a request for a transaction that a batch's
+    /// certificate has admitted.
+    Batch(Box<BatchResponse>) = 3,
+}
+
+impl DirectResponse {
+    /// No frame or body that carries a response is longer, in bytes.
+    pub const MAX_ENCODED_LENGTH: usize = 2 * MAX_HEADER_LENGTH;
+
+    /// Returns whether it is its request's last response.
+    pub fn is_final(&self) -> bool {
+        match self {
+            Self::Progress(progress) => !matches!(progress, Progress::UnverifiedVote { .. }),
+            Self::Included(_) => true,
+            Self::Batch(response) => response.is_final(),
+        }
+    }
 }

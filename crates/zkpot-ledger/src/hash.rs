@@ -18,7 +18,7 @@ define_byte_array! {
     RecordHash[32];
     /// The hash of a transaction's [`Header`](crate::Header).
     TransactionId[32];
-    /// The hash of an [`Attempt`](crate::Attempt).
+    /// The hash of an [`Attempt`](crate::Attempt) or a [`Batch`](crate::Batch).
     AttemptId[32];
     /// The digest of a benchmark's salt, schema, rows and labels.
     BenchmarkDigest[32];
@@ -60,6 +60,14 @@ pub enum Domain {
     Finalize = 38,
     RecoveryAnswer = 39,
     UnverifiedVote = 48,
+    MemberVotes = 49,
+    MemberAcks = 50,
+    BatchAttempt = 51,
+    Batch = 52,
+    BatchRequest = 53,
+    BatchNotice = 54,
+    BatchIntent = 55,
+    Authorization = 56,
     Piece = 64,
     ShardManifest = 65,
     Inventory = 66,

@@ -11,8 +11,10 @@
 //! Decoded values are untrusted until a check wraps them in [`Verified`].
 
 mod admission;
+mod api_error;
 mod attempt;
 mod bank_result;
+mod batch;
 mod body;
 mod byte_array;
 mod certificate;
@@ -49,12 +51,20 @@ mod tally;
 #[cfg(feature = "test-support")]
 pub mod testing;
 mod transaction;
+mod validator_set;
 mod verified;
 mod withdrawal;
 
 pub use admission::{Admission, AdmissionCertificate, VoteSignature};
+pub use api_error::{ApiError, ErrorCode};
 pub use attempt::{Attempt, BootId, Intent, Nonce, Notice, SignedIntent, VOTE_TIMEOUT};
 pub use bank_result::{BankEvidence, BankResult};
+pub use batch::{
+    Batch, BatchAck, BatchAdmission, BatchAdmissionRequest, BatchAttempt, BatchCertificate,
+    BatchError, BatchMember, BatchReceipt, BatchRequest, BatchResponse, BatchVote,
+    BatchVoteRequest, MAX_BATCH_LENGTH, MAX_MEMBER_COUNT, MemberRefusal, MemberSet,
+    SignedBatchIntent,
+};
 pub use body::{AdvanceRegistration, Body, BodyKind, Registration, Submission};
 pub use certificate::{Certificate, Claim, QuorumCollector, Signed, ValidatorSignature};
 pub use chain::{ChainError, ConfigurationChain, ConfigurationTransition, Receipt};
@@ -98,5 +108,6 @@ pub use snapshot::{CertifiedState, CommitteeChange, SnapshotError, StateSnapshot
 pub use state::{LedgerState, RecordError};
 pub use tally::{Tally, Threshold};
 pub use transaction::{Header, MAX_HEADER_LENGTH, SignedHeader, Transaction};
+pub use validator_set::ValidatorSet;
 pub use verified::Verified;
 pub use withdrawal::{MAX_WITHDRAWN_DIGEST_COUNT, Withdrawal};

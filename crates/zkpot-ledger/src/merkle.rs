@@ -1,9 +1,9 @@
-//! A binary Merkle tree over a record's entries. A node without a sibling moves up unchanged, which
-//! gives the shape of RFC 6962.
+//! A binary Merkle tree over a record's entries or a batch's members. A node without a sibling moves up
+//! unchanged, which gives the shape of RFC 6962.
 
 use crate::{Digest, Domain, compute_hash};
 
-/// Returns the root over `leaves`, which are hashes in [`Domain::MerkleLeaf`].
+/// Returns the root over `leaves`, which are hashes in another domain than [`Domain::MerkleNode`].
 pub(crate) fn compute_root(mut leaves: Vec<Digest>) -> Digest {
     while leaves.len() > 1 {
         leaves = compute_parents(&leaves);

@@ -84,7 +84,7 @@ impl RequestKind {
         match request {
             DirectRequest::Vote(_) => Some(Self::Vote),
             DirectRequest::Admission(_) => Some(Self::Admission),
-            DirectRequest::Intent(_) => None,
+            DirectRequest::Intent(_) | DirectRequest::Batch(_) => None,
         }
     }
 }

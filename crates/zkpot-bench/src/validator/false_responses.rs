@@ -89,7 +89,7 @@ impl ResponseForger {
         let header = match request {
             DirectRequest::Vote(request) => request.transaction.get_header(),
             DirectRequest::Admission(admission) => &admission.header,
-            DirectRequest::Intent(_) => return None,
+            DirectRequest::Intent(_) | DirectRequest::Batch(_) => return None,
         };
         let state = LedgerState::from_genesis(Arc::clone(&self.genesis));
         let (mut record, _) = state.build_record([&Header { round: 1, ..header.clone() }]).ok()?;

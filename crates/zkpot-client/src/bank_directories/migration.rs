@@ -10,7 +10,6 @@ use std::io::{self, ErrorKind};
 use std::os::unix::fs::{DirBuilderExt, symlink};
 use std::path::{Path, PathBuf};
 
-use zkpot_api::AdmissionProof;
 use zkpot_files::{
     Access, FileError, FileFormat, IfExists, describe_io, list_directory, write_atomically,
 };
@@ -179,10 +178,7 @@ fn read_header(path: &Path) -> Option<Header> {
     if let Ok(transaction) = Transaction::read_file(path) {
         return Some(transaction.signed_header.header);
     }
-    Some(match StoredReceipt::read_file(path).ok()?.0 {
-        AdmissionProof::Receipt(receipt) => receipt.header,
-        AdmissionProof::Inclusion(proof) => proof.entry.header,
-    })
+    Some(StoredReceipt::read_file(path).ok()?.0.get_header().clone())
 }
 
 /// Copies `source` durably, unless `target` exists, or another bank has moved `source` meanwhile.

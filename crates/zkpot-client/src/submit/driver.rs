@@ -366,6 +366,7 @@ fn find_signed_configuration(response: &DirectResponse) -> Option<ConfigurationH
             | Progress::Ack { configuration_hash, .. },
         ) => *configuration_hash,
         DirectResponse::Progress(Progress::Admitted(certificate)) => certificate.configuration_hash,
+        DirectResponse::Batch(response) => response.configuration_hash?,
         DirectResponse::Included(proof) => proof.final_header.certificate.configuration_hash,
     })
 }

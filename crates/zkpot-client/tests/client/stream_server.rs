@@ -88,6 +88,6 @@ fn sign_request(committee: &Committee, key: &SecretKey, request: &DirectRequest)
                 committee.sign_claim(key, Ack { transaction_id: request.get_transaction_id() });
             Progress::Ack { configuration_hash, ack: ack.unwrap().into_inner() }
         }
-        DirectRequest::Intent(_) => Progress::Pending,
+        DirectRequest::Intent(_) | DirectRequest::Batch(_) => Progress::Pending,
     }
 }

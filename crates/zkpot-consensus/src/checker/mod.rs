@@ -134,6 +134,7 @@ impl Checker {
                     DirectRequest::Admission(admission) => Request::Admission(
                         get_checker().and_then(|checker| Ok(checker.check_admission(admission)?)),
                     ),
+                    DirectRequest::Batch(_) => Request::Vote(Err(Refusal::Overloaded)),
                     DirectRequest::Intent(intent) => Request::Intent(
                         get_checker().and_then(|checker| checker.check_intent(intent)),
                     ),

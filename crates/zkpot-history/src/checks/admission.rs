@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use zkpot_api::AdmissionProof;
-use zkpot_ledger::{Committee, ConfigurationChain, Ed25519, Header, ValidatorSignature};
+use zkpot_ledger::{Committee, ConfigurationChain, Ed25519, Header};
 
 use super::refusals::INVALIDITY_CODES;
 use super::{TransactionFacts, Violations, has_quorum};
@@ -32,13 +32,6 @@ pub(super) fn check_admission(facts: &TransactionFacts, violations: &mut Violati
     facts.check_absence(violations);
     facts.check_lateness(violations);
     facts.check_minority(violations);
-}
-
-fn get_signatures(proof: &AdmissionProof) -> &[ValidatorSignature] {
-    match proof {
-        AdmissionProof::Receipt(receipt) => &receipt.certificate.signatures,
-        AdmissionProof::Inclusion(proof) => &proof.final_header.certificate.signatures,
-    }
 }
 
 fn count_validators<'a>(attempts: impl Iterator<Item = &'a AttemptEvent>) -> usize {
@@ -73,7 +66,7 @@ impl TransactionFacts<'_> {
     fn check_outcome(&self, call: &SubmissionEvent, violations: &mut Violations) {
         let finding = match &call.outcome {
             SubmissionOutcome::Saved(proof) => match self.verify_proof(proof) {
-                Ok(_) if !has_quorum(&self.committee, get_signatures(proof)) => {
+                Ok(_) if !has_quorum(&self.committee, proof.list_signers()) => {
                     "is reported as saved with too few signers".to_owned()
                 }
                 Ok(header) if header == call.header => return,
@@ -117,12 +110,7 @@ impl TransactionFacts<'_> {
 
     fn verify_proof(&self, proof: &AdmissionProof) -> Result<Header, zkpot_ledger::ChainError> {
         let chain = ConfigurationChain::new(self.committee.get_configuration().clone(), &Ed25519);
-        Ok(match proof.clone() {
-            AdmissionProof::Receipt(receipt) => chain.verify_receipt(*receipt)?.into_inner().header,
-            AdmissionProof::Inclusion(proof) => {
-                chain.verify_inclusion(*proof)?.into_inner().entry.header
-            }
-        })
+        proof.verify(&chain).cloned()
     }
 
     fn check_absence(&self, violations: &mut Violations) {

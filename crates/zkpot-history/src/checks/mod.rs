@@ -17,7 +17,7 @@ use std::sync::Arc;
 use rayon::prelude::*;
 use zkpot_ledger::{
     Committee, Configuration, Ed25519, Record, Round, ScheduledBenchmark, TransactionId,
-    ValidatorSignature,
+    ValidatorIndex,
 };
 
 use self::transaction_facts::TransactionFacts;
@@ -53,9 +53,9 @@ pub fn check_history(history: &History) -> Vec<Violation> {
 
 /// Returns whether n - f distinct members signed. The validators' own quorum size is not used, so
 /// that an error in it does not hide itself.
-fn has_quorum(committee: &Committee, signatures: &[ValidatorSignature]) -> bool {
+fn has_quorum(committee: &Committee, signers: impl IntoIterator<Item = ValidatorIndex>) -> bool {
     let member_count = committee.get_configuration().validators.len();
-    let signers: BTreeSet<_> = signatures.iter().map(|signature| signature.signer).collect();
+    let signers: BTreeSet<_> = signers.into_iter().collect();
     3 * signers.len() > 2 * member_count
 }
 

@@ -77,7 +77,7 @@ fn check_headers(history: &History, ledger: &Ledger, violations: &mut Violations
         }
         let committee = ledger.get_committee(round);
         let cause = match committee.verify_certificate(certificate.clone()) {
-            Ok(_) if !has_quorum(&committee, &certificate.signatures) => {
+            Ok(_) if !has_quorum(&committee, certificate.signatures.iter().map(|s| s.signer)) => {
                 "the certificate has too few signers".to_owned()
             }
             Ok(certificate) if certificate.claim.record_hash == hash => continue,

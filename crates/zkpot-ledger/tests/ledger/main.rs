@@ -1,6 +1,7 @@
 //! The ledger's rules, through its public interface.
 
 mod admission;
+mod batches;
 mod certificates;
 mod chain;
 mod changes;

@@ -163,6 +163,7 @@ impl Api {
                 Progress::Pending => ("pending", None),
                 Progress::Admitted(_) => ("admitted", None),
             },
+            Ok(DirectResponse::Batch(_)) => ("batch", None),
             Ok(DirectResponse::Included(_)) => ("saved", None),
             Err(error) => (error.code.into(), None),
         };

@@ -100,6 +100,9 @@ impl Cluster {
                         .verify_certificate(receipt.certificate.clone())
                         .is_ok()
             }
+            AdmissionProof::BatchReceipt(receipt) => {
+                receipt.header == *header && receipt.verify(log.context.get_committee()).is_ok()
+            }
             AdmissionProof::Inclusion(_) => log.is_recorded(header.compute_id()),
         }
     }

@@ -85,7 +85,7 @@ impl SubmissionMachine {
             (Admission, DirectResponse::Progress(Progress::Ack { configuration_hash, ack })) => {
                 self.accept_ack(recipient_index, configuration_hash, ack.signature, now)?
             }
-            (_, DirectResponse::Progress(_)) => {
+            (_, DirectResponse::Progress(_) | DirectResponse::Batch(_)) => {
                 return Err(RequestError::from_invalid("the answer to another kind of request"));
             }
             (_, Included(_)) if self.delivery_end_time.is_some() => None,

@@ -1,9 +1,10 @@
-//! Failures, with stable codes.
+//! The failures of requests, with stable codes.
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
-use zkpot_ledger::{ChangeError, HeaderError};
+
+use crate::{ChangeError, HeaderError};
 
 /// The stable identifier of a failure.
 ///
@@ -70,6 +71,8 @@ pub enum ErrorCode {
     Internal,
     /// The `Range` header selects no byte.
     UnsatisfiableRange,
+    /// The request omits a member's proof, which the validator lacks.
+    MissingProof,
 }
 
 impl ErrorCode {
@@ -90,6 +93,7 @@ impl ErrorCode {
             | Self::Reserved
             | Self::BenchmarkUnavailable
             | Self::ReleaseTooEarly
+            | Self::MissingProof
             | Self::StaleConfiguration => 409,
             Self::TooLarge => 413,
             Self::UnsatisfiableRange => 416,
