@@ -46,6 +46,7 @@ struct GenesisFile {
     max_benchmark_age_seconds: Option<u32>,
     settlement_interval_seconds: Option<u32>,
     period_round_count: Option<u32>,
+    submitter_timeout_seconds: Option<u32>,
 }
 
 #[derive(Deserialize)]
@@ -174,6 +175,7 @@ pub fn create_genesis(path: &Path) -> Result<Configuration, GovernanceError> {
         max_benchmark_age_seconds: file.max_benchmark_age_seconds,
         settlement_interval_seconds: file.settlement_interval_seconds,
         period_round_count: file.period_round_count,
+        submitter_timeout_seconds: file.submitter_timeout_seconds,
         schema_changes: Vec::new(),
         predecessor: None,
         schema_digest: schema_digest.ok_or(GovernanceError::NoSchema)?,

@@ -60,6 +60,8 @@ pub enum Edit {
     ScheduleSchema(ScheduledSchema),
     /// Replaces the time for which a round waits for on-time submissions after its deadline.
     SetSettlementIntervalSeconds(u32),
+    /// Replaces the time for which a round waits for a slow submitter while no validator is slow.
+    SetSubmitterTimeoutSeconds(u32),
 }
 
 impl Edit {
@@ -77,6 +79,9 @@ impl Edit {
             Self::ScheduleSchema(_) => parent.require_rules("schedule_schema", 2),
             Self::SetSettlementIntervalSeconds(_) => {
                 parent.require_rules("set_settlement_interval_seconds", 3)
+            }
+            Self::SetSubmitterTimeoutSeconds(_) => {
+                parent.require_rules("set_submitter_timeout_seconds", 4)
             }
             _ => Ok(()),
         }
@@ -268,6 +273,9 @@ fn apply_edit(settings: &mut Settings, edit: Edit) -> Result<(), ChangeError> {
         }
         Edit::SetSettlementIntervalSeconds(seconds) => {
             settings.settlement_interval_seconds = Some(seconds)
+        }
+        Edit::SetSubmitterTimeoutSeconds(seconds) => {
+            settings.submitter_timeout_seconds = Some(seconds)
         }
         Edit::ScheduleSchema(schema) => settings.schedule_schema(schema)?,
         Edit::ScheduleBenchmark(benchmark) => {

@@ -11,8 +11,8 @@ use zkpot_files::FileFormat;
 use crate::schedule::ACTIVATION_DELAY;
 use crate::{
     Bank, BankId, BenchmarkDigest, ConfigurationHash, Domain, Evaluation, MAX_PERIOD_ROUND_COUNT,
-    Metric, ModelLimit, PublicKey, Round, ScheduledBenchmark, Settings, ValidatorIndex,
-    compute_hash,
+    Metric, ModelLimit, PublicKey, Round, ScheduledBenchmark, Settings, VOTE_TIMEOUT,
+    ValidatorIndex, compute_hash,
 };
 
 /// The largest number of validators.
@@ -198,6 +198,9 @@ impl Settings {
         if self.period_round_count.is_some() {
             self.require_rules("period_round_count", 3)?;
         }
+        if self.submitter_timeout_seconds.is_some() {
+            self.require_rules("submitter_timeout_seconds", 4)?;
+        }
         self.require_rules("the metric", self.reward_rule.metric.get_required_rules_version())
     }
 
@@ -226,6 +229,12 @@ impl Settings {
             // A longer interval would delay the opening of the round after the next.
             let max_seconds = self.timing.round_duration_ms.div_ceil(2_000);
             check_range("settlement_interval_seconds", seconds.into(), 1..=max_seconds)?;
+        }
+        if let Some(seconds) = self.submitter_timeout_seconds {
+            // A shorter timeout could end before the validators know that one of them is slow.
+            let max_seconds = self.get_settlement_interval_ms().div_ceil(1_000);
+            let range = VOTE_TIMEOUT.as_secs().min(max_seconds)..=max_seconds;
+            check_range("submitter_timeout_seconds", seconds.into(), range)?;
         }
         if let Some(count) = self.period_round_count {
             check_range("period_round_count", count.into(), 1..=MAX_PERIOD_ROUND_COUNT.into())?;

@@ -19,10 +19,13 @@ use crate::{
 
 const DEFAULT_MAX_BENCHMARK_AGE_SECONDS: u32 = 24 * 60 * 60;
 const DEFAULT_SETTLEMENT_INTERVAL_SECONDS: u32 = 60;
+const DEFAULT_SUBMITTER_TIMEOUT_SECONDS: u32 = 10;
 /// Precedes the encoded `settlement_interval_seconds`, where the next field cannot start with it.
 const SETTLEMENT_INTERVAL_MARKER: u8 = 3;
 /// Precedes the encoded `period_round_count`, in the same way.
 const PERIOD_MARKER: u8 = 4;
+/// Precedes the encoded `submitter_timeout_seconds`, in the same way.
+const SUBMITTER_TIMEOUT_MARKER: u8 = 5;
 
 /// A bank's index in [`Settings::banks`]. It survives key rotation and is never reused.
 pub type BankId = u32;
@@ -146,6 +149,9 @@ pub struct Settings {
     /// The rounds in a period, which no change can alter; those of one day if absent.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub period_round_count: Option<u32>,
+    /// How long a round waits for a slow submitter while no validator is slow; 10 s if absent.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub submitter_timeout_seconds: Option<u32>,
 }
 
 fn get_implicit_rules_version() -> u32 {
@@ -167,6 +173,14 @@ impl Settings {
         let seconds =
             self.settlement_interval_seconds.unwrap_or(DEFAULT_SETTLEMENT_INTERVAL_SECONDS);
         (1000 * u64::from(seconds)).min(self.timing.round_duration_ms / 2)
+    }
+
+    /// Returns U: `submitter_timeout_seconds` or its default, but at most S. Rules before version 4
+    /// have none.
+    pub fn get_submitter_timeout_ms(&self) -> Option<u64> {
+        let seconds = self.submitter_timeout_seconds.unwrap_or(DEFAULT_SUBMITTER_TIMEOUT_SECONDS);
+        let timeout_ms = (1000 * u64::from(seconds)).min(self.get_settlement_interval_ms());
+        self.has_version_4_rules().then_some(timeout_ms)
     }
 
     /// Checks that `shape` is within `model_limit`.
@@ -212,11 +226,14 @@ impl BorshSerialize for Settings {
                     &mut *writer,
                     &(self.rules_version, self.model_limit, &self.curators),
                 )?;
-                if let Some(seconds) = self.settlement_interval_seconds {
-                    borsh::to_writer(&mut *writer, &(SETTLEMENT_INTERVAL_MARKER, seconds))?;
-                }
-                if let Some(round_count) = self.period_round_count {
-                    borsh::to_writer(&mut *writer, &(PERIOD_MARKER, round_count))?;
+                for (marker, option) in [
+                    (SETTLEMENT_INTERVAL_MARKER, self.settlement_interval_seconds),
+                    (PERIOD_MARKER, self.period_round_count),
+                    (SUBMITTER_TIMEOUT_MARKER, self.submitter_timeout_seconds),
+                ] {
+                    if let Some(value) = option {
+                        borsh::to_writer(&mut *writer, &(marker, value))?;
+                    }
                 }
                 borsh::to_writer(&mut *writer, &(max_age, &self.schema_changes))?;
                 self.predecessor.as_ref().map_or(Ok(()), |value| borsh::to_writer(writer, value))
@@ -249,6 +266,7 @@ impl BorshDeserialize for Settings {
             predecessor: None,
             settlement_interval_seconds: None,
             period_round_count: None,
+            submitter_timeout_seconds: None,
         };
         if !is_extended {
             settings.model_limit = ModelLimit::MaxHiddenUnits(decode_value(reader)?);
@@ -257,13 +275,15 @@ impl BorshDeserialize for Settings {
         (settings.rules_version, settings.model_limit) = decode_value(reader)?;
         settings.curators = decode_bounded::<{ MAX_CURATOR_COUNT as usize }, _>(reader)?;
         let mut next_byte: u8 = decode_value(reader)?;
-        if next_byte == SETTLEMENT_INTERVAL_MARKER {
-            settings.settlement_interval_seconds = Some(decode_value(reader)?);
-            next_byte = decode_value(reader)?;
-        }
-        if next_byte == PERIOD_MARKER {
-            settings.period_round_count = Some(decode_value(reader)?);
-            next_byte = decode_value(reader)?;
+        for (marker, option) in [
+            (SETTLEMENT_INTERVAL_MARKER, &mut settings.settlement_interval_seconds),
+            (PERIOD_MARKER, &mut settings.period_round_count),
+            (SUBMITTER_TIMEOUT_MARKER, &mut settings.submitter_timeout_seconds),
+        ] {
+            if next_byte == marker {
+                *option = Some(decode_value(reader)?);
+                next_byte = decode_value(reader)?;
+            }
         }
         let max_age: MarkedOption<u32> =
             decode_value(&mut io::Read::chain(&[next_byte][..], &mut *reader))?;

@@ -63,7 +63,11 @@ impl fmt::Display for ConfigurationReport<'_> {
             format_time(timing.start_time_ms)
         )?;
         let settlement_seconds = configuration.get_settlement_interval_ms() as f64 / 1000.0;
-        writeln!(formatter, "Settlement: at most {settlement_seconds} s after a deadline")?;
+        write!(formatter, "Settlement: at most {settlement_seconds} s after a deadline")?;
+        if let Some(timeout_ms) = configuration.get_submitter_timeout_ms() {
+            write!(formatter, "; {} s for a slow submitter", timeout_ms as f64 / 1000.0)?;
+        }
+        writeln!(formatter)?;
         writeln!(formatter, "Rewards:    {}", format_reward_rule(&configuration.reward_rule))?;
         writeln!(formatter, "Models:     {}", configuration.model_limit)?;
         writeln!(formatter, "Rules:      version {}", configuration.rules_version)?;

@@ -81,6 +81,9 @@ pub fn describe_edit(edit: &Edit) -> String {
         Edit::SetSettlementIntervalSeconds(seconds) => {
             format!("Wait at most {seconds} s after a deadline for on-time submissions")
         }
+        Edit::SetSubmitterTimeoutSeconds(seconds) => {
+            format!("Wait at most {seconds} s for a slow submitter while no validator is slow")
+        }
         Edit::SetRulesVersion(version) => format!("Activate rules version {version}"),
     }
 }

@@ -97,14 +97,15 @@ ENUMS = {
     "Evaluation": "public holdout:HoldoutEvaluation",
     "Metric": "accuracy balanced_accuracy f1 mcc cost:Cost",
     "ModelLimit": "max_hidden_units:u32 max_verification_cost:u32",
-    "Options": "default_age:[SchemaChange] - - settlement:Option period:Option",
+    "Options": "default_age:[SchemaChange] - - settlement:Option period:Option submitter_timeout:Option",
     "Edit": "add_bank:NewBank remove_bank:string rotate_bank_key:Participant"
     " set_delegate:Delegation add_validator:Validator replace_validator:Validator"
     " remove_validator:string add_auditor:Participant remove_auditor:string"
     " schedule_benchmark:Scheduled unschedule_benchmark:u64 set_reward_rule:RewardRule"
     " set_max_hidden_units:u32 set_rules_version:u32 set_max_verification_cost:u32"
     " add_curator:Participant remove_curator:string set_max_benchmark_age_seconds:u32"
-    " schedule_schema:SchemaChange set_settlement_interval_seconds:u32",
+    " schedule_schema:SchemaChange set_settlement_interval_seconds:u32"
+    " set_submitter_timeout_seconds:u32",
 }
 STRUCTS["Change"] = "parent_hash edits:[Edit]"
 ERROR_CODES = [

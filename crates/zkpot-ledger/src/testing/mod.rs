@@ -78,6 +78,7 @@ impl TestConsortium {
             max_benchmark_age_seconds: None,
             settlement_interval_seconds: None,
             period_round_count: None,
+            submitter_timeout_seconds: None,
             schema_changes: Vec::new(),
             predecessor: None,
         };

@@ -145,3 +145,32 @@ fn the_settlement_interval_needs_rules_version_3_and_is_at_most_half_a_round() {
     ];
     assert_eq!(actual, [Some(60_000), Some(2_500), Some(300_000), None, None]);
 }
+
+#[test]
+fn the_submitter_timeout_needs_rules_version_4_and_is_at_most_the_settlement_interval() {
+    let build = |rules_version, settlement_seconds, seconds| {
+        let mut settings = TestConsortium::new(1, 4, 1).settings;
+        (settings.rules_version, settings.timing.round_duration_ms) = (rules_version, 600_000);
+        settings.settlement_interval_seconds = settlement_seconds;
+        settings.submitter_timeout_seconds = seconds;
+        let configuration = zkpot_ledger::Configuration::try_from(settings).ok()?;
+        let decoded: zkpot_ledger::Configuration =
+            borsh::from_slice(&borsh::to_vec(&configuration).unwrap()).unwrap();
+        assert_eq!(decoded, configuration);
+        Some(configuration.get_submitter_timeout_ms())
+    };
+    for (rules_version, settlement_seconds, seconds, expected) in [
+        (4, None, None, Some(Some(10_000))),
+        (4, Some(3), None, Some(Some(3_000))),
+        (4, Some(3), Some(3), Some(Some(3_000))),
+        (4, None, Some(5), Some(Some(5_000))),
+        (4, Some(90), Some(90), Some(Some(90_000))),
+        (3, None, None, Some(None)),
+        (4, None, Some(4), None),
+        (4, None, Some(61), None),
+        (3, None, Some(10), None),
+    ] {
+        let actual = build(rules_version, settlement_seconds, seconds);
+        assert_eq!(actual, expected, "{rules_version}, {settlement_seconds:?}, {seconds:?}");
+    }
+}
