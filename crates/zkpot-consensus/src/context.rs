@@ -40,6 +40,8 @@ pub(crate) struct Context {
     pub max_signing_round: Round,
     /// The arrival time of the oldest client request that the host has yet to pass.
     pub request_backlog: Option<Timestamp>,
+    /// Whether clients wait for the host, a stall of the process or a jump of the clock (rule S8).
+    pub is_input_delayed: bool,
     pub is_proof_length_valid: Box<ProofLengthCheck>,
 }
 
@@ -59,6 +61,7 @@ impl Context {
             phase: ReplicaPhase::Recovering,
             max_signing_round: 0,
             request_backlog: None,
+            is_input_delayed: false,
             is_proof_length_valid: Box::new(|_, _, _| true),
             identity,
             parameters,
@@ -117,6 +120,11 @@ impl Context {
     /// Returns whether `length` more bytes of proofs may await a verdict.
     pub fn has_proof_capacity(&self, length: usize, priority: Priority) -> bool {
         self.verifications.get_proof_bytes() + length <= self.get_max_proof_bytes(priority)
+    }
+
+    /// Returns whether the proofs that await a verdict fill over half of their lowest limit.
+    pub fn is_near_proof_limit(&self) -> bool {
+        self.verifications.get_proof_bytes() > self.get_max_proof_bytes(Priority::Demoted) / 2
     }
 
     /// Returns whether more admitted proofs may be fetched. Reports wait for them, so they have a

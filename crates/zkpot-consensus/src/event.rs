@@ -81,7 +81,9 @@ impl Event {
         match self {
             Self::Request { .. }
             | Self::Message(_, Message::Transactions(..) | Message::Records(_)) => true,
-            Self::Message(_, Message::Round(_, message)) => *message != RoundMessage::Reopened,
+            Self::Message(_, Message::Round(_, message)) => {
+                !matches!(message, RoundMessage::Reopened | RoundMessage::Behind)
+            }
             _ => false,
         }
     }

@@ -67,7 +67,7 @@ pub use message::{
     RecoveryRequest, RoundMessage, RoundSummary, SignedBallot, StateQuery, TrafficClass,
     WIRE_VERSION,
 };
-pub use parameters::{InvalidParameters, Parameters};
+pub use parameters::{InvalidParameters, MAX_CLIENT_WAIT, Parameters};
 pub use reads::{HistoryPage, Read, ReadResult, find_committee_change};
 pub use refusal::Refusal;
 pub use replica::Replica;

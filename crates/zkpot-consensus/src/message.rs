@@ -99,7 +99,10 @@ pub enum Message {
 impl Message {
     /// Returns the first wire version that has this message. The host drops it on an older link.
     pub fn get_wire_version(&self) -> u32 {
-        WIRE_VERSION
+        match self {
+            Self::Round(_, RoundMessage::Behind) => 6,
+            _ => WIRE_VERSION,
+        }
     }
 
     /// Returns the connection that the message travels on.
@@ -191,6 +194,8 @@ pub enum RoundMessage {
     Reopened = 22,
     /// What the sender has admitted. It precedes `Closed`.
     Announcement(ClosingAnnouncement) = 23,
+    /// The sender has kept clients waiting since the deadline, or since its last such message.
+    Behind = 30,
 }
 
 /// What a validator has admitted when it closes a round (rule S2).

@@ -7,6 +7,9 @@ use serde::{Deserialize, Serialize};
 use zkpot_ledger::VOTE_TIMEOUT;
 use zkpot_model::MAX_PROOF_LENGTH;
 
+/// A validator that keeps a client waiting for this long is behind (rule S8).
+pub const MAX_CLIENT_WAIT: Duration = Duration::from_secs(1);
+
 /// The timeouts and limits of a replica. Those that wait for the network are lower bounds, to
 /// which the replica adds a multiple of the measured round trip and write latency.
 ///

@@ -406,7 +406,7 @@ impl Peers {
         }
     }
 
-    fn get_heartbeat_interval(&self) -> Duration {
+    pub fn get_heartbeat_interval(&self) -> Duration {
         self.scale_to_peer_count(self.base_interval)
     }
 

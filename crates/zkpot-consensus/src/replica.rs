@@ -35,9 +35,9 @@ use crate::sync::{HistoryFetcher, StateFetcher};
 use crate::timeline::TimelineRecorder;
 use crate::verification::Job;
 use crate::{
-    CheckedEvent, Checker, DurableState, Effect, Event, Identity, MAX_RECENT_HASH_COUNT,
-    MAX_TRANSACTIONS_PER_REQUEST, Message, Parameters, Read, ReadResult, Status, Timestamp,
-    Verdict, Write,
+    CheckedEvent, Checker, DurableState, Effect, Event, Identity, MAX_CLIENT_WAIT,
+    MAX_RECENT_HASH_COUNT, MAX_TRANSACTIONS_PER_REQUEST, Message, Parameters, Read, ReadResult,
+    Status, Timestamp, Verdict, Write,
 };
 
 /// One validator's part in the protocol.
@@ -64,6 +64,7 @@ pub struct Replica {
     deferred_requests: Vec<DeferredRequest>,
     /// The arrival time of the oldest client request that the host has yet to pass.
     host_backlog: Option<Timestamp>,
+    is_host_behind: bool,
     conflicting_header: Option<Arc<FinalHeader>>,
 }
 
@@ -97,6 +98,7 @@ impl Replica {
             timeline_recorder: TimelineRecorder::new(now),
             deferred_requests: Vec::new(),
             host_backlog: None,
+            is_host_behind: false,
             conflicting_header: None,
             context,
             ledger,
@@ -141,6 +143,13 @@ impl Replica {
     /// Sets a lower bound on the arrival times of the client requests that the host has yet to pass.
     pub fn set_request_backlog(&mut self, oldest_arrival: Option<Timestamp>) {
         self.host_backlog = oldest_arrival;
+    }
+
+    /// Sets whether clients' input has waited for the host for [`MAX_CLIENT_WAIT`], or was discarded
+    /// for load within that time (rule S8). Waiting for a client's bytes does not count. Unless a
+    /// validator is behind, a round waits for the request backlog only until its submitter timeout.
+    pub fn set_host_behind(&mut self, is_behind: bool) {
+        self.is_host_behind = is_behind;
     }
 
     /// Notes that the host holds the benchmark `digest` durably. The active rounds that use it can then
@@ -258,6 +267,9 @@ impl Replica {
         self.update_signing_limit();
         self.context.peers.discount_own_stall(elapsed);
         self.context.clock.set_jump_timer();
+        self.context.is_input_delayed = self.is_host_behind
+            || elapsed > self.context.peers.get_heartbeat_interval() + MAX_CLIENT_WAIT
+            || !self.deferred_requests.is_empty();
         self.route_deferred_requests();
     }
 

@@ -1,6 +1,6 @@
 //! Every reason for which a replica wakes up without an input.
 
-/// A timer. Only the first four can decide whether a submission is recorded; the others decide how
+/// A timer. Only the first five can decide whether a submission is recorded; the others decide how
 /// fast something ends.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) enum Timer {
@@ -8,6 +8,8 @@ pub(crate) enum Timer {
     Deadline,
     /// The expiry of the last vote that has no admission (rule S2).
     VoteExpiry,
+    /// The cutoff of the wait for slow submitters (rule S7).
+    SubmitterTimeout,
     /// The end of the settlement interval, T + S (rules S2 and S4).
     Settlement,
     /// A peer has been silent for too long (rule F2).

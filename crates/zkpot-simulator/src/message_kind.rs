@@ -61,9 +61,10 @@ impl MessageKind {
 
     fn classify_round_message(message: &RoundMessage) -> Self {
         match message {
-            RoundMessage::Reopened | RoundMessage::Announcement(_) | RoundMessage::Closed(_) => {
-                Self::Closed
-            }
+            RoundMessage::Reopened
+            | RoundMessage::Behind
+            | RoundMessage::Announcement(_)
+            | RoundMessage::Closed(_) => Self::Closed,
             RoundMessage::ClosedCertificate(_) => Self::ClosedCertificate,
             RoundMessage::Manifest(_) => Self::Manifest,
             RoundMessage::Proposal(..) => Self::Proposal,

@@ -105,6 +105,7 @@ pub(crate) enum StoreInput {
 #[derive(Debug)]
 pub(crate) enum SealingInput {
     Reopened,
+    Behind,
     Announcement(ClosingAnnouncement),
     Closed(Verified<Signed<Closed>>),
     ClosedCertificate(Verified<Certificate<Closed>>),

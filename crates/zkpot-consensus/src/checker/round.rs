@@ -104,6 +104,7 @@ impl RoundChecker {
             }
             RoundMessage::Inventory(ids) => Store(StoreInput::Inventory(ids)),
             RoundMessage::Reopened => Sealing(SealingInput::Reopened),
+            RoundMessage::Behind => Sealing(SealingInput::Behind),
             RoundMessage::Announcement(inner) => Sealing(SealingInput::Announcement(inner)),
             RoundMessage::Closed(closed) => {
                 Sealing(SealingInput::Closed(self.check_signed(peer, closed)?))

@@ -15,6 +15,7 @@ mod id_sets;
 mod progress;
 mod sealing;
 mod store;
+mod submitter_timeout;
 mod summary;
 mod window;
 
@@ -24,8 +25,8 @@ use std::time::Duration;
 
 use zkpot_ledger::claims::View;
 use zkpot_ledger::{
-    BenchmarkDigest, Header, LedgerState, PublicKey, RoundContext, SignedIntent, Transaction,
-    TransactionId,
+    BenchmarkDigest, Header, Intent, LedgerState, PublicKey, RoundContext, SignedIntent,
+    Transaction, TransactionId,
 };
 
 use self::admission::{AdmissionContext, Admitter};
@@ -39,6 +40,7 @@ use crate::clock::Backoff;
 use crate::context::Context;
 use crate::event::Requester;
 use crate::invalid_message::InvalidMessage;
+use crate::parameters::MAX_CLIENT_WAIT;
 use crate::round_scope::RoundScope;
 use crate::{
     IdSet, JournalEntry, Phase, Refusal, Response, RoundMessage, RoundStatus, Timestamp, Verdict,
@@ -162,6 +164,9 @@ impl ActiveRound {
 
     pub fn handle_intent(&mut self, intent: &SignedIntent, context: &Context) {
         self.admitter.handle_intent(intent, context.clock.get_time());
+        if intent.intent == Intent::Renew {
+            self.sealer.submitter_timeout.handle_renewal(|_| true, &self.scope, context);
+        }
     }
 
     pub fn handle_stored_benchmark(&mut self, digest: BenchmarkDigest) {
@@ -321,6 +326,7 @@ impl ActiveRound {
     /// Takes the steps that do not depend on the previous round's record.
     fn advance_to_manifest(&mut self, limit: ClosingLimit, context: &mut Context) {
         self.store.update_progress();
+        self.report_own_delay(context);
         if self.scope.can_sign(context) {
             let (admitter, mut round) = self.borrow_admitter(context);
             admitter.send_unverified_votes(&mut round);
@@ -350,6 +356,30 @@ impl ActiveRound {
         if is_due {
             self.resend_closing_state(&self.scope.peers, context);
         }
+    }
+
+    /// Rule S8.
+    fn report_own_delay(&mut self, context: &mut Context) {
+        let Self { scope, admitter, sealer, .. } = self;
+        let Some(elapsed_ms) = context.clock.get_wall_ms().checked_sub(scope.get_deadline_ms())
+        else {
+            return;
+        };
+        if sealer.is_sealed()
+            || !scope.is_in_committee()
+            || !scope.rules.get_configuration().has_version_4_rules()
+        {
+            return;
+        }
+        // It has opened the round late, and has refused its requests until now.
+        if sealer.is_admitting() && Duration::from_millis(elapsed_ms) >= MAX_CLIENT_WAIT {
+            sealer.submitter_timeout.record_own_delay(context.clock.get_time());
+        }
+        // The last two make it refuse requests, which their submitters repeat.
+        let is_awaiting_verifier = admitter.get_pending_work().has_waiting_request
+            || (!admitter.has_benchmark && context.verifications.get_count() > 0)
+            || context.is_near_proof_limit();
+        sealer.submitter_timeout.report_own_delay(is_awaiting_verifier, scope, context);
     }
 
     /// Sends what this validator holds of the round's sealing and agreement.

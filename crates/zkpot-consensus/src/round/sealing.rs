@@ -12,6 +12,7 @@ use zkpot_ledger::{
 
 use super::id_sets::Purpose;
 use super::store::RoundStore;
+use super::submitter_timeout::SubmitterTimeout;
 use crate::backfill::Backfill;
 use crate::checker::SealingInput;
 use crate::context::Context;
@@ -94,6 +95,7 @@ pub(super) struct Sealer {
     /// The monotonic time before which T + S does not end the wait for deferred requests (rule W3).
     min_settlement_time: Duration,
     manifests: BTreeMap<ValidatorIndex, Verified<Signed<Manifest>>>,
+    pub submitter_timeout: SubmitterTimeout,
 }
 
 impl Sealer {
@@ -237,6 +239,9 @@ impl Sealer {
                     self.store_certificate(certificate, scope, context);
                 }
             }
+            SealingInput::Behind => {
+                self.submitter_timeout.record_peer_delay(context.clock.get_time())
+            }
             SealingInput::Reopened => {
                 self.closed_validators.remove(&peer);
                 let index = scope.get_committee().find_index(&peer);
@@ -282,9 +287,13 @@ impl Sealer {
                 }
                 State::Draining { since } => {
                     let bound = find_bound(since, scope, context).max(self.min_settlement_time);
+                    let cutoff = self.submitter_timeout.update_cutoff(since, store, scope, context);
+                    // Rule S7 [M]: from the cutoff on, only this validator's own verdicts are awaited.
+                    let is_timed_out = context.clock.is_past(cutoff) && !work.has_waiting_request;
                     let is_drained = self.is_drained(work, scope, context);
-                    if !(is_drained || context.clock.is_past(bound)) {
+                    if !(is_drained || is_timed_out || context.clock.is_past(bound)) {
                         context.clock.set_timer(Timer::VoteExpiry, work.last_vote_expiry);
+                        context.clock.set_timer(Timer::SubmitterTimeout, cutoff);
                         return context.clock.set_timer(Timer::Settlement, bound);
                     }
                     // Under earlier rules a validator may relay what was on time only at itself.

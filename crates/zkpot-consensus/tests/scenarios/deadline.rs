@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use zkpot_consensus::{Event, Message, Refusal, Response, RoundMessage};
+use zkpot_consensus::{Event, MAX_CLIENT_WAIT, Message, Refusal, Response, RoundMessage};
 use zkpot_ledger::claims::Closed;
 use zkpot_ledger::testing::TestConsortium;
 use zkpot_ledger::{CertificateError, DirectRequest, Intent, VOTE_TIMEOUT};
@@ -185,12 +185,14 @@ fn the_withdrawal_of_a_later_attempt_leaves_the_first_ones_vote_open() {
 }
 
 #[test]
-fn renewals_keep_an_old_vote_open_until_the_settlement_interval_ends() {
+fn renewals_keep_an_old_vote_open_until_the_settlement_interval_ends_beside_a_suspected_validator()
+{
     let (mut cluster, bank) = start_before_deadline(4, seconds(20));
     bank.request_votes(&mut cluster, 0..4);
+    cluster.stop(3);
     cluster.run_to(ROUND_DURATION - seconds(1));
     for _ in 0..15 {
-        bank.send_intent(&mut cluster, 0..4, Intent::Renew);
+        bank.send_intent(&mut cluster, 0..3, Intent::Renew);
         cluster.run_for(seconds(2));
     }
     assert_reported_at(&mut cluster, ROUND_DURATION + SETTLEMENT_INTERVAL);
@@ -212,8 +214,11 @@ fn an_unread_request_or_admission_delays_closing() {
     let deliver_slowly = |cluster: &mut Cluster, request| {
         let (arrival, [(request_id, event)]) = cluster.check_requests(0, [request]);
         cluster.get_replica(0).set_request_backlog(Some(arrival));
-        cluster.run_for(2 * VOTE_TIMEOUT);
+        cluster.run_for(MAX_CLIENT_WAIT);
+        cluster.get_replica(0).set_host_behind(true);
+        cluster.run_for(2 * VOTE_TIMEOUT - MAX_CLIENT_WAIT);
         cluster.get_replica(0).set_request_backlog(None);
+        cluster.get_replica(0).set_host_behind(false);
         cluster.deliver_checked(0, arrival, event);
         cluster.wait_for_response(request_id)
     };
@@ -301,9 +306,7 @@ fn more_than_f_fast_clocks_among_exactly_a_quorum_refuse_nothing_that_is_on_time
     assert_eq!(votes.len(), 2, "the on-time submission got too few votes");
 }
 
-/// Expected to fail: see `journal/bug-faulty-bank-delays-record.md`.
 #[test]
-#[should_panic(expected = "the bank still delays the record")]
 fn a_bank_that_keeps_renewing_its_votes_delays_the_record_by_a_few_vote_timeouts_at_most() {
     let (mut cluster, bank) = start_before_deadline(4, seconds(1));
     assert_eq!(bank.request_votes(&mut cluster, 0..2).len(), 2);

@@ -1,9 +1,10 @@
 //! A machine's API: one worker of finite speed for handshakes and requests, behind the kernel's
 //! stamps (rule A1).
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
+use std::ops::Range;
 
-use zkpot_consensus::{RequestId, Timestamp};
+use zkpot_consensus::{MAX_CLIENT_WAIT, RequestId, Timestamp};
 use zkpot_ledger::{DirectRequest, Round};
 use zkpot_submission::Event;
 
@@ -35,9 +36,18 @@ pub(super) struct ApiQueue {
     /// The notice of each connection, until its next request, its timeout or its end.
     pub notices: BTreeMap<Connection, Arrival>,
     pub unread_requests: BTreeMap<RequestId, Timestamp>,
+    /// From when until when each handshake and request waits for the worker, in order of arrival.
+    waits_ms: VecDeque<Range<u64>>,
 }
 
 impl ApiQueue {
+    /// Rule S8.
+    pub fn is_behind(&mut self, now_ms: u64) -> bool {
+        while self.waits_ms.pop_front_if(|wait| wait.end < now_ms).is_some() {}
+        let max_wait_ms = MAX_CLIENT_WAIT.as_millis() as u64;
+        self.waits_ms.front().is_some_and(|wait| wait.start + max_wait_ms <= now_ms)
+    }
+
     pub fn list_stamps(&self) -> impl Iterator<Item = Timestamp> {
         let notices = self.notices.values().map(|arrival| arrival.stamp);
         notices.chain(self.unread_requests.values().copied())
@@ -108,6 +118,9 @@ impl Cluster {
         self.monitor.coverage.increment_if(Counter::ApiQueued, host.api_busy_until_ms > now_ms);
         host.api_busy_until_ms = host.api_busy_until_ms.max(now_ms) + host.api_cost_ms;
         let delay_ms = host.api_busy_until_ms - now_ms;
+        if let Some(process) = &mut host.process {
+            process.api_queue.waits_ms.push_back(now_ms..host.api_busy_until_ms);
+        }
         self.schedule_input(delay_ms, index, input);
         Ok(())
     }

@@ -264,6 +264,7 @@ impl Cluster {
             process.recovering_at_ms = now_ms;
         }
         process.report_request_backlog();
+        process.replica.set_host_behind(process.api_queue.is_behind(now_ms));
         match event {
             Some(event) => {
                 process.stamped_at_ms = now_ms;
