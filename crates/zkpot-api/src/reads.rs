@@ -42,14 +42,24 @@ impl From<RangeInclusive<Round>> for PageQuery {
     }
 }
 
-/// What a page of headers includes.
+/// What a header, or a page of them, includes.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize, IntoParams)]
 #[into_params(parameter_in = Query)]
 #[serde(default)]
 pub struct HeaderQuery {
     /// Whether each certificate's list of signatures is left empty, for a client that follows
-    /// `previous_hash`. Release 0.2 ignores it.
+    /// `previous_hash` or has the certificate. Release 0.2 ignores it, and 0.4 does for one header.
     pub skip_signatures: bool,
+}
+
+impl HeaderQuery {
+    /// Removes from `header` what the query leaves out.
+    pub fn select_parts(self, mut header: FinalHeader) -> FinalHeader {
+        if self.skip_signatures {
+            header.certificate.signatures.clear();
+        }
+        header
+    }
 }
 
 /// Consecutive transactions of one record.

@@ -1,12 +1,13 @@
 //! The HTTP API of one validator. Nothing that it returns is verified.
 
 mod direct;
+mod responsiveness;
 
 use std::fmt::{self, Display};
 use std::ops::{Range, RangeInclusive};
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Mutex};
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use borsh::BorshDeserialize;
 use bytes::Bytes;
@@ -31,6 +32,7 @@ use zkpot_submission::sanitize_text;
 use zkpot_tls::Identity;
 
 pub(crate) use self::direct::ChannelLease;
+use self::responsiveness::ReadHistory;
 use crate::connection::{Channel, Connection, ConnectionPool, STALL_TIMEOUT, describe_stall};
 use crate::read_error::is_absence;
 use crate::read_error::is_network_error;
@@ -117,7 +119,7 @@ pub(crate) enum Resource {
 pub struct Endpoint {
     pool: Arc<ConnectionPool>,
     request_permits: Semaphore,
-    response_time: Mutex<Option<Duration>>,
+    read_history: Mutex<ReadHistory>,
     /// `None` before its first use, and while a submission has it.
     channel: Mutex<Option<Channel>>,
 }
@@ -137,7 +139,7 @@ impl Endpoint {
         Self {
             pool: Arc::new(ConnectionPool::new(validator, identity, connector)),
             request_permits: Semaphore::new(MAX_CONCURRENT_REQUESTS),
-            response_time: Mutex::new(None),
+            read_history: Mutex::default(),
             channel: Mutex::new(None),
         }
     }
@@ -197,6 +199,15 @@ impl Endpoint {
     ) -> Result<FinalHeader, RequestError> {
         let request = self.build_get(paths::RECORD_HEADER, &[&round]);
         self.fetch_with_wait(request, wait, SMALL_RESPONSE).await
+    }
+
+    /// Returns the latest header. Validators up to release 0.4 ignore `query`.
+    pub(crate) async fn fetch_latest_header(
+        &self,
+        query: HeaderQuery,
+    ) -> Result<FinalHeader, RequestError> {
+        let request = self.build_get(paths::RECORD_HEADER, &[&RoundSelector::Latest]);
+        self.fetch_value(request.query(&query), SMALL_RESPONSE).await
     }
 
     /// Returns the headers of `rounds`, as far as the validator reports them and one page holds them.
@@ -420,27 +431,6 @@ impl Endpoint {
         self.pool.close_idle_connections();
     }
 
-    /// Returns how long the last read took, or `None` if it failed or there has been none.
-    pub(crate) fn get_response_time(&self) -> Option<Duration> {
-        *self.response_time.lock().expect("the lock is never held across a panic")
-    }
-
-    pub(crate) fn set_response_time(&self, duration: Duration) {
-        *self.response_time.lock().expect("the lock is never held across a panic") = Some(duration);
-    }
-
-    /// Runs a read, and records how long it took. A read that is cancelled counts as failed.
-    pub(crate) async fn measure_read<T>(
-        &self,
-        read: impl Future<Output = Result<T, RequestError>>,
-    ) -> Result<T, RequestError> {
-        let mut measurement = Measurement { endpoint: self, response_time: None };
-        let start_time = Instant::now();
-        let result = read.await;
-        measurement.response_time = result.is_ok().then(|| start_time.elapsed());
-        result
-    }
-
     async fn fetch_with_wait<T: BorshDeserialize>(
         &self,
         request: RequestBuilder,
@@ -600,19 +590,5 @@ impl RequestBuilder {
 
     fn body(self, body: Bytes) -> Self {
         Self { body, ..self }
-    }
-}
-
-/// Stores the response time when the read ends, however it ends.
-struct Measurement<'a> {
-    endpoint: &'a Endpoint,
-    response_time: Option<Duration>,
-}
-
-impl Drop for Measurement<'_> {
-    fn drop(&mut self) {
-        if let Ok(mut response_time) = self.endpoint.response_time.lock() {
-            *response_time = self.response_time;
-        }
     }
 }

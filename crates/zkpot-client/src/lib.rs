@@ -50,7 +50,7 @@ pub use pacing::{wait_for_download_time, wait_for_start_time};
 pub use proving::{SubmissionError, prove_submission, verify_submission};
 pub use query::{QuorumRead, ValidatorGroup};
 pub use read_error::ReadError;
-pub use reader::{BankRound, LedgerReader};
+pub use reader::{BankRound, LedgerReader, RoundResults};
 pub use receipt::{StoredReceipt, verify_admission};
 pub use records::RecordReference;
 pub use release::{

@@ -85,11 +85,11 @@ impl ValidatorGroup {
         self.endpoints
     }
 
-    /// Returns the validators in random order, with those that answered their last read first.
+    /// Returns the validators in random order, with the most responsive ones first.
     pub(crate) fn order_endpoints(&self) -> Vec<Arc<Endpoint>> {
         let mut endpoints = self.endpoints.clone();
         endpoints.shuffle(&mut rand::rng());
-        endpoints.sort_by_cached_key(|endpoint| endpoint.get_response_time().is_none());
+        endpoints.sort_by_cached_key(|endpoint| endpoint.get_responsiveness());
         endpoints
     }
 

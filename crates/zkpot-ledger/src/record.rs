@@ -321,6 +321,17 @@ impl FinalRecord {
     }
 }
 
+impl Verified<FinalRecord> {
+    /// Like [`FinalRecord::prove_inclusion_with`]. `tree` must be used for no other record.
+    pub fn prove_verified_inclusion(
+        &self,
+        transaction_id: TransactionId,
+        tree: &OnceLock<MerkleTree>,
+    ) -> Option<Verified<InclusionProof>> {
+        self.prove_inclusion_with(transaction_id, tree).map(Verified)
+    }
+}
+
 /// The proof that a final record contains an entry.
 #[derive(Clone, Debug, PartialEq, Eq)]
 #[derive(BorshSerialize, BorshDeserialize, Serialize, Deserialize, ToSchema)]

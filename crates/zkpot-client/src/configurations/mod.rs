@@ -149,6 +149,7 @@ impl ConfigurationTracker {
             Ok(newest_configuration_hash)
         };
         let hash = endpoint.measure_read(fetch_hash).await?;
+        endpoint.record_probe_answer();
         self.lock_state().announced_hashes.insert(expected, hash);
         match self.follow_configurations(endpoint, hash).await {
             // A validator that withholds or forges the transitions can still serve other reads.

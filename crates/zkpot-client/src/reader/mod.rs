@@ -7,6 +7,7 @@ mod bank_results;
 mod finality;
 mod records;
 mod round_benchmark;
+mod round_results;
 mod stored_benchmarks;
 
 use std::sync::Arc;
@@ -18,6 +19,8 @@ use zkpot_ledger::{
 use zkpot_model::Benchmark;
 
 pub use self::bank_results::BankRound;
+pub use self::round_results::RoundResults;
+use self::round_results::SharedResults;
 use crate::configurations::ConfigurationTracker;
 use crate::download::FileDownloader;
 use crate::records::RecordLinker;
@@ -29,13 +32,16 @@ use crate::{ConnectionSet, Endpoint, QuorumRead, ReadError, RecordReference, Val
 pub struct LedgerReader {
     pub(crate) configurations: ConfigurationTracker,
     pub(crate) records: Arc<RecordLinker>,
+    /// Only [`LedgerReader::share_results`] sets it.
+    shared_results: Option<Arc<SharedResults>>,
 }
 
 impl LedgerReader {
     /// Creates a reader that trusts the genesis or checkpoint `trusted`, without connecting.
     pub fn new(trusted: Arc<Configuration>, connections: ConnectionSet) -> Self {
         let configurations = ConfigurationTracker::new(trusted, connections);
-        Self { records: Arc::new(RecordLinker::new(configurations.clone())), configurations }
+        let records = Arc::new(RecordLinker::new(configurations.clone()));
+        Self { configurations, records, shared_results: None }
     }
 
     /// Returns the connections that all reads use.

@@ -22,6 +22,8 @@ use crate::{Endpoint, QuorumRead, ReadError, RequestError, RoundSelector};
 const BALANCES_RETRY_DELAY: Duration = Duration::from_millis(200);
 /// A record with fewer entries has under 250 KB, and is read in one request.
 const MIN_CHUNKED_ENTRY_COUNT: u32 = 1_000;
+/// An entry's transfer at 20 Mbit/s. A slower record is requested from a second validator.
+const TRANSFER_TIME_PER_ENTRY: Duration = Duration::from_micros(100);
 
 impl LedgerReader {
     /// Returns the latest final round, or 0 before round 1 is final.
@@ -58,6 +60,17 @@ impl LedgerReader {
         {
             return Ok(record);
         }
+        self.fetch_whole_record(round, hash).await
+    }
+
+    /// Returns the record of `round`, whose linked hash is `hash`, from one validator.
+    pub(super) async fn fetch_whole_record(
+        &self,
+        round: Round,
+        hash: RecordHash,
+    ) -> Result<Verified<FinalRecord>, ReadError> {
+        let bank_count = self.get_configuration(round).banks.len() as u32;
+        let hedge_delay = BULK_HEDGE_DELAY + TRANSFER_TIME_PER_ENTRY * bank_count;
         let fetch = |endpoint: Arc<Endpoint>| async move {
             let record = endpoint.fetch_record(RoundSelector::Number(round), REPORT_WAIT).await?;
             check_link(&record.record.header, hash)?;
@@ -67,7 +80,7 @@ impl LedgerReader {
         };
         let result = self
             .get_validators()
-            .query_existing(format!("round {round}"), BULK_HEDGE_DELAY, fetch)
+            .query_existing(format!("round {round}"), hedge_delay, fetch)
             .await;
         if let Err(ReadError::Failed { cause: RequestError::InvalidAnswer(_), .. }) = result
             && let Ok(certified) = self.records.fetch_certified_header(round).await
@@ -101,6 +114,9 @@ impl LedgerReader {
         round: Round,
         id: TransactionId,
     ) -> Result<Option<Verified<InclusionProof>>, ReadError> {
+        if let Some(results) = Box::pin(self.fetch_shared_results(round)).await? {
+            return Ok(results.prove_inclusion(id));
+        }
         let hash = self.fetch_record_hash(round).await?;
         let fetch = |endpoint: Arc<Endpoint>| async move {
             let proof = self.fetch_inclusion_proof_from(&endpoint, round, id, REPORT_WAIT).await?;

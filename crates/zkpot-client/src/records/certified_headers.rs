@@ -1,16 +1,28 @@
 //! Reads of headers whose certificates are checked, but which are not linked yet.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
-use zkpot_ledger::{FinalHeader, Round, Verified};
+use futures::FutureExt;
+use tokio::sync::watch;
+use tokio::time::{Instant, timeout};
+use zkpot_api::HeaderQuery;
+use zkpot_ledger::{FinalHeader, RecordHash, Round, Verified};
 
 use super::{RecordLinker, RecordReference, check_same_record};
 use crate::endpoint::REPORT_WAIT;
 use crate::query::HEDGE_DELAY;
 use crate::read_error::{check_answer, is_absence};
 use crate::{Endpoint, QuorumRead, ReadError, RequestError, RoundSelector};
+
+/// The validators that are asked for the latest header with its certificate. The others send only the
+/// header, which with 100 validators is a sixth of the bytes.
+const CERTIFIER_COUNT: usize = 3;
+
+/// For each hash, how many validators have sent its header alone, and the header once it is certified.
+type LatestClaims = watch::Sender<BTreeMap<RecordHash, (usize, Option<Verified<FinalHeader>>)>>;
 
 impl RecordLinker {
     /// Returns whether a read has proven that `round` is final.
@@ -28,14 +40,18 @@ impl RecordLinker {
     ) -> Result<QuorumRead<Option<Verified<FinalHeader>>>, ReadError> {
         self.configurations.synchronize().await?;
         self.configurations.check_stored_approvals().await?;
+        let (validators, claims) = (self.configurations.get_validators(), &LatestClaims::default());
+        let ordered_endpoints = &validators.order_endpoints();
         let fetch = |endpoint: Arc<Endpoint>| async move {
-            match self.fetch_header_from(&endpoint, RoundSelector::Latest, Duration::ZERO).await {
+            let mut certifiers = ordered_endpoints.iter().take(CERTIFIER_COUNT);
+            let skip_signatures = !certifiers.any(|other| Arc::ptr_eq(other, &endpoint));
+            match self.fetch_latest_claim(&endpoint, HeaderQuery { skip_signatures }, claims).await
+            {
                 Err(error) if is_absence(&error) => Ok(None),
                 result => result.map(Some),
             }
         };
-        let read =
-            self.configurations.get_validators().query_quorum("the latest round", fetch).await?;
+        let read = validators.query_quorum("the latest round", fetch).await?;
         // A later answer may have shown that another configuration governs an earlier one's round.
         let chain = self.configurations.get_chain();
         let is_current = |FinalHeader { header, .. }: &FinalHeader| {
@@ -52,6 +68,44 @@ impl RecordLinker {
             }
         }
         Ok(read.map_value(|_| latest))
+    }
+
+    /// Returns the latest header of one validator. Its certificate may be another validator's.
+    async fn fetch_latest_claim(
+        &self,
+        endpoint: &Endpoint,
+        query: HeaderQuery,
+        claims: &LatestClaims,
+    ) -> Result<Verified<FinalHeader>, RequestError> {
+        let start_time = Instant::now();
+        let claimed = endpoint.fetch_latest_header(query).await?;
+        let (hash, has_certificate) =
+            (claimed.header.compute_hash(), !claimed.certificate.signatures.is_empty());
+        let mut earlier_count = 0;
+        claims.send_modify(|claims| {
+            let (count, _) = claims.entry(hash).or_default();
+            earlier_count = std::mem::replace(count, *count + usize::from(!has_certificate));
+        });
+        // In each round trip without a certificate, twice as many validators are asked for one.
+        let delay =
+            HEDGE_DELAY + (HEDGE_DELAY + start_time.elapsed()) * (earlier_count + 1).ilog2();
+        let mut receiver = claims.subscribe();
+        let wait = receiver.wait_for(|claims| claims[&hash].1.is_some()).map(drop);
+        if !has_certificate {
+            let _ = timeout(delay, wait).await;
+        }
+        if let Some(certified) = claims.borrow()[&hash].1.clone() {
+            return Ok(certified);
+        }
+        let round = RoundSelector::Number(claimed.header.round);
+        let certified = match has_certificate {
+            true => self.verify_header_from(endpoint, claimed).await?,
+            false => self.fetch_header_from(endpoint, round, Duration::ZERO).await?,
+        };
+        claims.send_modify(|claims| {
+            claims.entry(certified.header.compute_hash()).or_default().1 = Some(certified.clone());
+        });
+        Ok(certified)
     }
 
     /// Returns a header that the validators of `round` certified, without linking it.
@@ -78,6 +132,14 @@ impl RecordLinker {
     ) -> Result<Verified<FinalHeader>, RequestError> {
         let header = endpoint.fetch_header(round, wait).await?;
         check_round(round, header.header.round)?;
+        self.verify_header_from(endpoint, header).await
+    }
+
+    async fn verify_header_from(
+        &self,
+        endpoint: &Endpoint,
+        header: FinalHeader,
+    ) -> Result<Verified<FinalHeader>, RequestError> {
         let verified = self
             .configurations
             .verify_answer(endpoint, |chain| chain.verify_header(header.clone()));

@@ -227,3 +227,51 @@ async fn a_client_stops_waiting_for_a_round_whose_rules_it_lacks() {
     let message = cluster.create_reader().wait_for_round(3).await.unwrap_err().to_string();
     assert!(message.contains("install a newer release"), "{message}");
 }
+
+#[tokio::test]
+async fn hosted_banks_share_one_wait_and_one_record() {
+    let cluster = MockCluster::start(2).await;
+    let consortium = cluster.get_consortium();
+    let sign =
+        |index: usize| consortium.sign_submission(index % 3, 1, 50 + index as u32, Bytes::new());
+    let transactions: Vec<_> = (0..20).map(sign).collect();
+    let reader = cluster.create_reader().share_results();
+    reader.synchronize().await.unwrap();
+    let waits = transactions.iter().map(|transaction| {
+        let (reader, header) = (reader.clone(), transaction.get_header().clone());
+        tokio::spawn(async move { reader.wait_for_result(&header).await.unwrap() })
+    });
+    let mut waits: Vec<_> = waits.collect();
+    tokio::time::sleep(Duration::from_millis(50)).await;
+    // The wait outlives the caller that started it.
+    waits.remove(0).abort();
+    cluster.lock_ledger().append_round(&transactions[..19]);
+    cluster.lock_ledger().read_uris.clear();
+
+    let record = cluster.lock_ledger().records[0].clone();
+    for (transaction, wait) in transactions[1..].iter().zip(waits) {
+        let expected = record.prove_inclusion(transaction.get_header().compute_id());
+        assert_eq!(wait.await.unwrap().map(|proof| proof.into_inner()), expected);
+    }
+    assert!(reader.fetch_result(transactions[0].get_header()).await.unwrap().is_some());
+    assert_eq!(**reader.wait_for_record(1).await.unwrap().get_record(), record);
+    let uris = std::mem::take(&mut cluster.lock_ledger().read_uris);
+    let paths: Vec<_> = uris.iter().map(|uri| uri.split('?').next().unwrap()).collect();
+    assert_eq!(paths, ["/v1/records/1/header", "/v1/records/1"]);
+}
+
+#[tokio::test]
+async fn the_latest_round_needs_no_certificate_from_most_validators() {
+    let cluster = start_cluster().await;
+    assert_eq!(cluster.create_reader().fetch_final_round().await.unwrap().value, 3);
+    let uris = std::mem::take(&mut cluster.lock_ledger().read_uris);
+    let count = |suffix| uris.iter().filter(|uri| uri.ends_with(suffix)).count();
+    assert!(count("header?skip_signatures=false") <= 3, "{uris:?}");
+    assert!(count("header?skip_signatures=true") >= 2, "{uris:?}");
+
+    // Only validator 6 has round 3, whether or not it is among those that send a certificate.
+    cluster.set_behaviours(&[Paused, Paused, Stale(1), Stale(2), Stale(2), Stale(2)]);
+    for _ in 0..10 {
+        assert_eq!(cluster.create_reader().fetch_final_round().await.unwrap().value, 3);
+    }
+}

@@ -196,17 +196,13 @@ pub(super) async fn list_headers(
     State(api): ApiState,
     client: Client,
     QueryParameters(query): QueryParameters<PageQuery>,
-    QueryParameters(HeaderQuery { skip_signatures }): QueryParameters<HeaderQuery>,
+    QueryParameters(header_query): QueryParameters<HeaderQuery>,
     responder: Responder,
 ) -> ApiResult<Response> {
     let rounds = query.select_rounds(api.get_reported_round()?);
     api.run_read(&client, move |api| {
-        let headers = rounds.map(|round| api.load_header(round));
-        let mut headers = headers.collect::<ApiResult<Vec<_>>>()?;
-        if skip_signatures {
-            headers.iter_mut().for_each(|header| header.certificate.signatures.clear());
-        }
-        Ok(responder.build_response(&headers))
+        let headers = rounds.map(|round| Ok(header_query.select_parts(api.load_header(round)?)));
+        Ok(responder.build_response(&headers.collect::<ApiResult<Vec<_>>>()?))
     })
     .await
 }
@@ -271,16 +267,18 @@ pub(super) async fn get_record_manifest(
 #[utoipa::path(
     get,
     path = paths::RECORD_HEADER,
-    params(RoundPath, WaitQuery),
+    params(RoundPath, WaitQuery, HeaderQuery),
     responses((status = 200, body = FinalHeader), (status = "default", body = ApiError))
 )]
 pub(super) async fn get_header(
     State(api): ApiState,
     client: Client,
     ReportedHeaderRound { round, .. }: ReportedHeaderRound,
+    QueryParameters(query): QueryParameters<HeaderQuery>,
     responder: Responder,
 ) -> ApiResult<Response> {
-    api.run_read(&client, move |api| Ok(responder.build_response(&api.load_header(round)?))).await
+    let header = api.run_read(&client, move |api| api.load_header(round)).await?;
+    Ok(responder.build_response(&query.select_parts(header)))
 }
 
 /// Returns the proof that a round's record contains a transaction.
