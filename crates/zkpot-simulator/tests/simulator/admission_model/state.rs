@@ -1,8 +1,34 @@
-//! The state of the admission model, and the parameters of one exploration.
+//! The state of the admission model.
+
+use enumset::{EnumSet, EnumSetType};
 
 pub const FAULT_LIMIT: usize = 1;
 pub const QUORUM_SIZE: usize = 3;
 pub const CORRECT_COUNT: usize = 3;
+pub const BATCH_COUNT: usize = 2;
+
+/// A transaction. Every batch that contains it has the same id and proof for it.
+#[derive(Debug, EnumSetType)]
+#[enumset(repr = "u8")]
+pub enum Member {
+    A,
+    B,
+}
+
+pub type Members = EnumSet<Member>;
+
+pub fn iterate_subsets(members: Members) -> impl Iterator<Item = Members> {
+    (0..=members.as_u8()).map(Members::from_u8).filter(move |subset| subset.is_subset(members))
+}
+
+pub fn filter_members(members: Members, predicate: impl Fn(Member) -> bool) -> Members {
+    members.iter().filter(|member| predicate(*member)).collect()
+}
+
+/// Returns `members` if `condition` holds, and otherwise the empty set.
+pub fn select_if(condition: bool, members: Members) -> Members {
+    if condition { members } else { Members::empty() }
+}
 
 /// A validator's own clock. The clocks advance independently, so their errors are arbitrary.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, PartialOrd, Ord)]
@@ -16,98 +42,155 @@ pub enum Clock {
     Settled,
 }
 
+/// The union of one validator's cumulative votes on one batch.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, PartialOrd, Ord)]
-pub enum Vote {
-    #[default]
-    None,
-    Unverified,
-    Verified,
+pub struct Vote {
+    pub stored: Members,
+    pub verified: Members,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, PartialOrd, Ord)]
-pub enum Refusal {
-    /// Witnesses may still change this answer.
-    Late,
-    Invalid,
-    /// The validator has sealed, or has refused the witnesses.
-    Closed,
+impl Vote {
+    pub fn add_members(&mut self, other: Vote) {
+        self.stored |= other.stored;
+        self.verified |= other.verified;
+    }
+
+    pub fn remove_members(&mut self, members: Members) {
+        self.stored -= members;
+        self.verified -= members;
+    }
 }
 
+/// The members of which a validator has written something.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, PartialOrd, Ord)]
-pub enum Storage {
-    #[default]
-    Absent,
-    Unsynced,
-    Durable,
+pub struct Storage {
+    pub written: Members,
+    pub durable: Members,
 }
 
 /// A request for a vote, with its kernel stamp.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, PartialOrd, Ord)]
 pub struct Request {
     pub stamp: Clock,
-    pub has_witnesses: bool,
+    /// The members that f + 1 of its witnesses include.
+    pub witnessed: Members,
+    /// The members whose proofs it contains.
+    pub proofs: Members,
 }
 
-/// What a correct bank has received from one validator.
+/// The state of a validator's own Reed-Solomon piece of a batch.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, PartialOrd, Ord)]
+pub enum Piece {
+    #[default]
+    Absent,
+    Queued,
+    Relayed,
+}
+
+/// What a correct submitter has received from one validator.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, PartialOrd, Ord)]
 pub struct Answers {
     pub vote: Vote,
-    pub refusal: Option<Refusal>,
-    pub has_certificate: bool,
-    pub has_ack: bool,
+    /// Witnesses may still change this answer.
+    pub late: Members,
+    pub invalid: Members,
+    /// Refused for good: the validator has sealed or refused the witnesses, or the member is
+    /// unauthorized or over its limit.
+    pub excluded: Members,
+    /// The validator lacks the proof.
+    pub missing: Members,
+    pub certified: Members,
+    pub acked: Members,
 }
 
 impl Answers {
-    pub fn has_vote(&self) -> bool {
-        self.vote != Vote::None
+    pub fn remove_refusals(&mut self, members: Members) {
+        self.late -= members;
+        self.invalid -= members;
+        self.excluded -= members;
+        self.missing -= members;
     }
+}
 
-    pub fn is_late(&self) -> bool {
-        !self.has_vote() && self.refusal == Some(Refusal::Late)
+/// The state of one batch at one validator.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, PartialOrd, Ord)]
+pub struct Exchange {
+    /// The request in the validator's socket or queues, where it can wait arbitrarily long.
+    pub request: Option<Request>,
+    pub piece: Piece,
+    /// The members that wait for the relayed pieces.
+    pub decoding: Members,
+    /// The members that wait for their verdicts.
+    pub verifying: Members,
+    /// The members that keep the round open, until they are admitted, withdrawn or expired.
+    pub open: Members,
+    /// The members that this batch has charged to a sender of both.
+    pub charged: Members,
+    pub answers: Answers,
+    /// The validator's votes that the faulty validator has.
+    pub disclosed_vote: Vote,
+}
+
+impl Exchange {
+    pub fn has_on_time_request(&self) -> bool {
+        self.request.is_some_and(|request| request.stamp == Clock::BeforeDeadline)
     }
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, PartialOrd, Ord)]
 pub struct Validator {
     pub is_unreachable: bool,
-    /// Its clock does not pass this value before the bank's first request arrives.
+    /// Whether the submitter has used up its relay quota here.
+    pub is_over_quota: bool,
+    /// The members whose senders have used up their limits here with other transactions.
+    pub over_limit: Members,
+    /// Its clock does not pass this value before the first request of batch 0 arrives.
     pub latest_stamp: Option<Clock>,
     pub clock: Clock,
-    /// The request in its socket or its queues, where it can wait arbitrarily long.
-    pub request: Option<Request>,
-    /// Whether it has read a request with a stamp before T + `max_clock_skew`.
-    pub has_seen_id: bool,
-    pub transaction: Storage,
-    /// Whether it has sent an unverified vote, and owes the verdict.
-    pub is_verifying: bool,
-    /// Whether its vote is neither withdrawn nor expired.
-    pub has_open_vote: bool,
-    pub admission: Storage,
-    /// Whether its `Announcement` lists the transaction, once it has sent `Closed`.
-    pub announcement: Option<bool>,
+    /// The members of the requests that it has read with a stamp before T.
+    pub on_time: Members,
+    /// The same, with a stamp before T + `max_clock_skew`.
+    pub seen: Members,
+    /// The members with a valid proof that it takes for invalid.
+    pub rejected: Members,
+    pub transactions: Storage,
+    pub admissions: Storage,
+    /// The members that its `Announcement` lists, once it has sent `Closed`.
+    pub announcement: Option<Members>,
     pub is_announcement_exhaustive: bool,
-    /// Whether its manifest lists the transaction, once it has sealed.
-    pub manifest: Option<bool>,
-    pub answers: Answers,
-    /// Its best vote that the faulty validator has.
-    pub disclosed_vote: Vote,
+    /// The members that its manifest lists, once it has sealed.
+    pub manifest: Option<Members>,
+    pub exchanges: [Exchange; BATCH_COUNT],
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
-pub enum Outcome {
-    Saved,
-    Refused,
-    Unknown,
+/// The state of the correct submitter of one batch.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
+pub struct Submitter {
+    /// The members whose admissions it sends.
+    pub certified: Members,
+    /// The members of the faulty validator's votes that it has disclosed.
+    pub disclosed_faulty_vote: Members,
+    /// The members for which it has disclosed too many votes to report `refused`.
+    pub exposed: Members,
+    pub saved: Members,
+    pub refused: Members,
+    pub unknown: Members,
+    /// Whether it has crashed, or discloses nothing more for another reason.
+    pub has_stopped: bool,
+}
+
+impl Submitter {
+    /// Returns the members that have an outcome.
+    pub fn get_decided(&self) -> Members {
+        self.saved | self.refused | self.unknown
+    }
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
 pub struct State {
     /// The correct validators, in ascending order because they are interchangeable.
     pub validators: [Validator; CORRECT_COUNT],
-    /// Whether the bank has sent any vote to anyone, as a witness or in a certificate.
-    pub has_disclosed: bool,
-    pub has_sent_admission: bool,
-    pub outcome: Option<Outcome>,
+    pub submitters: [Submitter; BATCH_COUNT],
     pub has_lost_power: bool,
 }
 
@@ -116,90 +199,18 @@ impl State {
         self.validators.iter().filter(|validator| predicate(validator)).count()
     }
 
+    /// Returns the union of `get_members` over the validators.
+    pub fn collect_members(&self, get_members: impl Fn(&Validator) -> Members) -> Members {
+        self.validators.iter().fold(Members::empty(), |union, v| union | get_members(v))
+    }
+
     pub fn update_validator(mut self, index: usize, update: impl FnOnce(&mut Validator)) -> Self {
         update(&mut self.validators[index]);
         self
     }
 
-    /// Gives the faulty validator every vote that the bank holds.
-    pub fn disclose_votes(mut self) -> Self {
-        self.has_disclosed = true;
-        for validator in &mut self.validators {
-            validator.disclosed_vote = validator.disclosed_vote.max(validator.answers.vote);
-        }
+    pub fn update_submitter(mut self, batch: usize, update: impl FnOnce(&mut Submitter)) -> Self {
+        update(&mut self.submitters[batch]);
         self
     }
-
-    /// Resets the fields that no later step or property reads, so that equivalent states are equal.
-    pub fn normalize_fields(mut self, is_delay_bounded: bool) -> Self {
-        let is_admitted = self.count_validators(|v| v.admission == Storage::Durable) > 0;
-        for validator in &mut self.validators {
-            if self.has_sent_admission || self.outcome.is_some() {
-                validator.answers =
-                    Answers { has_ack: validator.answers.has_ack, ..Answers::default() };
-                (validator.is_verifying, validator.has_seen_id) = (false, false);
-            }
-            if is_admitted {
-                validator.disclosed_vote = Vote::Verified;
-            }
-            validator.has_seen_id &= validator.transaction == Storage::Absent;
-            validator.has_open_vote &= is_delay_bounded
-                && validator.announcement.is_none()
-                && validator.admission != Storage::Durable;
-            if !is_delay_bounded {
-                validator.announcement = validator.announcement.and(Some(false));
-                validator.is_announcement_exhaustive = false;
-            }
-        }
-        self.validators.sort_unstable();
-        self
-    }
-}
-
-/// The environment of one exploration.
-#[derive(Clone, Copy, Debug)]
-pub struct Scenario {
-    pub is_bank_faulty: bool,
-    pub is_proof_invalid: bool,
-    /// The clocks when the bank first sends.
-    pub initial_clocks: [Clock; CORRECT_COUNT],
-    /// The initial value of each [`Validator::latest_stamp`].
-    pub latest_stamps: [Option<Clock>; CORRECT_COUNT],
-    /// If set, no correct validator is suspected, the bank renews its votes in time, and the
-    /// exchange ends before any clock reaches T + S. Otherwise every timeout can fire at any time.
-    pub is_delay_bounded: bool,
-    /// Whether the faulty validator is silent and suspected, instead of Byzantine.
-    pub is_fault_a_crash: bool,
-    pub may_lose_power: bool,
-    /// How many correct validators the bank cannot reach.
-    pub unreachable_count: usize,
-}
-
-/// A rule of the protocol, which an exploration can remove.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, strum::EnumIter)]
-pub enum Rule {
-    RequestNamesItsValidator,
-    StampAtArrival,
-    WitnessesReplaceTheStamp,
-    WitnessesNeedOneCorrectVote,
-    WitnessesNeedEarlyFirstSight,
-    RefusedRequestIsFirstSight,
-    VoteAfterClosed,
-    AnswerWithCertificate,
-    VoteAfterProofHashCheck,
-    VoteAfterWrite,
-    VerdictFollowsUnverifiedVote,
-    CertificateNeedsOneCorrectVerdict,
-    AckAfterWrite,
-    AckOnlyIfListed,
-    UnknownAfterDisclosure,
-    RenewVotes,
-    WithdrawFromMinority,
-    CloseAfterUnreadRequests,
-    CloseAfterOpenVotes,
-    CloseAtSettlement,
-    ExhaustiveOnlyIfAdmitted,
-    SealAfterUnsuspectedPeers,
-    SealAfterAnnouncedAdmissions,
-    SealAtSettlement,
 }

@@ -1,9 +1,15 @@
 //! The transitions of the admission model.
 
+use super::rule::Rule;
+use super::scenarios::Scenario;
+use super::sealing::collect_announced;
 use super::state::{
-    Answers, CORRECT_COUNT, Clock, FAULT_LIMIT, Outcome, QUORUM_SIZE, Refusal, Request, Rule,
-    Scenario, State, Storage, Validator, Vote,
+    Answers, BATCH_COUNT, Clock, Exchange, FAULT_LIMIT, Members, Piece, QUORUM_SIZE, State,
+    Validator, Vote, iterate_subsets, select_if,
 };
+
+/// How many pieces restore a relayed batch. No code with a higher count tolerates f faults.
+const DECODING_PIECE_COUNT: usize = QUORUM_SIZE;
 
 #[derive(Clone, Copy, Debug)]
 pub struct AdmissionModel {
@@ -12,9 +18,10 @@ pub struct AdmissionModel {
 }
 
 impl AdmissionModel {
-    pub fn list_steps(&self, state: State, steps: &mut Vec<State>) {
+    pub fn list_steps(&self, state: &State, steps: &mut Vec<State>) {
         self.list_required_steps(state, steps);
         self.list_environment_steps(state, steps.is_empty(), steps);
+        self.list_submitter_timeouts(state, steps);
         self.list_adversary_steps(state, steps);
         self.keep_successors(state, steps);
     }
@@ -22,267 +29,153 @@ impl AdmissionModel {
     /// Returns whether correct processes have nothing left to do until a timeout.
     pub fn is_idle(&self, state: &State) -> bool {
         let mut steps = Vec::new();
-        self.list_required_steps(*state, &mut steps);
+        self.list_required_steps(state, &mut steps);
         steps.is_empty()
     }
 
-    /// Returns whether the faulty validator holds, or can complete, an admission certificate.
-    pub fn can_adversary_certify(&self, state: &State) -> bool {
-        let count_votes = |vote| state.count_validators(|v| v.disclosed_vote >= vote) + FAULT_LIMIT;
-        self.is_certificate(count_votes(Vote::Unverified), count_votes(Vote::Verified))
+    pub fn are_submitters_idle(&self, state: &State) -> bool {
+        let mut steps = Vec::new();
+        for batch in self.iterate_batches() {
+            self.list_submitter_steps(state, batch, Answers::default(), &mut steps);
+        }
+        self.keep_successors(state, &mut steps);
+        steps.is_empty()
     }
 
-    fn has_rule(&self, rule: Rule) -> bool {
+    pub fn has_rule(&self, rule: Rule) -> bool {
         self.removed_rule != Some(rule)
     }
 
-    fn is_certificate(&self, vote_count: usize, verified_count: usize) -> bool {
+    /// Lists the indices of the scenario's batches.
+    pub fn iterate_batches(&self) -> impl Iterator<Item = usize> {
+        (0..BATCH_COUNT).filter(|batch| !self.scenario.batches[*batch].members.is_empty())
+    }
+
+    pub fn is_certificate(&self, vote_count: usize, verified_count: usize) -> bool {
         let correct_count = usize::from(self.has_rule(Rule::CertificateNeedsOneCorrectVerdict));
         vote_count >= QUORUM_SIZE && verified_count >= FAULT_LIMIT + correct_count
     }
 
-    fn get_witness_count(&self) -> usize {
+    pub fn get_witness_count(&self) -> usize {
         FAULT_LIMIT + usize::from(self.has_rule(Rule::WitnessesNeedOneCorrectVote))
     }
 
     /// Adds the steps that correct processes eventually take. Each changes the state.
-    fn list_required_steps(&self, state: State, steps: &mut Vec<State>) {
-        self.list_bank_steps(state, Answers::default(), steps);
+    fn list_required_steps(&self, state: &State, steps: &mut Vec<State>) {
         self.list_sealing_steps(state, false, steps);
-        let is_announced = state.count_validators(|v| v.announcement == Some(true)) > 0;
-        let has_given_up = state.outcome.is_some_and(|outcome| outcome != Outcome::Saved);
-        for (index, validator) in state.validators.into_iter().enumerate() {
-            let is_asked = state.has_sent_admission && !validator.is_unreachable;
-            let successors = [
-                validator.request.map(|request| self.answer_request(validator, request, true)),
-                validator.request.map(|request| self.answer_request(validator, request, false)),
-                validator.is_verifying.then(|| self.send_verdict(validator)),
-                is_asked.then(|| self.send_ack(validator)),
-                is_announced.then(|| self.store_admission(validator)),
-                has_given_up.then_some(Validator { has_open_vote: false, ..validator }),
-                self.may_close(&validator).then_some(Validator {
-                    announcement: Some(validator.admission != Storage::Absent),
-                    is_announcement_exhaustive: self.has_admitted_all(&validator),
-                    ..validator
-                }),
-                Some(sync_disk(validator)),
-            ];
-            let successors = successors.into_iter().flatten();
-            steps.extend(successors.map(|next| state.update_validator(index, |v| *v = next)));
+        for batch in self.iterate_batches() {
+            self.list_submitter_steps(state, batch, Answers::default(), steps);
+            self.list_decoding_steps(state, batch, 0, steps);
+            for index in 0..state.validators.len() {
+                self.list_exchange_steps(state, index, batch, steps);
+            }
+        }
+        for (index, validator) in state.validators.iter().enumerate() {
+            for member in collect_announced(state) - validator.admissions.written {
+                steps.push(state.update_validator(index, |v| self.store_admission(v, member)));
+            }
+            if self.may_close(validator) {
+                steps.push(state.update_validator(index, |v| self.close_round(v)));
+            }
+            steps.push(state.update_validator(index, sync_disk));
         }
         self.keep_successors(state, steps);
     }
 
-    /// Normalizes `steps`, and removes those that lead back to `state`.
-    fn keep_successors(&self, state: State, steps: &mut Vec<State>) {
-        steps.retain_mut(|next| {
-            *next != state && {
-                *next = next.normalize_fields(self.scenario.is_delay_bounded);
-                *next != state
+    /// Adds the steps of validator `index` that concern only `batch`.
+    fn list_exchange_steps(
+        &self,
+        state: &State,
+        index: usize,
+        batch: usize,
+        steps: &mut Vec<State>,
+    ) {
+        let (validator, submitter) = (state.validators[index], state.submitters[batch]);
+        let (parameters, exchange) = (self.scenario.batches[batch], validator.exchanges[batch]);
+        let mut add_step = |update: &dyn Fn(&mut Validator)| {
+            steps.push(state.update_validator(index, update));
+        };
+        if let Some(request) = exchange.request {
+            for verified in self.iterate_verdict_choices(parameters.members) {
+                add_step(&|v| *v = self.answer_request(validator, batch, request, verified));
             }
-        });
+        }
+        for member in self.get_verifiable(&exchange) {
+            add_step(&|v| self.send_verdicts(v, batch, member.into()));
+        }
+        if exchange.piece == Piece::Queued {
+            add_step(&|v| v.exchanges[batch].piece = Piece::Relayed);
+        }
+        if self.may_report_missing(&exchange, batch) {
+            add_step(&|v| self.send_missing(v, batch, exchange.decoding));
+        }
+        let unacked = self.get_unacked(state, &validator, batch);
+        if !unacked.is_empty() {
+            add_step(&|v| unacked.iter().for_each(|member| self.send_ack(v, batch, member)));
+        }
+        let abandoned = submitter.refused | submitter.unknown;
+        if self.is_running(state, batch) && !abandoned.is_empty() {
+            steps.push(self.withdraw_votes(state, index, batch, abandoned));
+        }
     }
 
-    /// Adds the steps of a correct bank. The faulty validator may change `faulty_answers` each time.
-    fn list_bank_steps(&self, state: State, faulty_answers: Answers, steps: &mut Vec<State>) {
-        if self.scenario.is_bank_faulty || state.outcome.is_some() {
+    /// Returns the members whose admissions the submitter of `batch` still sends to `validator`.
+    pub fn get_unacked(&self, state: &State, validator: &Validator, batch: usize) -> Members {
+        let unacked = state.submitters[batch].certified - validator.exchanges[batch].answers.acked;
+        select_if(self.is_running(state, batch) && !validator.is_unreachable, unacked)
+    }
+
+    /// `Missing` has no effect on a submitter that cannot upload.
+    pub fn may_report_missing(&self, exchange: &Exchange, batch: usize) -> bool {
+        !exchange.decoding.is_empty()
+            && self.scenario.batches[batch].can_upload
+            && self.has_rule(Rule::MissingBeforeCertificate)
+    }
+
+    /// Adds the decoding of `batch` from the relayed pieces and `faulty_piece_count` further ones.
+    pub fn list_decoding_steps(
+        &self,
+        state: &State,
+        batch: usize,
+        faulty_piece_count: usize,
+        steps: &mut Vec<State>,
+    ) {
+        if !can_decode(state, batch, faulty_piece_count) {
             return;
         }
-        let count_answers = |predicate: fn(&Answers) -> bool| {
-            state.count_validators(|v| predicate(&v.answers))
-                + usize::from(predicate(&faulty_answers))
-        };
-        let vote_count = count_answers(Answers::has_vote);
-        let late_count = count_answers(Answers::is_late);
-        if count_answers(|answers| answers.has_ack) >= QUORUM_SIZE {
-            return steps.push(State { outcome: Some(Outcome::Saved), ..state });
-        }
-        if state.has_sent_admission
-            || count_answers(|answers| answers.has_certificate) > 0
-            || self.is_certificate(vote_count, count_answers(|a| a.vote == Vote::Verified))
-        {
-            return steps.push(State { has_sent_admission: true, ..state.disclose_votes() });
-        }
-        if late_count >= QUORUM_SIZE
-            || count_answers(|a| a.refusal == Some(Refusal::Invalid)) > FAULT_LIMIT
-        {
-            return steps.push(self.give_up(state));
-        }
-        let has_quorum_answered = vote_count + late_count >= QUORUM_SIZE;
-        let has_witnesses = has_quorum_answered && vote_count >= self.get_witness_count();
-        if has_witnesses && faulty_answers.is_late() {
-            steps.push(state.disclose_votes());
-        }
         for (index, validator) in state.validators.iter().enumerate() {
-            let Answers { vote, refusal, .. } = validator.answers;
-            if has_quorum_answered && !has_witnesses && self.has_rule(Rule::WithdrawFromMinority) {
-                steps.push(state.update_validator(index, |v| v.has_open_vote = false));
-            }
-            // A connection that a power loss has broken owes no verdict.
-            let is_awaited = vote == Vote::Unverified && !state.has_lost_power;
-            if validator.is_unreachable || validator.request.is_some() || validator.is_verifying {
-                continue;
-            } else if validator.answers.is_late() && has_witnesses {
-                steps.push(send_request(state.disclose_votes(), index, true));
-            } else if vote != Vote::Verified && refusal.is_none() && !is_awaited {
-                steps.push(send_request(state, index, false));
-            }
+            let members = validator.exchanges[batch].decoding;
+            steps.extend(self.iterate_verdict_choices(members).map(|verified| {
+                state.update_validator(index, |v| self.handle_proofs(v, batch, members, verified))
+            }));
         }
     }
 
-    /// Rule B4: only the bank can complete its transaction, until it sends a vote to anyone.
-    fn give_up(&self, state: State) -> State {
-        let is_unknown = state.has_disclosed && self.has_rule(Rule::UnknownAfterDisclosure);
-        State {
-            outcome: Some(if is_unknown { Outcome::Unknown } else { Outcome::Refused }),
-            ..state
-        }
-    }
-
-    /// Answers `request`, after the verdict if `verifies_first` is set, and otherwise before it.
-    fn answer_request(
-        &self,
-        mut validator: Validator,
-        Request { stamp, has_witnesses }: Request,
-        verifies_first: bool,
-    ) -> Validator {
-        let stamp = if self.has_rule(Rule::StampAtArrival) { stamp } else { validator.clock };
-        let is_accepted =
-            stamp == Clock::BeforeDeadline || validator.transaction != Storage::Absent;
-        validator.request = None;
-        validator.has_seen_id |= stamp <= Clock::WithinSkew
-            && (is_accepted || has_witnesses || self.has_rule(Rule::RefusedRequestIsFirstSight));
-        let is_witnessed = has_witnesses
-            && self.has_rule(Rule::WitnessesReplaceTheStamp)
-            && (validator.has_seen_id || !self.has_rule(Rule::WitnessesNeedEarlyFirstSight));
-        let is_closed = validator.manifest.is_some()
-            || validator.announcement.is_some() && !self.has_rule(Rule::VoteAfterClosed);
-        if validator.admission != Storage::Absent && self.has_rule(Rule::AnswerWithCertificate) {
-            validator.answers.has_certificate = !self.scenario.is_bank_faulty;
-            return validator;
-        } else if !is_accepted && !has_witnesses {
-            return self.send_refusal(validator, Refusal::Late);
-        } else if is_closed || !(is_accepted || is_witnessed) {
-            return self.send_refusal(validator, Refusal::Closed);
-        } else if verifies_first && self.scenario.is_proof_invalid {
-            return self.send_refusal(validator, Refusal::Invalid);
-        }
-        // A faulty bank sends other bytes than the proof to those that do not verify first.
-        if verifies_first
-            || !self.scenario.is_bank_faulty
-            || self.has_rule(Rule::VoteAfterProofHashCheck)
-        {
-            validator.transaction = self.start_write(validator.transaction, Rule::VoteAfterWrite);
-            validator.is_verifying =
-                !verifies_first && self.has_rule(Rule::VerdictFollowsUnverifiedVote);
-        }
-        validator.has_open_vote = true;
-        self.send_vote(validator, if verifies_first { Vote::Verified } else { Vote::Unverified })
-    }
-
-    fn send_verdict(&self, mut validator: Validator) -> Validator {
-        validator.is_verifying = false;
-        if self.scenario.is_proof_invalid {
-            self.send_refusal(Validator { has_open_vote: false, ..validator }, Refusal::Invalid)
-        } else {
-            self.send_vote(validator, Vote::Verified)
-        }
-    }
-
-    fn send_vote(&self, mut validator: Validator, vote: Vote) -> Validator {
-        if self.scenario.is_bank_faulty {
-            validator.disclosed_vote = validator.disclosed_vote.max(vote);
-        } else {
-            validator.answers.vote = validator.answers.vote.max(vote);
-            validator.answers.refusal = None;
-        }
-        validator
-    }
-
-    fn send_refusal(&self, mut validator: Validator, refusal: Refusal) -> Validator {
-        validator.answers.refusal = (!self.scenario.is_bank_faulty).then_some(refusal);
-        validator
-    }
-
-    /// An answer waits for the write, so the model makes both one step unless `rule` is removed.
-    fn start_write(&self, storage: Storage, rule: Rule) -> Storage {
-        storage.max(if self.has_rule(rule) { Storage::Durable } else { Storage::Unsynced })
-    }
-
-    fn store_admission(&self, validator: Validator) -> Validator {
-        let admission = self.start_write(validator.admission, Rule::AckAfterWrite);
-        Validator { admission, ..validator }
-    }
-
-    fn send_ack(&self, validator: Validator) -> Validator {
-        let mut validator = self.store_admission(validator);
-        validator.answers.has_ack |=
-            validator.manifest != Some(false) || !self.has_rule(Rule::AckOnlyIfListed);
-        validator
-    }
-
-    /// Rule S2.
-    fn may_close(&self, validator: &Validator) -> bool {
-        let has_unread_request = self.has_rule(Rule::CloseAfterUnreadRequests)
-            && validator.request.is_some_and(|request| request.stamp == Clock::BeforeDeadline);
-        let awaits_admission = self.has_rule(Rule::CloseAfterOpenVotes)
-            && validator.has_open_vote
-            && validator.admission == Storage::Absent;
-        validator.announcement.is_none()
-            && (validator.clock == Clock::Settled && self.has_rule(Rule::CloseAtSettlement)
-                || validator.clock > Clock::BeforeDeadline
-                    && !has_unread_request
-                    && !awaits_admission)
-    }
-
-    fn has_admitted_all(&self, validator: &Validator) -> bool {
-        let has_request = validator.request.is_some_and(|r| r.stamp == Clock::BeforeDeadline);
-        validator.admission != Storage::Absent
-            || validator.transaction == Storage::Absent && !has_request
-            || !self.has_rule(Rule::ExhaustiveOnlyIfAdmitted)
-    }
-
-    /// Rules S3 and S4. If `has_faulty_closed` is set, the faulty validator cooperates.
-    fn list_sealing_steps(&self, state: State, has_faulty_closed: bool, steps: &mut Vec<State>) {
-        let closed_count = state.count_validators(|v| v.announcement.is_some());
-        let has_certificate = closed_count + usize::from(has_faulty_closed) >= QUORUM_SIZE
-            || state.count_validators(|v| v.manifest.is_some()) > 0;
-        let is_announced = state.count_validators(|v| v.announcement == Some(true)) > 0;
-        let may_suspect_peers = has_faulty_closed && !self.scenario.is_delay_bounded;
-        for (index, validator) in state.validators.iter().enumerate() {
-            let is_admitted = validator.admission != Storage::Absent;
-            let is_complete = (has_faulty_closed || self.scenario.is_fault_a_crash)
-                && (closed_count == CORRECT_COUNT
-                    || !self.has_rule(Rule::SealAfterUnsuspectedPeers))
-                && (is_admitted
-                    || !is_announced
-                    || !self.has_rule(Rule::SealAfterAnnouncedAdmissions));
-            let exhaustive_count = state.count_validators(|v| {
-                v.is_announcement_exhaustive && (is_admitted || v.announcement == Some(false))
-            });
-            let is_exhausted = exhaustive_count + usize::from(has_faulty_closed) >= QUORUM_SIZE;
-            let is_settled =
-                validator.clock == Clock::Settled && self.has_rule(Rule::SealAtSettlement);
-            if has_certificate
-                && validator.manifest.is_none()
-                && (is_complete || is_exhausted || is_settled || may_suspect_peers)
-            {
-                steps.push(state.update_validator(index, |v| v.manifest = Some(is_admitted)));
-            }
-        }
-    }
-
-    /// Adds the passing of time, the timeouts, and one power loss with a restart.
-    fn list_environment_steps(&self, state: State, is_idle: bool, steps: &mut Vec<State>) {
-        let Scenario { is_delay_bounded, may_lose_power, is_bank_faulty, .. } = self.scenario;
+    /// Adds the passing of time, the timeouts, a submitter's crash, and one power loss with a restart.
+    fn list_environment_steps(&self, state: &State, is_idle: bool, steps: &mut Vec<State>) {
+        let Scenario { is_delay_bounded, may_lose_power, has_member_timeouts, .. } = self.scenario;
         let is_settling = state.count_validators(|v| v.clock < Clock::Settling) == 0;
         let may_time_out = !is_delay_bounded || is_idle && is_settling;
-        if may_time_out && state.outcome.is_none() && !is_bank_faulty {
-            steps.push(self.give_up(state));
+        for batch in self.iterate_batches() {
+            let parameters = self.scenario.batches[batch];
+            let undecided = select_if(!parameters.is_faulty, self.get_undecided(state, batch));
+            let has_started = !parameters.is_after_restart || state.submitters[0].has_stopped;
+            for members in iterate_subsets(undecided).filter(|members| !members.is_empty()) {
+                if has_started && may_time_out && (has_member_timeouts || members == undecided) {
+                    steps.push(self.give_up(state, batch, members));
+                }
+            }
+            if parameters.may_crash && state.count_validators(|v| v.latest_stamp.is_some()) == 0 {
+                steps.push(state.update_submitter(batch, |submitter| {
+                    submitter.unknown |= undecided;
+                    submitter.has_stopped = true;
+                }));
+            }
         }
-        for (index, validator) in state.validators.into_iter().enumerate() {
+        for (index, validator) in state.validators.iter().enumerate() {
             let clock = match validator.clock {
                 clock if validator.latest_stamp == Some(clock) => clock,
+                clock if clock == self.scenario.final_clock => clock,
                 Clock::BeforeDeadline => Clock::WithinSkew,
                 Clock::Settling if may_time_out => Clock::Settled,
                 Clock::WithinSkew if !is_delay_bounded => Clock::Settled,
@@ -290,83 +183,81 @@ impl AdmissionModel {
             };
             steps.push(state.update_validator(index, |v| v.clock = clock));
             if !self.has_rule(Rule::RenewVotes) {
-                steps.push(state.update_validator(index, |v| v.has_open_vote = false));
+                steps.push(state.update_validator(index, |v| v.exchanges[0].open.clear()));
             }
             if may_lose_power && !state.has_lost_power {
-                let next = State { has_lost_power: true, ..state };
-                steps.push(next.update_validator(index, |v| *v = lose_power(validator)));
+                let next = State { has_lost_power: true, ..*state };
+                steps.push(next.update_validator(index, |v| self.lose_power(v)));
             }
         }
     }
 
-    /// Adds what the faulty validator and a faulty bank can do.
-    fn list_adversary_steps(&self, state: State, steps: &mut Vec<State>) {
-        let Scenario { is_bank_faulty, is_fault_a_crash, is_proof_invalid, .. } = self.scenario;
-        if is_fault_a_crash {
-            return;
-        }
-        self.list_sealing_steps(state, true, steps);
-        let silence = Answers::default();
-        for faulty_answers in [
-            Answers { refusal: Some(Refusal::Late), ..silence },
-            Answers { refusal: Some(Refusal::Invalid), ..silence },
-            Answers { vote: Vote::Unverified, ..silence },
-            Answers { vote: Vote::Verified, has_ack: state.has_sent_admission, ..silence },
-        ] {
-            self.list_bank_steps(state, faulty_answers, steps);
-        }
-        let disclosed_count = state.count_validators(|v| v.disclosed_vote != Vote::None);
-        let has_witnesses = disclosed_count + FAULT_LIMIT >= self.get_witness_count();
-        for (index, validator) in state.validators.into_iter().enumerate() {
-            if self.can_adversary_certify(&state) {
-                let next = if is_bank_faulty {
-                    self.send_ack(validator)
-                } else {
-                    self.store_admission(validator)
-                };
-                steps.push(state.update_validator(index, |v| *v = next));
+    /// Normalizes `steps`, and removes those that lead back to `state`.
+    fn keep_successors(&self, state: &State, steps: &mut Vec<State>) {
+        steps.retain_mut(|next| {
+            next != state && {
+                self.normalize_fields(next);
+                next != state
             }
-            if is_bank_faulty && validator.request.is_none() {
-                steps.push(send_request(state, index, has_witnesses));
+        });
+    }
+
+    /// Resets the fields that no later step or property reads, so that equivalent states are equal.
+    pub fn normalize_fields(&self, state: &mut State) {
+        let is_delay_bounded = self.scenario.is_delay_bounded;
+        // The members for which a submitter may still use a vote.
+        let mut requested = Members::empty();
+        for batch in self.iterate_batches() {
+            let members = self.scenario.batches[batch].members;
+            let certifiable = self.get_certifiable(state, batch);
+            let uncertified = self.get_uncertified(state, batch);
+            // Beside a correct submitter, a faulty one does the most harm if it withdraws at once.
+            let is_withdrawn = batch > 0 && self.scenario.batches[batch].is_faulty;
+            let submitter = &mut state.submitters[batch];
+            // A vote for an uncertified member also discloses the members that have an outcome.
+            let disclosable = select_if(!uncertified.is_empty(), members - submitter.certified);
+            requested |= disclosable;
+            submitter.exposed &= uncertified;
+            submitter.disclosed_faulty_vote &= uncertified - submitter.exposed;
+            for validator in &mut state.validators {
+                let exchange = &mut validator.exchanges[batch];
+                exchange.answers.vote.remove_members(members - disclosable);
+                exchange.answers.remove_refusals(members - uncertified);
+                exchange.answers.certified &= uncertified;
+                exchange.verifying &= disclosable;
+                let vote = Vote { stored: certifiable, verified: certifiable };
+                exchange.disclosed_vote.add_members(vote);
+                exchange.open &= select_if(
+                    is_delay_bounded && validator.announcement.is_none() && !is_withdrawn,
+                    members - validator.admissions.durable,
+                );
             }
-            // The faulty validator replays the request that the bank has sent to it.
-            if !self.has_rule(Rule::RequestNamesItsValidator)
-                && validator.clock == Clock::BeforeDeadline
-                && !is_proof_invalid
+        }
+        for validator in &mut state.validators {
+            validator.on_time -= validator.transactions.written;
+            validator.seen &= requested - validator.transactions.written - validator.on_time;
+            // After the first request, the earlier value only delays the timeouts.
+            if is_delay_bounded
+                && validator.latest_stamp.is_none()
+                && validator.clock == Clock::WithinSkew
             {
-                steps.push(state.update_validator(index, |v| {
-                    (v.transaction, v.disclosed_vote) = (Storage::Durable, Vote::Verified)
-                }));
+                validator.clock = Clock::Settling;
+            }
+            if !is_delay_bounded {
+                validator.announcement = validator.announcement.and(Some(Members::empty()));
+                validator.is_announcement_exhaustive = false;
             }
         }
+        state.validators.sort_unstable();
     }
 }
 
-/// Puts a request into the socket of validator `index`, whose kernel stamps it.
-fn send_request(state: State, index: usize, has_witnesses: bool) -> State {
-    state.update_validator(index, |validator| {
-        let stamp = validator.clock.min(Clock::Settling);
-        (validator.request, validator.latest_stamp) =
-            (Some(Request { stamp, has_witnesses }), None);
-    })
+pub fn can_decode(state: &State, batch: usize, faulty_piece_count: usize) -> bool {
+    let piece_count = state.count_validators(|v| v.exchanges[batch].piece == Piece::Relayed);
+    piece_count + faulty_piece_count >= DECODING_PIECE_COUNT
 }
 
-fn sync_disk(validator: Validator) -> Validator {
-    let sync = |storage| if storage == Storage::Absent { storage } else { Storage::Durable };
-    let (transaction, admission) = (sync(validator.transaction), sync(validator.admission));
-    Validator { transaction, admission, ..validator }
-}
-
-/// Discards all that is not on the disk. Its peers keep its `Closed`.
-fn lose_power(validator: Validator) -> Validator {
-    let keep = |storage| if storage == Storage::Durable { storage } else { Storage::Absent };
-    Validator {
-        request: None,
-        has_seen_id: false,
-        is_verifying: false,
-        has_open_vote: false,
-        transaction: keep(validator.transaction),
-        admission: keep(validator.admission),
-        ..validator
-    }
+fn sync_disk(validator: &mut Validator) {
+    validator.transactions.durable = validator.transactions.written;
+    validator.admissions.durable = validator.admissions.written;
 }
