@@ -116,6 +116,12 @@ impl Generator {
             };
             self.add_action(time_ms, action);
             time_ms += duration_ms;
+            // Only the liars offer a state at first, so they are asked for it.
+            if self.has_behavior(Behavior::LieInCatchUp) {
+                let rule = LinkRule::cut_links(validators, hosts)
+                    .with_kinds(MessageKind::State | MessageKind::History);
+                self.add_action(time_ms, Action::DisturbLinks(rule, 2_000));
+            }
             let kinds = self.draw_kinds(MessageKind::State | MessageKind::History);
             let (rule, fault_ms) =
                 (self.draw_link_rule(validators).with_kinds(kinds), self.draw_duration());
@@ -131,7 +137,9 @@ impl Generator {
         let validators = self.scenario.setup.list_validators();
         let side = self.draw_targets(validators);
         let time_ms = self.random.random_range(0..self.scenario.end_time_ms - 5_000);
-        let duration_ms = self.random.random_range(2_000..12_000);
+        let max_duration_ms = draw_one(&mut self.random, &[12_000, 12_000, 30_000]);
+        let duration_ms = self.random.random_range(2_000..max_duration_ms);
+        self.scenario.end_time_ms = self.scenario.end_time_ms.max(time_ms + duration_ms);
         self.add_action(time_ms, Action::Isolate(side, duration_ms));
         self.add_minority_submission(side, time_ms);
         self.add_minority_submission(validators - side, time_ms);

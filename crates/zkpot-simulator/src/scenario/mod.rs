@@ -160,6 +160,10 @@ impl Generator {
             let share = draw_one(random, &[0.2, 0.5, 0.8]);
             setup.behaviors =
                 EnumSet::<Behavior>::all().iter().filter(|_| random.random_bool(share)).collect();
+            // Rounds pass during a correct validator's absence only if the Byzantine ones take part.
+            if self.round_count > 4 && random.random_bool(0.4) {
+                setup.behaviors = Behavior::LieInCatchUp.into();
+            }
         }
     }
 
