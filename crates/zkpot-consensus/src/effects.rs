@@ -4,11 +4,12 @@ use std::collections::VecDeque;
 use std::mem;
 use std::time::Duration;
 
-use zkpot_ledger::{PublicKey, Round, Transaction, TransactionId};
+use zkpot_ledger::{Batch, MemberSet, PublicKey, Round, Transaction, TransactionId};
 
 use crate::clock::LatencyEstimate;
 use crate::{
-    Effect, HistoryCoverage, Message, ReportingState, RequestId, Response, Verdict, Write,
+    Effect, HistoryCoverage, Message, ReportingState, RequestId, Response, ResponseDraft, Verdict,
+    Write,
 };
 
 /// Beyond this many held outputs the disk has stalled, and further messages count as lost.
@@ -25,8 +26,8 @@ pub(crate) enum LocalEvent {
     /// A quorum has admitted this transaction after its proof was found invalid. The content is given
     /// if it is held but not stored.
     InvalidAdmission(Round, TransactionId, Option<Transaction>),
-    /// A vote for this transaction has been released to its bank.
-    VoteSent(Round, TransactionId),
+    /// A vote for these members of the batch has been released to its submitter.
+    VoteSent(Round, Batch, MemberSet),
     /// The record of this round is durable.
     RecordStored(Round),
     /// This reporting state is durable.
@@ -104,11 +105,11 @@ impl EffectQueue {
 
     /// Responds once every earlier write is durable (rule D1), or with `Unknown` if the disk has
     /// stalled.
-    pub fn respond_when_durable(&mut self, request_id: RequestId, response: Response) {
+    pub fn respond_when_durable(&mut self, request_id: RequestId, response: ResponseDraft) {
         if self.has_capacity() {
             self.hold_output(Output::Effect(Effect::Respond(request_id, response)));
         } else {
-            self.emit_effect(Effect::Respond(request_id, Response::Unknown));
+            self.emit_effect(Effect::Respond(request_id, Response::Unknown.into()));
         }
     }
 

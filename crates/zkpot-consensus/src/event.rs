@@ -5,27 +5,19 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use zkpot_ledger::{
-    BenchmarkDigest, DirectRequest, FinalRecord, Progress, PublicKey, Round, TransactionId,
-    Validator,
+    BenchmarkDigest, DirectRequest, FinalRecord, PublicKey, Round, TransactionId, Validator,
 };
 use zkpot_model::Statement;
 
 use crate::message::{Message, RoundMessage};
 use crate::reads::{Read, ReadResult};
-use crate::refusal::Refusal;
+use crate::response::ResponseDraft;
 use crate::storage::Write;
 
 /// The host's handle of one client request.
 pub type RequestId = u64;
 /// The host's handle of one client's stream. No two streams of one run have the same.
 pub type StreamId = u64;
-
-/// Where the responses to a request go.
-#[derive(Clone, Copy, Debug)]
-pub(crate) struct Requester {
-    pub request_id: RequestId,
-    pub stream_id: Option<StreamId>,
-}
 
 /// Something that happened to the validator.
 #[derive(Clone, Debug)]
@@ -37,8 +29,8 @@ pub enum Event {
         request_id: RequestId,
         /// The request, not yet checked in any way.
         request: DirectRequest,
-        /// The stream that carried it. Only a stream can take an unverified vote before the final
-        /// response, and can omit [`Response::Superseded`].
+        /// The stream that carried it. Only a stream can take responses before the final one, and can
+        /// omit [`Response::Superseded`](crate::Response::Superseded).
         stream_id: Option<StreamId>,
     },
     /// An authenticated peer sent a message.
@@ -113,8 +105,8 @@ pub enum Effect {
     /// Verify the stored proofs that this record rewards on a second, independent verifier, and
     /// report [`Event::RewardsConfirmed`] or [`Event::ProofDisputed`] (rule P4).
     ConfirmRewards(Arc<FinalRecord>),
-    /// Answer a client.
-    Respond(RequestId, Response),
+    /// Sign the response, on any thread, and send it after the request's earlier ones.
+    Respond(RequestId, ResponseDraft),
     /// Show the rounds up to this one to readers. The value only grows, even across restarts.
     Report(Round),
     /// Keep links to exactly these validators. The first effect of a replica is one of these.
@@ -163,28 +155,4 @@ pub enum Verdict {
     BenchmarkUnavailable,
     /// The verifier failed, which says nothing about the proof. The validator does not vote.
     Failed,
-}
-
-/// A validator's answer to a client.
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub enum Response {
-    /// The request has not been accepted.
-    Refused(Refusal),
-    /// The transaction may be in the record, but this validator cannot sign that it will be.
-    Unknown,
-    /// This round is final here, so its record settles the request. Once the round is reported,
-    /// the host answers with the inclusion proof if the record has the transaction, and otherwise
-    /// refuses it as late.
-    RoundFinal(Round),
-    /// A step toward a receipt.
-    Progress(Progress),
-    /// The request came on a stream, and the client needs no further response to it.
-    Superseded,
-}
-
-impl Response {
-    /// Returns whether it is the request's last response.
-    pub fn is_final(&self) -> bool {
-        !matches!(self, Self::Progress(Progress::UnverifiedVote { .. }))
-    }
 }

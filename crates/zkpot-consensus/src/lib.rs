@@ -40,6 +40,7 @@ mod refusal;
 mod replica;
 mod reporting;
 mod requests;
+mod response;
 mod rollback;
 mod round;
 mod round_scope;
@@ -57,7 +58,7 @@ pub use agreement::{Agreement, Ballot, Justification};
 pub use checker::{CheckedEvent, Checker};
 pub use context::Identity;
 pub use coverage::HistoryCoverage;
-pub use event::{Effect, Event, Priority, RequestId, Response, StreamId, Verdict, VerificationJob};
+pub use event::{Effect, Event, Priority, RequestId, StreamId, Verdict, VerificationJob};
 pub use fork_search::{HeaderComparison, compare_header};
 pub use id_set::IdSet;
 pub use memory_storage::MemoryStorage;
@@ -72,6 +73,7 @@ pub use reads::{HistoryPage, Read, ReadResult, find_committee_change};
 pub use refusal::Refusal;
 pub use replica::Replica;
 pub use reporting::MAX_FORMER_PORT_COUNT;
+pub use response::{Response, ResponseDraft};
 pub use status::{PeerStatus, Phase, RollbackSuspicion, RoundStatus, Status};
 pub use storage::{
     DataOrigin, DurableState, HistoryReader, JournalEntry, ReportingState, TransientReadError,

@@ -4,8 +4,8 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use zkpot_ledger::claims::{Closed, Finalize, Manifest, Notarize, Nullify, View};
 use zkpot_ledger::{
-    Admission, BootId, Certificate, Digest, FinalRecord, PublicKey, RecordHash, Round, Signature,
-    Signed, Transaction, TransactionId,
+    Admission, BatchAdmission, BootId, Certificate, Digest, FinalRecord, PublicKey, RecordHash,
+    Round, Signature, Signed, Transaction, TransactionId,
 };
 
 use crate::id_set::IdSet;
@@ -100,7 +100,7 @@ impl Message {
     /// Returns the first wire version that has this message. The host drops it on an older link.
     pub fn get_wire_version(&self) -> u32 {
         match self {
-            Self::Round(_, RoundMessage::Behind) => 6,
+            Self::Round(_, RoundMessage::Behind | RoundMessage::BatchAdmissions(_)) => 6,
             _ => WIRE_VERSION,
         }
     }
@@ -188,7 +188,7 @@ pub enum RoundMessage {
     IdSet(IdSet) = 15,
     /// Asks for the admissions of these transactions.
     AdmissionRequest(Vec<TransactionId>) = 16,
-    /// Requested admissions.
+    /// Requested admissions, all of which have a single batch's certificate.
     Admissions(Vec<Admission>) = 17,
     /// The deadline has not passed for the sender, which withdraws its `Closed`.
     Reopened = 22,
@@ -196,6 +196,8 @@ pub enum RoundMessage {
     Announcement(ClosingAnnouncement) = 23,
     /// The sender has kept clients waiting since the deadline, or since its last such message.
     Behind = 30,
+    /// Any other requested admissions, with each certificate once. It needs rules version 4.
+    BatchAdmissions(Vec<BatchAdmission>) = 40,
 }
 
 /// What a validator has admitted when it closes a round (rule S2).
@@ -210,7 +212,7 @@ pub struct ClosingAnnouncement {
 impl RoundMessage {
     fn get_class(&self) -> TrafficClass {
         match self {
-            Self::IdSet(_) | Self::Admissions(_) => TrafficClass::Bulk,
+            Self::IdSet(_) | Self::Admissions(_) | Self::BatchAdmissions(_) => TrafficClass::Bulk,
             Self::Inventory(_) => TrafficClass::CatchUp,
             _ => TrafficClass::Control,
         }

@@ -1,7 +1,7 @@
 //! Why a validator refuses a client's request.
 
 use zkpot_api::{ApiError, ErrorCode};
-use zkpot_ledger::{CertificateError, HeaderError, PublicKey, Round, Timing};
+use zkpot_ledger::{BatchError, CertificateError, HeaderError, PublicKey, Round, Timing};
 
 use crate::timestamp::Timestamp;
 
@@ -37,6 +37,15 @@ pub enum Refusal {
     VerifierFailed,
     #[error("the certificate or the witnesses are invalid: {0}")]
     InvalidCertificate(#[from] CertificateError),
+    #[error("the request omits the proof, which this validator lacks")]
+    MissingProof,
+    #[error(transparent)]
+    MalformedBatch(#[from] BatchError),
+    #[error(
+        "round {round} has rules version {rules_version}, but batches need version 4; send each \
+         transaction in a request of its own"
+    )]
+    BatchNotAdmitted { round: Round, rules_version: u32 },
 }
 
 impl Refusal {
@@ -73,6 +82,10 @@ impl From<Refusal> for ApiError {
                 ErrorCode::Overloaded
             }
             Refusal::InvalidCertificate(_) => ErrorCode::InvalidSignature,
+            Refusal::MissingProof => ErrorCode::MissingProof,
+            Refusal::MalformedBatch(_) | Refusal::BatchNotAdmitted { .. } => {
+                ErrorCode::MalformedRequest
+            }
         };
         Self::new(code, refusal)
     }

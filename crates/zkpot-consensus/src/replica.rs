@@ -287,8 +287,8 @@ impl Replica {
         let context = &mut self.context;
         self.timeline_recorder.record_input(&input, arrival, context);
         match input {
-            Input::Request(requester, round, transaction_id, request) => {
-                let header = RequestHeader { requester, round, transaction_id, arrival };
+            Input::Request(requester, round, request) => {
+                let header = RequestHeader { requester, round, arrival };
                 self.handle_request(header, request);
             }
             Input::Round(peer, round, input) => {
@@ -528,11 +528,11 @@ impl Replica {
             LocalEvent::InvalidAdmission(round, id, transaction) => {
                 self.stop_reporting(round, id, transaction);
             }
-            LocalEvent::VoteSent(round, id) => {
+            LocalEvent::VoteSent(round, batch, members) => {
                 self.rounds
                     .get_mut(round)
                     .into_iter()
-                    .for_each(|round| round.handle_vote_sent(id, &self.context));
+                    .for_each(|round| round.handle_vote_sent(&batch, members, &self.context));
             }
             LocalEvent::CoverageStored(coverage) => {
                 self.history_fetcher.stored_coverage = coverage;

@@ -7,18 +7,18 @@ use zkpot_ledger::{Progress, Round, TransactionId};
 use crate::DataOrigin;
 use crate::checker::Request;
 use crate::context::Context;
-use crate::event::{Effect, Requester, Response};
+use crate::event::Effect;
 use crate::id_set::IdSet;
 use crate::refusal::Refusal;
+use crate::response::{MemberAnswers, Requester, Response, ResponseDraft};
 use crate::round::ActiveRounds;
 use crate::timestamp::Timestamp;
 
 /// What every kind of request has.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Debug)]
 pub(crate) struct RequestHeader {
     pub requester: Requester,
     pub round: Round,
-    pub transaction_id: TransactionId,
     pub arrival: Timestamp,
 }
 
@@ -49,64 +49,51 @@ impl RequestRouter {
         rounds: Option<&mut ActiveRounds>,
         context: &mut Context,
     ) {
-        let RequestHeader { requester, round, arrival, .. } = header;
-        let response = match (request, rounds) {
+        let RequestHeader { ref requester, round, arrival } = header;
+        let draft = match (request, rounds) {
             (Request::Intent(intent), rounds) => {
                 if let Some(round) = rounds.and_then(|rounds| rounds.get_mut(round))
                     && let Ok(intent) = intent
                 {
                     round.handle_intent(&intent, context);
                 }
-                if requester.stream_id.is_some() {
-                    Response::Superseded
-                } else {
-                    Response::Progress(Progress::Pending)
+                match requester.stream_id {
+                    Some(_) => Response::Superseded.into(),
+                    None => Response::Progress(Progress::Pending).into(),
                 }
             }
-            (_, None) => Response::Refused(Refusal::Recovering),
+            (_, None) => Response::Refused(Refusal::Recovering).into(),
             (Request::Vote(request), Some(rounds)) => match rounds.get_mut(round) {
                 Some(round) => {
                     match round.handle_vote_request(requester, request, arrival, context) {
                         Ok(()) => return,
-                        Err(refusal) => Response::Refused(refusal),
+                        Err(refusal) => Response::Refused(refusal).into(),
                     }
                 }
-                None => self.answer_other_round(header, true, rounds, context),
+                None => self.answer_other_round(&header, true, rounds, context),
             },
-            // Rule S6: the voters may all have lost the transaction, so an ack could be void.
-            (Request::Admission(admission), Some(rounds))
-                if self.restored_at_ms.is_some_and(|time| {
-                    rounds.may_have_lost(round, &header.transaction_id, time, context)
-                }) =>
-            {
-                let round = rounds.get_mut(round).expect("the guard has found the round");
-                let result = round.ack_admission(requester, admission, context);
-                result.map_or_else(Response::Refused, |_| Response::Unknown)
-            }
-            (Request::Admission(admission), Some(rounds)) => match rounds.get_mut(round) {
-                Some(round) => match round.ack_admission(requester, admission, context) {
-                    Ok(response) => {
-                        round.record_ack(header.transaction_id);
-                        return context
-                            .effects
-                            .respond_when_durable(requester.request_id, response);
+            (Request::Admission(admissions), Some(rounds)) => match rounds.get_mut(round) {
+                Some(round) => {
+                    match round.ack_admissions(requester, admissions, self.restored_at_ms, context)
+                    {
+                        Ok(()) => return,
+                        Err(refusal) => Response::Refused(refusal).into(),
                     }
-                    Err(refusal) => Response::Refused(refusal),
-                },
-                None => self.answer_other_round(header, false, rounds, context),
+                }
+                None => self.answer_other_round(&header, false, rounds, context),
             },
         };
-        context.effects.emit_effect(Effect::Respond(requester.request_id, response));
+        context.effects.emit_effect(Effect::Respond(requester.request_id, draft));
     }
 
     /// Answers a request about a round that is final, or that this validator has yet to open.
     fn answer_other_round(
         &self,
-        RequestHeader { round, transaction_id, arrival, .. }: RequestHeader,
+        &RequestHeader { ref requester, round, arrival }: &RequestHeader,
         is_vote_request: bool,
         rounds: &ActiveRounds,
         context: &Context,
-    ) -> Response {
+    ) -> ResponseDraft {
         let next = &rounds.get_next().scope;
         let timing = next.rules.get_configuration().timing;
         if !(1..next.get_round()).contains(&round) {
@@ -116,17 +103,25 @@ impl RequestRouter {
             let result = Refusal::check_arrival(arrival, round, timing)
                 .or_else(|refusal| if is_open_after_jump { Ok(()) } else { Err(refusal) })
                 .and_then(|()| next.check_quorum(context));
-            return Response::Refused(result.err().unwrap_or(Refusal::Recovering));
+            return Response::Refused(result.err().unwrap_or(Refusal::Recovering)).into();
         }
         // A refusal for the last final round needs no disk, and does not wait for the report.
-        let is_absent = round + 1 == next.get_round()
-            && self.last_recorded_ids.as_ref().is_some_and(|ids| !ids.contains(&transaction_id));
+        let is_absent = |id: &TransactionId| {
+            round + 1 == next.get_round()
+                && self.last_recorded_ids.as_ref().is_some_and(|ids| !ids.contains(id))
+        };
         let deadline_ms = timing.get_deadline_ms(round);
         let is_late = arrival.wall_ms >= deadline_ms || arrival.monotonic >= self.last_recorded_at;
-        match (is_absent, is_vote_request && is_late) {
-            (false, _) => Response::RoundFinal(round),
-            (true, true) => Response::Refused(Refusal::Late { round, deadline_ms }),
-            (true, false) => Response::Refused(Refusal::Sealed { round }),
+        let mut answers = MemberAnswers::default();
+        for index in requester.members.iter() {
+            let id = &requester.batch.get_member_ids()[index];
+            let failure = match (is_absent(id), is_vote_request && is_late) {
+                (false, _) => Response::RoundFinal(round),
+                (true, true) => Response::Refused(Refusal::Late { round, deadline_ms }),
+                (true, false) => Response::Refused(Refusal::Sealed { round }),
+            };
+            answers.add_failure(index, failure);
         }
+        requester.build_draft(answers)
     }
 }

@@ -7,8 +7,9 @@ use std::time::Duration;
 use borsh::{BorshDeserialize, BorshSerialize};
 use zkpot_ledger::claims::Manifest;
 use zkpot_ledger::{
-    BankId, Configuration, Digest, Domain, FinalHeader, FinalRecord, LedgerState, Outcome, Record,
-    RecordHash, Round, Settings, Signed, Transaction, TransactionId, Validator, compute_hash,
+    BankId, BatchAdmission, Configuration, Digest, Domain, FinalHeader, FinalRecord, LedgerState,
+    Outcome, Record, RecordHash, Round, Settings, Signed, Transaction, TransactionId, Validator,
+    compute_hash,
 };
 
 use crate::{Admission, BallotCertificate, HistoryCoverage, IdSet, SignedBallot};
@@ -57,7 +58,7 @@ pub enum Write {
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 #[allow(clippy::large_enum_variant, reason = "the large variant is the frequent one")]
 pub enum JournalEntry {
-    /// An admitted transaction.
+    /// A transaction that a single batch's certificate has admitted.
     Admission(Admission),
     /// The content of a later `Manifest` or `Candidate` entry.
     IdSet(IdSet),
@@ -74,6 +75,14 @@ pub enum JournalEntry {
     InvalidAdmission(Round, TransactionId),
     /// The host's two verifiers disagree on this transaction of this round (rule P4).
     DisputedProof(Round, TransactionId),
+    /// The transactions that any other certificate has admitted. It needs rules version 4.
+    BatchAdmission(BatchAdmission),
+}
+
+impl From<BatchAdmission> for JournalEntry {
+    fn from(admission: BatchAdmission) -> Self {
+        admission.to_single().map_or(Self::BatchAdmission(admission), Self::Admission)
+    }
 }
 
 /// How far the work that follows finalization has come.

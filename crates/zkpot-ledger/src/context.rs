@@ -136,25 +136,26 @@ impl RoundContext {
         &self,
         transaction: Transaction,
     ) -> Result<Verified<Transaction>, HeaderError> {
-        self.verify_transaction_with(transaction, self.committee.get_scheme())
-    }
-
-    /// Like [`verify_transaction`](Self::verify_transaction), but `scheme` checks the signatures.
-    pub fn verify_transaction_with(
-        &self,
-        transaction: Transaction,
-        scheme: &dyn SignatureScheme,
-    ) -> Result<Verified<Transaction>, HeaderError> {
-        check_length("proof", transaction.proof.len(), MAX_PROOF_LENGTH)?;
-        self.check_signed_header(&transaction.signed_header, scheme)?;
-        if !transaction.get_header().matches_proof(&transaction.proof) {
-            return Err(HeaderError::ProofHashMismatch);
-        }
+        let Transaction { signed_header, proof } = &transaction;
+        self.check_transaction(signed_header, Some(proof), self.committee.get_scheme())?;
         Ok(Verified(transaction))
     }
 
-    /// Checks everything about a transaction except its proof.
-    pub fn check_signed_header(
+    /// Like [`verify_transaction`](Self::verify_transaction), but `proof` is optional, and `scheme` checks
+    /// the signatures.
+    pub fn check_transaction(
+        &self,
+        signed_header: &SignedHeader,
+        proof: Option<&[u8]>,
+        scheme: &dyn SignatureScheme,
+    ) -> Result<(), HeaderError> {
+        check_length("proof", proof.map_or(0, <[u8]>::len), MAX_PROOF_LENGTH)?;
+        self.check_signed_header(signed_header, scheme)?;
+        let is_match = proof.is_none_or(|proof| signed_header.header.matches_proof(proof));
+        is_match.then_some(()).ok_or(HeaderError::ProofHashMismatch)
+    }
+
+    fn check_signed_header(
         &self,
         signed_header: &SignedHeader,
         scheme: &dyn SignatureScheme,

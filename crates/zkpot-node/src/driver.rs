@@ -9,9 +9,12 @@ use std::sync::{Arc, mpsc};
 use std::time::{Duration, Instant};
 
 use zkpot_consensus::{
-    Effect, Event, Message, Replica, RequestId, Response, Status, Timestamp, Write,
+    Effect, Event, Message, Replica, RequestId, ResponseDraft, Status, Timestamp, VerificationJob,
+    Write,
 };
-use zkpot_ledger::{Balances, LedgerState, Outcome, PublicKey, Round, UnsupportedRules};
+use zkpot_ledger::{
+    Balances, LedgerState, Outcome, PublicKey, Round, TransactionId, UnsupportedRules,
+};
 use zkpot_model::{MAX_ROW_COUNT, Statement};
 use zkpot_transport::{PeerMessage, Transport};
 
@@ -63,6 +66,11 @@ pub(crate) struct Driver {
     unreported_balances: VecDeque<(Round, Arc<Balances>)>,
     /// The submissions in the current write that may earn a reward.
     candidates: Vec<Candidate>,
+    /// The jobs of the current effects. They reach the verifiers together, so that no batch starts with
+    /// only the first.
+    new_jobs: Vec<VerificationJob>,
+    /// The transactions whose jobs the current effects defer.
+    deferred_ids: Vec<TransactionId>,
     /// The unreported rounds whose rewards have not been verified again (rule P4).
     unconfirmed_rounds: BTreeSet<Round>,
     /// The last round whose deadline the verifiers know to have passed.
@@ -91,6 +99,8 @@ impl Driver {
             services,
             open_requests: BTreeMap::new(),
             candidates: Vec::new(),
+            new_jobs: Vec::new(),
+            deferred_ids: Vec::new(),
             closed_round: 0,
             last_publication: Instant::now(),
             batch_start_time: Instant::now(),
@@ -137,6 +147,7 @@ impl Driver {
         while let Some(effect) = self.replica.poll_effect() {
             self.perform_effect(effect);
         }
+        self.update_verifiers();
         for (committee, timeline) in
             self.replica.poll_timelines(self.inbox.get_clock().get_timestamp())
         {
@@ -276,14 +287,14 @@ impl Driver {
             }
             Effect::CheckBenchmark(id, digest) => self.start_lookup(Lookup::Release(id, digest)),
             Effect::Read(read) => self.services.storage.start_read(read),
-            Effect::Verify(job) => {
-                let bank_count = self.replica.get_ledger().get_configuration().get_member_count();
-                self.services.workers.start_verification(job, bank_count);
+            Effect::Verify(job) => self.new_jobs.push(job),
+            Effect::DeferVerification(id) if self.replica.is_verification_pending(&id) => {
+                self.deferred_ids.push(id);
             }
-            Effect::DeferVerification(id) => match self.replica.is_verification_pending(&id) {
-                true => self.services.workers.defer_verification(id),
-                false => self.services.workers.cancel_verification(id),
-            },
+            Effect::DeferVerification(id) => {
+                self.update_verifiers();
+                self.services.workers.cancel_verification(id);
+            }
             Effect::ConfirmRewards(record) => {
                 self.services.workers.confirm_rewards(record, self.inbox.clone());
             }
@@ -304,7 +315,13 @@ impl Driver {
         }
     }
 
-    fn send_response(&mut self, request_id: RequestId, response: Response) {
+    fn update_verifiers(&mut self) {
+        let bank_count = self.replica.get_ledger().get_configuration().get_member_count();
+        self.services.workers.start_verifications(mem::take(&mut self.new_jobs), bank_count);
+        self.services.workers.defer_verifications(mem::take(&mut self.deferred_ids));
+    }
+
+    fn send_response(&mut self, request_id: RequestId, response: ResponseDraft) {
         let ((label, sender), is_final) = (&self.open_requests[&request_id], response.is_final());
         // The client may have disconnected.
         let _ = sender.send(Box::new((*label, response)));

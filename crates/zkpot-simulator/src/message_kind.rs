@@ -81,7 +81,8 @@ impl MessageKind {
             | RoundMessage::IdSetRequest(_)
             | RoundMessage::IdSet(_)
             | RoundMessage::AdmissionRequest(_)
-            | RoundMessage::Admissions(_) => Self::RoundData,
+            | RoundMessage::Admissions(_)
+            | RoundMessage::BatchAdmissions(_) => Self::RoundData,
         }
     }
 }

@@ -24,34 +24,35 @@ impl CachingScheme {
     }
 
     /// Verifies the `signatures` that are not cached as one batch, and returns whether it is valid.
-    pub fn cache_if_valid(&self, signatures: Vec<SignedDigest>) -> bool {
-        self.verify_and_cache(signatures, |entries| self.scheme.are_all_valid(entries))
-    }
-
-    /// Likewise for the `votes` of admission certificates.
-    pub fn cache_votes_if_valid(&self, votes: Vec<SignedDigest>) -> bool {
-        self.verify_and_cache(votes, |entries| self.scheme.are_votes_valid(entries))
-    }
-
-    fn verify_and_cache(
-        &self,
-        mut signatures: Vec<SignedDigest>,
-        are_all_valid: impl FnOnce(&[SignedDigest]) -> bool,
-    ) -> bool {
+    pub fn cache_if_valid(&self, mut signatures: Vec<SignedDigest>) -> bool {
+        if signatures.is_empty() {
+            return true;
+        }
         let generations = self.generations.lock();
         signatures.retain(|entry| !generations.iter().any(|set| set.contains(entry)));
         drop(generations);
         signatures.sort_unstable();
         signatures.dedup();
-        let is_valid = match &signatures[..] {
-            [] => return true,
-            [entry] => self.scheme.is_valid(&entry.digest, &entry.key, &entry.signature),
-            entries => are_all_valid(entries),
-        };
-        if is_valid {
+        let is_valid = self.verify_uncached(&signatures);
+        if is_valid && !signatures.is_empty() {
             self.insert_signatures(&signatures);
         }
         is_valid
+    }
+
+    /// Verifies `signatures` as one batch, without the cache and its lock. Those of senders and of
+    /// admission certificates seldom recur, and would only displace the ones that do.
+    pub fn verify_uncached(&self, signatures: &[SignedDigest]) -> bool {
+        match signatures {
+            [] => true,
+            [entry] => self.scheme.is_valid(&entry.digest, &entry.key, &entry.signature),
+            entries => self.scheme.are_all_valid(entries),
+        }
+    }
+
+    /// Likewise for the `votes` of admission certificates.
+    pub fn verify_votes(&self, votes: &[SignedDigest]) -> bool {
+        votes.is_empty() || self.scheme.are_votes_valid(votes)
     }
 
     pub fn insert_signatures(&self, valid_signatures: &[SignedDigest]) {

@@ -1,22 +1,24 @@
 //! Events after their signatures have been checked, grouped by the state machine that takes them.
 
 use std::ops::Deref;
+use std::sync::Arc;
 
-use zkpot_ledger::claims::{Closed, Finalize, Manifest, Notarize, Nullify, View, Vote};
+use bytes::Bytes;
+use zkpot_ledger::claims::{Closed, Finalize, Manifest, Notarize, Nullify, View};
 use zkpot_ledger::{
-    AdmissionCertificate, Certificate, Digest, Header, HeaderError, PublicKey, RecordHash, Round,
-    Signed, SignedIntent, Transaction, TransactionId, Verified,
+    BatchCertificate, Certificate, Digest, Header, HeaderError, PublicKey, RecordHash, Round,
+    Signed, SignedBatchIntent, SignedHeader, Transaction, TransactionId, Verified,
 };
 
-use crate::event::Requester;
 use crate::invalid_message::InvalidMessage;
 use crate::message::{ClosingAnnouncement, RoundMessage};
+use crate::response::{MemberAnswers, Requester};
 use crate::{BallotCertificate, Event, IdSet, Refusal, SignedBallot};
 
 #[derive(Debug)]
 #[allow(clippy::large_enum_variant, reason = "the large variants are the frequent ones")]
 pub(crate) enum Input {
-    Request(Requester, Round, TransactionId, Request),
+    Request(Requester, Round, Request),
     /// A peer's message about an active round.
     Round(PublicKey, Round, Result<RoundInput, InvalidMessage>),
     /// A peer's message about another round. It is not checked, and only the timeline uses it.
@@ -64,26 +66,49 @@ impl Input {
 #[allow(clippy::large_enum_variant, reason = "the large variants are the frequent ones")]
 pub(crate) enum Request {
     Vote(Result<CheckedVoteRequest, Refusal>),
-    Admission(Result<CheckedAdmission, Refusal>),
-    Intent(Result<SignedIntent, Refusal>),
+    Admission(Result<Vec<CheckedAdmission>, Refusal>),
+    Intent(Result<Box<SignedBatchIntent>, Refusal>),
 }
 
-/// A request that the transaction's sender has signed for this validator.
+/// A request that the batch's submitter has signed for this validator.
 #[derive(Debug)]
 pub(crate) struct CheckedVoteRequest {
-    pub claim: Vote,
-    /// Whether f + 1 validators have voted for `claim`.
+    /// The members that have passed the checks.
+    pub members: Vec<CheckedMember>,
+    /// The refusals of the others.
+    pub answers: MemberAnswers,
+    /// For each of both, its sender, if that has authorized the submitter and is in the configuration.
+    pub senders: Vec<Option<PublicKey>>,
+}
+
+/// A transaction that its round admits if its proof is valid, and whose sender has authorized the
+/// submitter.
+#[derive(Debug)]
+pub(crate) struct CheckedMember {
+    /// Its index in the batch.
+    pub index: usize,
+    pub id: TransactionId,
+    pub signed_header: SignedHeader,
+    /// The proof that the header names, unless the request omits it.
+    pub proof: Option<Bytes>,
+    /// Whether f + 1 validators have voted for it in this batch.
     pub has_witnesses: bool,
-    pub transaction: Verified<Transaction>,
+}
+
+impl CheckedMember {
+    pub fn into_transaction(self) -> Option<Transaction> {
+        Some(Transaction { signed_header: self.signed_header, proof: self.proof? })
+    }
 }
 
 #[derive(Debug)]
-#[allow(clippy::large_enum_variant, reason = "the large variant is the frequent one")]
-pub(crate) enum CheckedAdmission {
-    /// The certificate is about the header.
-    New(Header, Verified<AdmissionCertificate>),
-    /// The replica already holds an admission of this transaction.
-    Held(TransactionId),
+pub(crate) struct CheckedAdmission {
+    /// It has been verified, unless `new_members` is empty.
+    pub certificate: Arc<BatchCertificate>,
+    /// The ids of all headers that came with it.
+    pub ids: Vec<TransactionId>,
+    /// Those that the replica had not admitted. The certificate certifies each.
+    pub new_members: Vec<(TransactionId, Header)>,
 }
 
 #[derive(Debug)]

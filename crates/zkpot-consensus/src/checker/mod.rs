@@ -1,8 +1,8 @@
 //! Verifies signatures in batches, in front of a [`Replica`](crate::Replica) and on any thread.
 //!
-//! A batch takes two passes. The first verifies all of its new signatures at once, and caches them
-//! if they are valid. The second checks each event by itself against that cache, so after a failed
-//! batch the invalid event fails alone.
+//! A batch of events takes two passes. The first verifies all of its new signatures at once. The second
+//! checks each event by itself, and verifies its signatures again only if the first has failed, so the
+//! invalid event fails alone.
 //!
 //! The committee of a fetched record is known only once the replica has applied what precedes it. So
 //! the first pass assumes an active round's configuration, and the replica makes the second. Recovery
@@ -10,6 +10,7 @@
 
 mod cache;
 mod input;
+mod requests;
 mod round;
 
 use std::collections::BTreeMap;
@@ -17,18 +18,21 @@ use std::sync::Arc;
 
 use arc_swap::ArcSwap;
 use zkpot_ledger::{
-    DirectRequest, PublicKey, Round, RoundContext, SignatureScheme, SignedDigest, Transaction,
+    BatchRequest, DirectRequest, PublicKey, Round, RoundContext, SignatureScheme, SignedDigest,
+    Transaction,
 };
 
 use self::cache::CachingScheme;
 pub(crate) use self::input::{
-    CheckedAdmission, CheckedProposal, CheckedVoteRequest, DecisionInput, Input, PeerStep, Request,
-    RoundInput, SealingInput, StoreInput, VerifiedBallot,
+    CheckedAdmission, CheckedMember, CheckedProposal, CheckedVoteRequest, DecisionInput, Input,
+    PeerStep, Request, RoundInput, SealingInput, StoreInput, VerifiedBallot,
 };
+use self::requests::{PreparedRequest, SharedVerdicts};
 pub(crate) use self::round::RoundChecker;
-use crate::event::{Event, Requester};
-use crate::message::{MAX_TRANSACTIONS_PER_REQUEST, Message, RoundMessage};
+use crate::event::Event;
+use crate::message::{MAX_TRANSACTIONS_PER_REQUEST, Message};
 use crate::refusal::Refusal;
+use crate::response::Requester;
 
 /// Checks the events of one replica. Clones share their state.
 #[derive(Clone, Debug)]
@@ -50,6 +54,24 @@ impl CheckedEvent {
     pub fn is_invalid(&self) -> bool {
         self.0.is_invalid()
     }
+
+    /// Returns an entry for each member of a request for a vote that has not failed as a whole: its
+    /// sender, if that is in the configuration and has authorized the submitter.
+    pub fn get_member_senders(&self) -> &[Option<PublicKey>] {
+        match &self.0 {
+            Input::Request(.., Request::Vote(Ok(request))) => &request.senders,
+            _ => &[],
+        }
+    }
+}
+
+/// An event between the two passes.
+#[allow(clippy::large_enum_variant, reason = "it lives only during a check")]
+enum PreparedEvent<'a> {
+    Request(Requester, &'a RoundChecker, PreparedRequest),
+    /// Any other event, with its round if that is open.
+    Other(Event, Option<&'a RoundChecker>),
+    Checked(Input),
 }
 
 impl Checker {
@@ -71,15 +93,13 @@ impl Checker {
     pub fn check_batch(&self, events: Vec<Event>) -> Vec<CheckedEvent> {
         let rounds = self.rounds.load_full();
         let find_round = |event: &Event| rounds.get(&event.get_round()?).map(Arc::as_ref);
-        let list_signatures = |is_vote: bool| {
-            let events = events.iter().filter(|event| has_admission_votes(event) == is_vote);
-            events
-                .filter_map(|event| Some(find_round(event)?.list_signatures(event)))
-                .flatten()
-                .collect()
+        let find_signature = |event| match event {
+            &Event::Message(_, Message::Round(_, ref message)) => {
+                find_round(event)?.find_sender_signature(message)
+            }
+            _ => None,
         };
-        self.scheme.cache_votes_if_valid(list_signatures(true));
-        self.scheme.cache_if_valid(list_signatures(false));
+        self.scheme.cache_if_valid(events.iter().filter_map(find_signature).collect());
         for event in &events {
             if let Event::Message(_, Message::Records(records)) = event {
                 let lists = rounds.values().map(|round| round.list_finality_signatures(records));
@@ -87,17 +107,30 @@ impl Checker {
             }
         }
         let last_round = rounds.last_key_value().map(|(round, _)| *round);
-        let check = |event: Event| match find_round(&event) {
-            None if event.get_round() > last_round => Input::Premature(event),
-            round => self.check_in_round(event, round),
+        let prepare = |event: Event| match find_round(&event) {
+            None if event.get_round() > last_round => {
+                PreparedEvent::Checked(Input::Premature(event))
+            }
+            round => prepare_event(event, round),
         };
-        events.into_iter().map(check).map(CheckedEvent).collect()
+        let events: Vec<_> = events.into_iter().map(prepare).collect();
+        let requests = events.iter().filter_map(|event| match event {
+            PreparedEvent::Request(.., request) => Some(request),
+            _ => None,
+        });
+        let signatures: Vec<_> = requests.clone().flat_map(|r| &r.signatures).copied().collect();
+        let votes: Vec<_> = requests.flat_map(PreparedRequest::iterate_votes).copied().collect();
+        let verdicts = SharedVerdicts {
+            are_signatures_valid: self.scheme.verify_uncached(&signatures),
+            are_votes_valid: self.scheme.verify_votes(&votes),
+        };
+        events.into_iter().map(|event| CheckedEvent(self.finish_event(event, verdicts))).collect()
     }
 
     /// Checks one event against the rounds that are open now. The result is never premature.
     pub(crate) fn check_event(&self, event: Event) -> Input {
         let round = event.get_round().and_then(|round| self.rounds.load().get(&round).cloned());
-        self.check_in_round(event, round.as_deref())
+        self.finish_event(prepare_event(event, round.as_deref()), SharedVerdicts::default())
     }
 
     /// Starts to check the round of `rules`, and stops checking the one that it replaces.
@@ -120,28 +153,17 @@ impl Checker {
         self.scheme.insert_signatures(&[signature]);
     }
 
-    /// `active_round` is the event's round, if that is open.
-    fn check_in_round(&self, event: Event, active_round: Option<&RoundChecker>) -> Input {
-        let round = event.get_round().unwrap_or_default();
-        let get_checker = || active_round.ok_or(Refusal::RoundNotOpen { round });
-        match event {
-            Event::Request { request_id, request, stream_id } => {
-                let id = request.get_transaction_id();
-                let request = match request {
-                    DirectRequest::Vote(request) => Request::Vote(
-                        get_checker().and_then(|checker| checker.check_vote_request(request)),
-                    ),
-                    DirectRequest::Admission(admission) => Request::Admission(
-                        get_checker().and_then(|checker| Ok(checker.check_admission(admission)?)),
-                    ),
-                    DirectRequest::Batch(_) => Request::Vote(Err(Refusal::Overloaded)),
-                    DirectRequest::Intent(intent) => Request::Intent(
-                        get_checker().and_then(|checker| checker.check_intent(intent)),
-                    ),
-                };
-                Input::Request(Requester { request_id, stream_id }, round, id, request)
+    fn finish_event(&self, event: PreparedEvent, verdicts: SharedVerdicts) -> Input {
+        let (event, active_round) = match event {
+            PreparedEvent::Request(requester, checker, request) => {
+                let request = checker.finish_request(request, verdicts);
+                return Input::Request(requester, checker.rules.get_round(), request);
             }
-            Event::Message(peer, Message::Round(_, message)) => match active_round {
+            PreparedEvent::Other(event, active_round) => (event, active_round),
+            PreparedEvent::Checked(input) => return input,
+        };
+        match event {
+            Event::Message(peer, Message::Round(round, message)) => match active_round {
                 Some(checker) => Input::Round(peer, round, checker.check_message(peer, message)),
                 None => Input::InactiveRound(peer, round, PeerStep::from_message(&message)),
             },
@@ -158,13 +180,37 @@ impl Checker {
     }
 }
 
-/// Returns whether the signatures in `event` are the votes of admission certificates.
-fn has_admission_votes(event: &Event) -> bool {
-    matches!(
-        event,
-        Event::Request { request: DirectRequest::Admission(_), .. }
-            | Event::Message(_, Message::Round(_, RoundMessage::Admissions(_)))
-    )
+/// Converts a request of any encoding to that of a batch. `active_round` is the event's round, if that is
+/// open.
+fn prepare_event(event: Event, active_round: Option<&RoundChecker>) -> PreparedEvent<'_> {
+    let Event::Request { request_id, request, stream_id } = event else {
+        return PreparedEvent::Other(event, active_round);
+    };
+    let has_lone_encoding = !matches!(request, DirectRequest::Batch(_));
+    let request = BatchRequest::from(request);
+    let (round, batch) = (request.get_round(), request.get_batch().clone());
+    let members = match &request {
+        BatchRequest::Vote(request) => request.check_indices().unwrap_or(batch.get_members()),
+        _ => batch.get_members(),
+    };
+    let requester = Requester { request_id, stream_id, has_lone_encoding, batch, members };
+    let refusal = match active_round.map(|checker| (checker, checker.rules.get_configuration())) {
+        Some((checker, configuration))
+            if has_lone_encoding || configuration.has_version_4_rules() =>
+        {
+            return PreparedEvent::Request(requester, checker, checker.prepare_request(request));
+        }
+        Some((_, configuration)) => {
+            Refusal::BatchNotAdmitted { round, rules_version: configuration.rules_version }
+        }
+        None => Refusal::RoundNotOpen { round },
+    };
+    let request = match request {
+        BatchRequest::Vote(_) => Request::Vote(Err(refusal)),
+        BatchRequest::Admission(_) => Request::Admission(Err(refusal)),
+        BatchRequest::Intent(_) => Request::Intent(Err(refusal)),
+    };
+    PreparedEvent::Checked(Input::Request(requester, round, request))
 }
 
 #[cfg(test)]

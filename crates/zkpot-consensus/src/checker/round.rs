@@ -5,28 +5,25 @@ use std::sync::Arc;
 
 use parking_lot::Mutex;
 use zkpot_ledger::{
-    Admission, Certificate, CertificateError, Claim, Committee, Digest, DirectRequest, FinalRecord,
-    HeaderError, PublicKey, RoundContext, SignatureScheme, Signed, SignedDigest, SignedHeader,
-    SignedIntent, Threshold, TransactionId, Verified, VoteRequest, VoteSignature,
+    Certificate, CertificateError, Claim, Committee, FinalRecord, MemberSet, PublicKey,
+    RoundContext, Signed, SignedDigest, TransactionId, Verified,
 };
 
 use super::cache::{CachingScheme, GENERATION_SIZE};
 use super::input::{
-    CheckedAdmission, CheckedProposal, CheckedVoteRequest, DecisionInput, RoundInput, SealingInput,
-    StoreInput, VerifiedBallot, VerifiedBallotCertificate,
+    CheckedProposal, DecisionInput, RoundInput, SealingInput, StoreInput, VerifiedBallot,
+    VerifiedBallotCertificate,
 };
-use crate::event::Event;
 use crate::invalid_message::InvalidMessage;
 use crate::message::{
-    BallotCertificate, MAX_ADMISSIONS_PER_REQUEST, Message, Proposal, RoundMessage, SignedBallot,
+    BallotCertificate, MAX_ADMISSIONS_PER_REQUEST, Proposal, RoundMessage, SignedBallot,
 };
-use crate::refusal::Refusal;
 
 #[derive(Debug)]
 pub(crate) struct RoundChecker {
-    rules: Arc<RoundContext>,
-    scheme: Arc<CachingScheme>,
-    own_key: PublicKey,
+    pub(super) rules: Arc<RoundContext>,
+    pub(super) scheme: Arc<CachingScheme>,
+    pub(super) own_key: PublicKey,
     /// The transactions whose further admission certificates need no check.
     admitted_ids: Mutex<BTreeSet<TransactionId>>,
 }
@@ -45,28 +42,10 @@ impl RoundChecker {
         self.admitted_ids.lock().insert(id);
     }
 
-    /// Returns the signatures of `event` to verify ahead of its check. One that is left out here is
-    /// verified by that check.
-    pub(super) fn list_signatures(&self, event: &Event) -> Vec<SignedDigest> {
-        match event {
-            Event::Request { request: DirectRequest::Vote(request), .. } => {
-                list_sender_signatures(request).into()
-            }
-            Event::Request { request: DirectRequest::Admission(admission), .. } => {
-                self.list_votes(admission)
-            }
-            Event::Request { request: DirectRequest::Intent(intent), .. } => {
-                vec![intent.extract_signature()]
-            }
-            Event::Message(_, Message::Round(_, RoundMessage::Admissions(admissions))) => {
-                let admissions = admissions.iter().take(MAX_ADMISSIONS_PER_REQUEST);
-                admissions.flat_map(|admission| self.list_votes(admission)).collect()
-            }
-            Event::Message(_, Message::Round(_, message)) => {
-                self.find_sender_signature(message).into_iter().collect()
-            }
-            _ => Vec::new(),
-        }
+    /// Returns the indices of those of `ids`, at most one batch's, that the replica has not admitted.
+    pub(super) fn find_unadmitted(&self, ids: &[TransactionId]) -> MemberSet {
+        let admitted_ids = self.admitted_ids.lock();
+        (0..ids.len()).filter(|index| !admitted_ids.contains(&ids[*index])).collect()
     }
 
     /// Returns the signatures that finalize those `records`, from this round on, that have this
@@ -96,8 +75,13 @@ impl RoundChecker {
             }
             RoundMessage::Admissions(admissions) => {
                 InvalidMessage::check_id_count(admissions.len(), MAX_ADMISSIONS_PER_REQUEST)?;
-                let admissions = admissions.into_iter().map(|entry| self.check_admission(entry));
-                Store(StoreInput::Admissions(admissions.collect::<Result<_, _>>()?))
+                let admissions = admissions.into_iter().map(Into::into);
+                Store(StoreInput::Admissions(self.check_admissions(admissions)?))
+            }
+            RoundMessage::BatchAdmissions(admissions) => {
+                let header_count = admissions.iter().map(|entry| entry.headers.len().max(1)).sum();
+                InvalidMessage::check_id_count(header_count, MAX_ADMISSIONS_PER_REQUEST)?;
+                Store(StoreInput::Admissions(self.check_admissions(admissions.into_iter())?))
             }
             _ if self.rules.get_committee().find_index(&peer).is_none() => {
                 return Err(InvalidMessage::NotInCommittee);
@@ -126,64 +110,6 @@ impl RoundChecker {
             }
             RoundMessage::Candidate(hash) => Decision(DecisionInput::Candidate(hash)),
         })
-    }
-
-    /// Checks all of `request` except the proof and the time of its arrival (rule A3 [M]).
-    pub(super) fn check_vote_request(
-        &self,
-        request: VoteRequest,
-    ) -> Result<CheckedVoteRequest, Refusal> {
-        self.check_addressed(request.validator, &list_sender_signatures(&request))?;
-        let (claim, witnesses) = (request.compute_attempt().compute_claim(), request.witnesses);
-        let transaction = self.rules.verify_transaction_with(request.transaction, &*self.scheme)?;
-        if !witnesses.is_empty() {
-            // Rule A2 [M]: f witnesses may all be faulty.
-            let (threshold, committee) = (Threshold::OneCorrect, self.rules.get_committee());
-            if !self.scheme.are_all_valid(&VoteSignature::extract_signatures(
-                &witnesses, claim, threshold, committee,
-            )?) {
-                return Err(CertificateError::InvalidSignature.into());
-            }
-        }
-        Ok(CheckedVoteRequest { claim, has_witnesses: !witnesses.is_empty(), transaction })
-    }
-
-    pub(super) fn check_intent(&self, intent: SignedIntent) -> Result<SignedIntent, Refusal> {
-        self.check_addressed(intent.validator, &[intent.extract_signature()]).map(|()| intent)
-    }
-
-    /// Checks a sender's `signatures`, which name `validator`. They come before any other check, so that
-    /// an event that has failed a batch always counts as invalid.
-    fn check_addressed(
-        &self,
-        validator: PublicKey,
-        signatures: &[SignedDigest],
-    ) -> Result<(), Refusal> {
-        if !self.scheme.are_all_valid(signatures) {
-            return Err(HeaderError::InvalidSignature.into());
-        }
-        // Rule A1 [M]: a faulty validator must not collect votes with the request that it received.
-        if validator != self.own_key {
-            return Err(Refusal::WrongValidator { expected: self.own_key, actual: validator });
-        }
-        Ok(())
-    }
-
-    pub(super) fn check_admission(
-        &self,
-        Admission { header, certificate }: Admission,
-    ) -> Result<CheckedAdmission, CertificateError> {
-        let id = header.compute_id();
-        if certificate.claim.transaction_id != id {
-            return Err(CertificateError::InvalidSignature);
-        }
-        if self.admitted_ids.lock().contains(&id) {
-            return Ok(CheckedAdmission::Held(id));
-        }
-        Ok(CheckedAdmission::New(
-            header,
-            certificate.verify(self.rules.get_committee(), &*self.scheme)?,
-        ))
     }
 
     /// Checks that `signed` is a valid claim of `signer` about this round.
@@ -242,16 +168,9 @@ impl RoundChecker {
         manifests.collect::<Result<_, _>>().map(CheckedProposal::Fresh)
     }
 
-    fn list_votes(&self, Admission { certificate, .. }: &Admission) -> Vec<SignedDigest> {
-        if self.admitted_ids.lock().contains(&certificate.claim.transaction_id) {
-            return Vec::new();
-        }
-        certificate.extract_signatures(self.rules.get_committee()).unwrap_or_default()
-    }
-
     /// Returns the signature of a message that is its sender's own claim. The other certificates
     /// and the proposals consist of such signatures, so they are usually cached.
-    fn find_sender_signature(&self, message: &RoundMessage) -> Option<SignedDigest> {
+    pub(super) fn find_sender_signature(&self, message: &RoundMessage) -> Option<SignedDigest> {
         use SignedBallot::{Finalize, Notarize, Nullify};
         let committee = self.rules.get_committee();
         match message {
@@ -263,10 +182,4 @@ impl RoundChecker {
             _ => None,
         }
     }
-}
-
-fn list_sender_signatures(request: &VoteRequest) -> [SignedDigest; 2] {
-    let SignedHeader { ref header, signature } = request.transaction.signed_header;
-    let (digest, key) = (Digest(header.compute_id().0), header.sender);
-    [SignedDigest { digest, key, signature }, request.extract_signature()]
 }

@@ -7,15 +7,16 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use zkpot_ledger::{Admission, Digest, PublicKey, Round, TransactionId};
+use zkpot_ledger::{Digest, PublicKey, Round, TransactionId};
 
+use super::store::StoredAdmission;
 use crate::context::Context;
 use crate::id_set::IdSet;
 use crate::invalid_message::InvalidMessage;
 use crate::message::{MAX_ADMISSIONS_PER_REQUEST, Message, RoundMessage};
 use crate::timer::Timer;
 
-pub(super) type Admissions = BTreeMap<TransactionId, Admission>;
+pub(super) type Admissions = BTreeMap<TransactionId, StoredAdmission>;
 
 /// Why a peer referred to an id set.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]

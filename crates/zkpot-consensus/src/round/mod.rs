@@ -25,22 +25,22 @@ use std::time::Duration;
 
 use zkpot_ledger::claims::View;
 use zkpot_ledger::{
-    BenchmarkDigest, Header, Intent, LedgerState, PublicKey, RoundContext, SignedIntent,
-    Transaction, TransactionId,
+    Batch, BatchAdmission, BenchmarkDigest, Header, Intent, LedgerState, MemberSet, PublicKey,
+    RoundContext, SignedBatchIntent, Transaction, TransactionId,
 };
 
 use self::admission::{AdmissionContext, Admitter};
 use self::decision::Decider;
 pub(crate) use self::progress::{RoundProgress, ViewProgress};
 use self::sealing::{ClosingLimit, Sealer};
-use self::store::RoundStore;
+use self::store::{RoundStore, StoredAdmission};
 pub(crate) use self::window::ActiveRounds;
 use crate::checker::{CheckedAdmission, CheckedVoteRequest, RoundInput, StoreInput};
 use crate::clock::Backoff;
 use crate::context::Context;
-use crate::event::Requester;
 use crate::invalid_message::InvalidMessage;
 use crate::parameters::MAX_CLIENT_WAIT;
+use crate::response::{MemberAnswers, MemberClaim, Requester};
 use crate::round_scope::RoundScope;
 use crate::{
     IdSet, JournalEntry, Phase, Refusal, Response, RoundMessage, RoundStatus, Timestamp, Verdict,
@@ -118,14 +118,15 @@ impl ActiveRound {
     /// Responds to a client now or later, unless the result is a refusal.
     pub fn handle_vote_request(
         &mut self,
-        requester: Requester,
+        requester: &Requester,
         request: Result<CheckedVoteRequest, Refusal>,
         arrival: Timestamp,
         context: &mut Context,
     ) -> Result<(), Refusal> {
         self.scope.check_member()?;
         let (admitter, mut round) = self.borrow_admitter(context);
-        admitter.handle_vote_request(requester, request?, arrival, &mut round)
+        admitter.handle_vote_request(requester.clone(), request?, arrival, &mut round);
+        Ok(())
     }
 
     /// Records the `arrival` of a request that is refused because this validator is recovering.
@@ -143,39 +144,65 @@ impl ActiveRound {
         self.sealer.extend_settlement(end);
     }
 
-    /// Stores a client's `admission`, and returns the response that may follow its write.
-    pub fn ack_admission(
+    /// Stores a client's `admissions`, and acks each admitted member of its batch that the manifest lists
+    /// or will (rule A7), unless the result is a refusal. `restored_at_ms` is the wall time of this
+    /// validator's start, if it may have lost data before.
+    pub fn ack_admissions(
         &mut self,
-        requester: Requester,
-        admission: Result<CheckedAdmission, Refusal>,
+        requester: &Requester,
+        admissions: Result<Vec<CheckedAdmission>, Refusal>,
+        restored_at_ms: Option<u64>,
         context: &mut Context,
-    ) -> Result<Response, Refusal> {
+    ) -> Result<(), Refusal> {
         self.scope.check_member()?;
         let (admitter, mut round) = self.borrow_admitter(context);
-        Ok(admitter.ack_admission(requester, admission?, &mut round))
-    }
-
-    /// Keeps the acked transaction `id` in the manifest, even if it is lost (rule S6).
-    pub fn record_ack(&mut self, id: TransactionId) {
-        if self.sealer.is_interrupted && self.store.is_admitted(&id) {
-            self.sealer.acked_ids.insert(id);
+        for admission in admissions? {
+            admitter.store_admission(admission, requester.stream_id, &mut round);
         }
+        let Self { scope, store, sealer, .. } = self;
+        let is_restored = restored_at_ms.is_some_and(|time| scope.has_opened_by(time, context));
+        let (mut answers, ids) = (MemberAnswers::default(), requester.batch.get_member_ids());
+        let acked =
+            requester.members.filter(|index| store.is_admitted(&ids[index])).filter(|index| {
+                let id = &ids[index];
+                // Rule S6: the voters may all have lost the transaction, so an ack could be void.
+                let may_be_lost = is_restored && !store.has_transaction(id, context);
+                let is_acked = !may_be_lost && sealer.may_ack(id) && scope.can_sign(context);
+                if !is_acked {
+                    answers.add_failure(index, Response::Unknown);
+                } else if sealer.is_interrupted {
+                    // Rule S6: the manifest keeps it, even if it is lost.
+                    sealer.acked_ids.insert(*id);
+                }
+                is_acked
+            });
+        if !acked.is_empty() {
+            answers.claim = Some((scope.get_committee().clone(), MemberClaim::Ack(acked)));
+        }
+        let draft = match answers.is_empty() {
+            true => Response::Unknown.into(),
+            false => requester.build_draft(answers),
+        };
+        context.effects.respond_when_durable(requester.request_id, draft);
+        Ok(())
     }
 
-    pub fn handle_intent(&mut self, intent: &SignedIntent, context: &Context) {
+    pub fn handle_intent(&mut self, intent: &SignedBatchIntent, context: &Context) {
         self.admitter.handle_intent(intent, context.clock.get_time());
         if intent.intent == Intent::Renew {
-            self.sealer.submitter_timeout.handle_renewal(|_| true, &self.scope, context);
+            let has_answered = |index| intent.answered.is_none_or(|set| set.contains(index));
+            self.sealer.submitter_timeout.handle_renewal(has_answered, &self.scope, context);
         }
     }
 
     pub fn handle_stored_benchmark(&mut self, digest: BenchmarkDigest) {
-        let benchmark = self.scope.rules.get_benchmark();
-        self.admitter.has_benchmark |= benchmark.is_some_and(|entry| entry.digest == digest);
+        if self.scope.rules.get_benchmark().is_some_and(|entry| entry.digest == digest) {
+            self.admitter.set_benchmark_stored();
+        }
     }
 
-    pub fn handle_vote_sent(&mut self, id: TransactionId, context: &Context) {
-        self.admitter.handle_vote_sent(id, context.clock.get_time());
+    pub fn handle_vote_sent(&mut self, batch: &Batch, members: MemberSet, context: &Context) {
+        self.admitter.handle_vote_sent(batch, members, context.clock.get_time());
     }
 
     pub fn handle_input(
@@ -283,7 +310,7 @@ impl ActiveRound {
             true => Response::RoundFinal(round),
             false => Response::Refused(Refusal::Sealed { round }),
         };
-        self.admitter.end_requests(get_response, context);
+        self.end_requests(get_response, context);
         for id in recorded_ids.as_slice().iter().filter(|id| !self.store.is_admitted(id)) {
             self.admitter.report_if_invalid(*id, &self.scope, context);
         }
@@ -292,20 +319,32 @@ impl ActiveRound {
 
     /// Ends a round that is final, but whose record this validator lacks.
     fn abandon_round(mut self, context: &mut Context) {
-        self.admitter.end_requests(|_| Response::Unknown, context);
+        self.end_requests(|_| Response::Unknown, context);
+    }
+
+    fn end_requests(
+        &mut self,
+        get_failure: impl Fn(&TransactionId) -> Response,
+        context: &mut Context,
+    ) {
+        let (admitter, mut round) = self.borrow_admitter(context);
+        admitter.end_requests(get_failure, &mut round);
+    }
+
+    fn restore_admission(&mut self, admission: BatchAdmission) {
+        for (id, header) in admission.compute_ids().into_iter().zip(admission.headers) {
+            self.admitter.restore_transaction(id, &header);
+            let certificate = Arc::clone(&admission.certificate);
+            self.store.insert_admission(id, StoredAdmission { header, certificate }, &self.scope);
+        }
     }
 
     /// Loads what this validator wrote before it stopped.
     fn restore_entry(&mut self, entry: JournalEntry) {
-        let Self { scope, store, decider, .. } = self;
+        let Self { store, decider, .. } = self;
         match entry {
-            JournalEntry::Admission(admission) => {
-                self.admitter.restore_transaction(
-                    admission.certificate.claim.transaction_id,
-                    &admission.header,
-                );
-                store.insert_admission(admission, scope);
-            }
+            JournalEntry::Admission(admission) => self.restore_admission(admission.into()),
+            JournalEntry::BatchAdmission(admission) => self.restore_admission(admission),
             // Damage to the disk may have removed an admission. Rule R5 then restores the manifest.
             JournalEntry::IdSet(ids) if !ids.as_slice().iter().all(|id| store.is_admitted(id)) => {}
             JournalEntry::IdSet(ids) => drop(store.id_sets.pin_id_set(ids)),
@@ -329,7 +368,7 @@ impl ActiveRound {
         self.report_own_delay(context);
         if self.scope.can_sign(context) {
             let (admitter, mut round) = self.borrow_admitter(context);
-            admitter.send_unverified_votes(&mut round);
+            admitter.send_due_responses(&mut round);
             let Self { scope, store, admitter, sealer, .. } = self;
             let work = admitter.get_pending_work();
             let sender_limit = context.parameters.max_transactions_per_sender;
@@ -338,7 +377,7 @@ impl ActiveRound {
             sealer.advance_sealing(limit, work, has_admitted_all, store, scope, context);
             if sealer.is_sealed() {
                 let refusal = Refusal::Sealed { round: scope.get_round() };
-                admitter.end_requests(|_| Response::Refused(refusal.clone()), context);
+                self.end_requests(|_| Response::Refused(refusal.clone()), context);
             } else {
                 store.rotate_inventory(scope, context);
             }
@@ -377,7 +416,7 @@ impl ActiveRound {
         }
         // The last two make it refuse requests, which their submitters repeat.
         let is_awaiting_verifier = admitter.get_pending_work().has_waiting_request
-            || (!admitter.has_benchmark && context.verifications.get_count() > 0)
+            || (!admitter.has_benchmark() && context.verifications.get_count() > 0)
             || context.is_near_proof_limit();
         sealer.submitter_timeout.report_own_delay(is_awaiting_verifier, scope, context);
     }

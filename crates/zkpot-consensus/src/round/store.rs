@@ -1,9 +1,10 @@
 //! The admissions and id sets of one active round, and their exchange with peers (rules C1 and R1).
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 use std::time::Duration;
 
-use zkpot_ledger::{Admission, Digest, PublicKey, TransactionId};
+use zkpot_ledger::{BatchAdmission, BatchCertificate, Digest, Header, PublicKey, TransactionId};
 
 use super::id_sets::{Admissions, IdSets, Purpose};
 use crate::backfill::Backfill;
@@ -13,6 +14,13 @@ use crate::round_scope::RoundScope;
 use crate::storage::collect_reply;
 use crate::timer::Timer;
 use crate::{IdSet, JournalEntry, RoundMessage};
+
+/// An admitted transaction. The members of a batch share their certificate.
+#[derive(Debug)]
+pub(super) struct StoredAdmission {
+    pub header: Header,
+    pub certificate: Arc<BatchCertificate>,
+}
 
 pub(super) struct RoundStore {
     pub id_sets: IdSets,
@@ -69,8 +77,12 @@ impl RoundStore {
     }
 
     /// Keeps an admission that is in the journal, or whose write has been issued.
-    pub fn insert_admission(&mut self, admission: Admission, scope: &RoundScope) {
-        let id = admission.certificate.claim.transaction_id;
+    pub fn insert_admission(
+        &mut self,
+        id: TransactionId,
+        admission: StoredAdmission,
+        scope: &RoundScope,
+    ) {
         if !self.verified_ids.contains(&id) {
             self.new_missing_ids.push(id);
         }
@@ -118,9 +130,30 @@ impl RoundStore {
         context: &mut Context,
     ) {
         if context.charge_request(peer) {
-            let reply = collect_reply(ids.iter().filter_map(|id| self.admissions.get(id).cloned()));
-            scope.send_message(&[peer], RoundMessage::Admissions(reply), context);
+            let reply = collect_reply(self.group_admissions(ids).into_iter());
+            let message = match reply.iter().map(BatchAdmission::to_single).collect() {
+                Some(admissions) => RoundMessage::Admissions(admissions),
+                None => RoundMessage::BatchAdmissions(reply),
+            };
+            scope.send_message(&[peer], message, context);
         }
+    }
+
+    /// Returns the admissions of `ids` that are held, with each certificate once.
+    fn group_admissions(&self, ids: &[TransactionId]) -> Vec<BatchAdmission> {
+        let (mut groups, mut seen_ids) = (Vec::<BatchAdmission>::new(), BTreeSet::new());
+        let ids = ids.iter().filter(|id| seen_ids.insert(*id));
+        for StoredAdmission { header, certificate } in ids.filter_map(|id| self.admissions.get(id))
+        {
+            match groups.iter_mut().rfind(|group| Arc::ptr_eq(&group.certificate, certificate)) {
+                Some(group) => group.headers.push(header.clone()),
+                None => groups.push(BatchAdmission {
+                    certificate: Arc::clone(certificate),
+                    headers: vec![header.clone()],
+                }),
+            }
+        }
+        groups
     }
 
     pub fn send_inventory(&mut self, peer: PublicKey, scope: &RoundScope, context: &mut Context) {

@@ -59,21 +59,6 @@ impl ActiveRounds {
         self.rounds.iter_mut()
     }
 
-    /// Returns whether the transaction `id` of `round` may have been on a disk that was replaced at the
-    /// wall time `restored_at_ms`, and this validator lacks it (rule S6).
-    pub fn may_have_lost(
-        &self,
-        round: Round,
-        id: &TransactionId,
-        restored_at_ms: u64,
-        context: &Context,
-    ) -> bool {
-        self.get(round).is_some_and(|round| {
-            round.scope.has_opened_by(restored_at_ms, context)
-                && !round.store.has_transaction(id, context)
-        })
-    }
-
     pub fn get_chain_id(&self) -> ChainId {
         self.get_next().scope.rules.get_configuration().chain_id
     }

@@ -9,13 +9,13 @@ use std::ops::Range;
 use std::time::Duration;
 
 use zkpot_api::{RoundTimeline, Wait};
-use zkpot_ledger::{Committee, LedgerState, Progress, Round};
+use zkpot_ledger::{Committee, LedgerState, Round};
 
 use self::recording::Recording;
 use crate::backfill::Backfill;
-use crate::checker::{CheckedAdmission, Input, PeerStep, Request};
+use crate::checker::{Input, PeerStep, Request};
 use crate::context::Context;
-use crate::event::{Effect, Event, RequestId, Response};
+use crate::event::{Effect, Event, RequestId};
 use crate::message::Message;
 use crate::reporting::Reporter;
 use crate::round::ActiveRounds;
@@ -55,10 +55,11 @@ pub(crate) struct TimelineRecorder {
     next_call_at: Duration,
     /// The wall times of the host's last stall.
     last_stall_ms: Range<u64>,
-    /// The round and the monotonic arrival time of each new admission that awaits its response.
-    unacked_requests: BTreeMap<RequestId, (Round, Duration)>,
+    /// The round, the monotonic arrival time and the number of new admissions of each request that awaits
+    /// its ack.
+    unacked_requests: BTreeMap<RequestId, (Round, Duration, usize)>,
     /// The same for the acks that the host has taken since the last observation.
-    acked_requests: Vec<(Round, Duration)>,
+    acked_requests: Vec<(Round, Duration, usize)>,
 }
 
 impl TimelineRecorder {
@@ -77,13 +78,12 @@ impl TimelineRecorder {
     /// Records a request or message that arrived at the host at `arrival`, or that the replica sent itself.
     pub fn record_input(&mut self, input: &Input, arrival: Timestamp, context: &Context) {
         let (sender, rounds, step) = match input {
-            Input::Request(
-                requester,
-                round,
-                _,
-                Request::Admission(Ok(CheckedAdmission::New(..))),
-            ) => {
-                self.unacked_requests.insert(requester.request_id, (*round, arrival.monotonic));
+            Input::Request(requester, round, Request::Admission(Ok(admissions))) => {
+                let count = admissions.iter().map(|admission| admission.new_members.len()).sum();
+                if count > 0 {
+                    let request = (*round, arrival.monotonic, count);
+                    self.unacked_requests.insert(requester.request_id, request);
+                }
                 return;
             }
             Input::Round(sender, round, Ok(input)) => {
@@ -107,7 +107,7 @@ impl TimelineRecorder {
     pub fn record_effect(&mut self, effect: &Effect) {
         if let Effect::Respond(request_id, response) = effect
             && let Some(request) = self.unacked_requests.remove(request_id)
-            && matches!(response, Response::Progress(Progress::Ack { .. }))
+            && response.has_ack()
         {
             self.acked_requests.push(request);
         }
@@ -124,10 +124,12 @@ impl TimelineRecorder {
         let ObservedState { ledger, rounds, context, .. } = state;
         self.advance_time(context.clock.remove_jump(now));
         self.start_recordings(state);
-        for (round, arrived_at) in self.acked_requests.drain(..) {
+        for (round, arrived_at, count) in self.acked_requests.drain(..) {
             let latency_ms = convert_to_ms(self.now.monotonic.saturating_sub(arrived_at));
             let latency_ms = latency_ms.try_into().unwrap_or(u32::MAX);
-            self.recordings.entry(round).and_modify(|entry| entry.add_ack_latency(latency_ms));
+            self.recordings
+                .entry(round)
+                .and_modify(|entry| (0..count).for_each(|_| entry.add_ack_latency(latency_ms)));
         }
         for recording in self.recordings.values_mut() {
             let active_round = rounds.get(recording.get_round());

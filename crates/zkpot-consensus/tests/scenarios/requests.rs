@@ -1,7 +1,7 @@
 //! The checks of signatures and certificates in a client's requests (rules A1, A6 and A7).
 
 use zkpot_consensus::{Message, Refusal, Response, RoundMessage};
-use zkpot_ledger::{CertificateError, DirectRequest, Progress};
+use zkpot_ledger::{DirectRequest, Progress};
 
 use crate::bank::{Bank, count_acks, extract_vote};
 use crate::cluster::{Cluster, ROUND_DURATION, milliseconds, seconds};
@@ -51,11 +51,14 @@ fn an_invalid_certificate_in_a_batch_fails_alone() {
     admissions[1].certificate.signatures[2] = admissions[0].certificate.signatures[2];
     admissions[3].certificate = admissions[0].certificate.clone();
     let (arrival, events) = cluster.check_requests(0, admissions.map(DirectRequest::Admission));
-    let refusal = Response::Refused(CertificateError::InvalidSignature.into());
     for ((request_id, event), is_invalid) in events.into_iter().zip([false, true, false, true]) {
         assert_eq!(event.is_invalid(), is_invalid);
         cluster.deliver_checked(0, arrival, event);
-        assert_eq!(cluster.wait_for_response(request_id) == refusal, is_invalid);
+        let response = cluster.wait_for_response(request_id);
+        assert_eq!(
+            matches!(response, Response::Refused(Refusal::InvalidCertificate(_))),
+            is_invalid
+        );
     }
     assert_eq!(cluster.get_status(0).active_rounds[0].admitted_count, 2);
 }

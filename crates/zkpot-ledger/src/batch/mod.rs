@@ -46,8 +46,6 @@ pub enum BatchError {
     InvalidMemberIndices { member_count: usize },
     #[error("the header of member {index} has id {actual}, but the batch names {expected}")]
     WrongHeader { index: usize, expected: TransactionId, actual: TransactionId },
-    #[error("each admission must have a header, and each header must be another member's")]
-    InvalidAdmissions,
 }
 
 /// What votes and acks are about: a list of transactions in one submitter's attempt. A clone is cheap.

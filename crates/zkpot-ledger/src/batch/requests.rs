@@ -1,5 +1,7 @@
 //! What a submitter sends to a validator about a batch.
 
+use std::sync::Arc;
+
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use zkpot_model::decode_bounded;
@@ -129,7 +131,7 @@ pub struct BatchVoteRequest {
     pub witnesses: Vec<BatchVote>,
     /// At least one member, in strictly ascending order of index. The responses cover only these.
     #[borsh(deserialize_with = "decode_bounded::<MAX_MEMBER_COUNT, _>")]
-    pub members: Vec<BatchMember>,
+    pub members: Arc<[BatchMember]>,
 }
 
 impl BatchVoteRequest {
@@ -139,10 +141,17 @@ impl BatchVoteRequest {
         round: Round,
         attempt: BatchAttempt,
         validator: PublicKey,
-        members: Vec<BatchMember>,
+        members: impl Into<Arc<[BatchMember]>>,
     ) -> Self {
         let signature = submitter.sign_digest(&compute_request_digest(&attempt, validator));
-        Self { round, attempt, validator, signature, witnesses: Vec::new(), members }
+        Self {
+            round,
+            attempt,
+            validator,
+            signature,
+            witnesses: Vec::new(),
+            members: members.into(),
+        }
     }
 
     /// Returns the submitter's signature with what it must cover.
@@ -178,7 +187,7 @@ pub struct BatchAdmissionRequest {
     pub batch: Batch,
     /// The admissions of some of its members, each at most once. A certificate may be another batch's.
     #[borsh(deserialize_with = "decode_bounded::<MAX_MEMBER_COUNT, _>")]
-    pub admissions: Vec<BatchAdmission>,
+    pub admissions: Arc<[BatchAdmission]>,
 }
 
 /// An [`Intent`] for some members of a batch, with the submitter's signature.

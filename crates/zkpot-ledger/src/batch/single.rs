@@ -87,12 +87,12 @@ impl From<DirectRequest> for BatchRequest {
                 validator: request.validator,
                 signature: request.signature,
                 witnesses: request.witnesses.into_iter().map(Into::into).collect(),
-                members: vec![BatchMember::new(0, request.transaction, None)],
+                members: [BatchMember::new(0, request.transaction, None)].into(),
             }),
             DirectRequest::Admission(admission) => Self::Admission(BatchAdmissionRequest {
                 round: admission.header.round,
                 batch: admission.certificate.claim.into(),
-                admissions: vec![admission.into()],
+                admissions: [admission.into()].into(),
             }),
             DirectRequest::Intent(SignedIntent {
                 round,

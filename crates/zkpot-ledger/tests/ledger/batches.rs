@@ -70,7 +70,7 @@ impl Fixture {
                 BatchMember::sign_authorization(sender, id[index], self.attempt.get_submitter());
             BatchMember::new(index, transaction.clone(), Some(authorization))
         };
-        let members = self.transactions.iter().enumerate().map(build_member).collect();
+        let members: Vec<_> = self.transactions.iter().enumerate().map(build_member).collect();
         let validator = self.committee.get_key(0).unwrap();
         BatchVoteRequest::sign(&self.submitter, 1, self.attempt.clone(), validator, members)
     }
@@ -247,7 +247,7 @@ fn a_request_is_bound_to_its_validator_and_a_member_to_its_submitter() {
         let signatures = member.extract_signatures(id, submitter);
         signatures.is_some_and(|signatures| Ed25519.are_all_valid(&signatures.collect::<Vec<_>>()))
     };
-    let (member, submitter) = (&mut request.members[1], fixture.attempt.get_submitter());
+    let (member, submitter) = (&mut request.members[1].clone(), fixture.attempt.get_submitter());
     assert!(is_authorized(member, submitter) && !is_authorized(member, other_key));
     member.authorization = None;
     assert!(!is_authorized(member, submitter));
@@ -255,11 +255,11 @@ fn a_request_is_bound_to_its_validator_and_a_member_to_its_submitter() {
 
     request.validator = other_key;
     assert!(!Ed25519.are_all_valid(&[request.extract_signature()]));
-    request.members.remove(0);
+    request.members = request.members[1..].into();
     assert_eq!(request.check_indices(), Ok(MemberSet(6)));
     for indices in [&[2, 1][..], &[1, 1], &[1, 3], &[]] {
-        request.members.truncate(indices.len());
-        request.members.iter_mut().zip(indices).for_each(|(member, index)| member.index = *index);
+        let members = indices.iter().map(|&index| BatchMember { index, ..member.clone() });
+        request.members = members.collect();
         assert_eq!(
             request.check_indices(),
             Err(BatchError::InvalidMemberIndices { member_count: 3 })
@@ -321,7 +321,7 @@ fn a_single_batch_has_the_signatures_and_encodings_of_a_lone_attempt() {
             BatchRequest::Admission(BatchAdmissionRequest {
                 round: 1,
                 batch: batch.clone(),
-                admissions: vec![admission.clone()],
+                admissions: [admission.clone()].into(),
             }),
             DirectRequest::Admission(admission.to_single().unwrap()),
         ),

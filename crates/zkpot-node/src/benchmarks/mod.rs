@@ -224,7 +224,7 @@ mod tests {
             )
             .unwrap();
         let job = build_job(1);
-        workers.start_verification(job.clone(), 1);
+        workers.start_verifications(vec![job.clone()], 1);
         wait_until(|| store.inventory.borrow().required.contains(&job.benchmark_digest));
         workers.stop_threads();
     }

@@ -5,10 +5,14 @@ use std::sync::Arc;
 use axum::body::Body;
 use axum::extract::State;
 use axum::response::Response as HttpResponse;
+use prometheus_client::metrics::histogram::Histogram;
 use tokio::sync::mpsc;
 use zkpot_api::{ApiError, ErrorCode, paths};
 use zkpot_consensus::{Event, Response, StreamId};
-use zkpot_ledger::{DirectRequest, DirectResponse, Progress, Round, TransactionId};
+use zkpot_ledger::{
+    BatchAttempt, BatchRequest, BatchResponse, DirectRequest, DirectResponse, Progress, Round,
+    TransactionId,
+};
 use zkpot_transport::budget::{EvictingBudget, Reservation};
 
 use super::client::Client;
@@ -54,7 +58,8 @@ pub(super) async fn post_direct(
         sender,
     )
     .await?;
-    let (label, response) = *responses.recv().await.ok_or_else(describe_unknown_outcome)?;
+    let (label, draft) = *responses.recv().await.ok_or_else(Response::describe_unknown_outcome)?;
+    let response = draft.sign(&*api.signer);
     Ok(responder.build_response(&api.convert_response(&client, label, response).await?))
 }
 
@@ -78,11 +83,12 @@ impl Api {
         sender: ResponseSender,
     ) -> Result<(), ApiError> {
         let attempt = match &request {
-            DirectRequest::Vote(request) => Some(request.compute_attempt()),
+            DirectRequest::Vote(request) => Some(BatchAttempt::from(request.compute_attempt())),
+            DirectRequest::Batch(BatchRequest::Vote(request)) => Some(request.attempt.clone()),
             _ => None,
         };
         let is_named =
-            |notice| attempt.is_some_and(|a| a.compute_notice(self.public_key) == notice);
+            |notice| attempt.as_ref().is_some_and(|a| a.compute_notice(self.public_key) == notice);
         let arrival_time = client.socket.get_arrival_time(is_named);
         let arrival = match client.socket.moved_to_background.is_cancelled() {
             true => self.requests.insert_background_arrival(arrival_time),
@@ -90,19 +96,21 @@ impl Api {
         };
         // The notice has kept the round open until the backlog does.
         client.socket.set_notice(None);
-        if let Some(attempt) = attempt {
-            tracing::debug!(
-                // `docs/workloads.md` names this target.
-                target: "zkpot_node::api::admission",
-                transaction_id = %attempt.transaction_id,
-                arrival_ms = arrival.time.wall_ms,
-                last_byte_ms = client.socket.get_arrival_time(|_| false).wall_ms,
-                "read a vote request"
-            );
+        if let Some(attempt) = &attempt {
+            for transaction_id in attempt.get_batch().get_member_ids() {
+                tracing::debug!(
+                    // `docs/workloads.md` names this target.
+                    target: "zkpot_node::api::admission",
+                    %transaction_id,
+                    arrival_ms = arrival.time.wall_ms,
+                    last_byte_ms = client.socket.get_arrival_time(|_| false).wall_ms,
+                    "read a vote request"
+                );
+            }
             client
                 .quota
                 .charge_vote_request()
-                .inspect_err(|error| self.count_outcome(error.code.into()))?;
+                .inspect_err(|error| self.count_outcome(error.code.into(), 1))?;
         }
         let (quota, is_background) =
             (Arc::clone(&client.quota), client.socket.moved_to_background.is_cancelled());
@@ -120,8 +128,10 @@ impl Api {
         let (stream_id, number) = origin.unzip();
         let label = RequestLabel {
             number: number.unwrap_or_default(),
-            transaction_id: attempt
-                .map_or_else(|| request.get_transaction_id(), |a| a.transaction_id),
+            transaction_id: attempt.map_or_else(
+                || request.get_transaction_id(),
+                |a| a.get_batch().get_member_ids()[0],
+            ),
             arrived_at: arrival.time.monotonic,
         };
         let event = Event::Request { request_id: arrival.request_id, request, stream_id };
@@ -146,35 +156,56 @@ impl Api {
     ) -> DirectResult {
         let result = match response {
             Response::Progress(progress) => Ok(DirectResponse::Progress(progress)),
+            Response::Batch(response) => Ok(DirectResponse::Batch(response)),
             Response::Refused(refusal) => Err(refusal.into()),
             Response::RoundFinal(round) => {
                 Box::pin(self.settle_from_record(client, round, label.transaction_id)).await
             }
-            Response::Unknown | Response::Superseded => Err(describe_unknown_outcome()),
+            Response::Unknown | Response::Superseded => Err(Response::describe_unknown_outcome()),
         };
-        let metrics = &self.metrics;
-        let (outcome, histogram) = match &result {
-            Ok(DirectResponse::Progress(progress)) => match progress {
-                Progress::Vote { .. } => ("vote", Some(&metrics.vote_seconds)),
-                Progress::UnverifiedVote { .. } => {
-                    ("unverified_vote", Some(&metrics.unverified_vote_seconds))
-                }
-                Progress::Ack { .. } => ("ack", Some(&metrics.ack_seconds)),
-                Progress::Pending => ("pending", None),
-                Progress::Admitted(_) => ("admitted", None),
-            },
-            Ok(DirectResponse::Batch(_)) => ("batch", None),
-            Ok(DirectResponse::Included(_)) => ("saved", None),
-            Err(error) => (error.code.into(), None),
-        };
-        self.count_outcome(outcome);
-        let now = self.inbox.get_clock().get_timestamp().monotonic;
-        histogram.inspect(|h| h.observe(now.saturating_sub(label.arrived_at).as_secs_f64()));
+        self.record_metrics(&result, label);
         result
     }
 
-    fn count_outcome(&self, outcome: &'static str) {
-        self.metrics.attempts.get_or_create(&[("outcome", outcome)]).inc();
+    fn record_metrics(&self, result: &DirectResult, label: RequestLabel) {
+        let (metrics, now) = (&self.metrics, self.inbox.get_clock().get_timestamp().monotonic);
+        let record = |outcome, histogram: &Histogram, member_count| {
+            self.count_outcome(outcome, member_count);
+            let seconds = now.saturating_sub(label.arrived_at).as_secs_f64();
+            (0..member_count).for_each(|_| histogram.observe(seconds));
+        };
+        let record_votes = |count| record("vote", &metrics.vote_seconds, count);
+        let record_unverified_votes =
+            |count| record("unverified_vote", &metrics.unverified_vote_seconds, count);
+        let record_acks = |count| record("ack", &metrics.ack_seconds, count);
+        match result {
+            Ok(DirectResponse::Progress(progress)) => match progress {
+                Progress::Vote { .. } => record_votes(1),
+                Progress::UnverifiedVote { .. } => record_unverified_votes(1),
+                Progress::Ack { .. } => record_acks(1),
+                Progress::Pending => self.count_outcome("pending", 1),
+                Progress::Admitted(_) => self.count_outcome("admitted", 1),
+            },
+            Ok(DirectResponse::Batch(response)) => {
+                let BatchResponse { vote, ack, certificates, refusals, .. } = &**response;
+                vote.inspect(|vote| record_votes(vote.verified.len()));
+                vote.inspect(|vote| record_unverified_votes((vote.stored - vote.verified).len()));
+                ack.inspect(|ack| record_acks(ack.members.len()));
+                self.count_outcome("admitted", certificates.len());
+                for refusal in refusals {
+                    self.count_outcome(refusal.error.code.into(), refusal.members.len());
+                }
+            }
+            Ok(DirectResponse::Included(_)) => self.count_outcome("saved", 1),
+            Err(error) => self.count_outcome(error.code.into(), 1),
+        }
+    }
+
+    fn count_outcome(&self, outcome: &'static str, member_count: usize) {
+        if member_count > 0 {
+            let counter = self.metrics.attempts.get_or_create(&[("outcome", outcome)]);
+            counter.inc_by(member_count as u64);
+        }
     }
 
     /// Returns the inclusion proof of the transaction `id`, once the final `round` is reported.
@@ -185,12 +216,12 @@ impl Api {
         id: TransactionId,
     ) -> DirectResult {
         if self.view.wait_for_report(round, STEP_TIMEOUT).await < Some(round) {
-            return Err(describe_unknown_outcome());
+            return Err(Response::describe_unknown_outcome());
         }
         let proof = self.run_read(client, move |api| api.prove_inclusion(round, id)).await;
         // A record that is still being fetched may contain the transaction.
         let proof = proof.map_err(|failure| match failure.0.code {
-            ErrorCode::Recovering => describe_unknown_outcome(),
+            ErrorCode::Recovering => Response::describe_unknown_outcome(),
             _ => failure.0,
         });
         let proof = proof?.ok_or_else(|| {
@@ -201,9 +232,4 @@ impl Api {
         })?;
         Ok(DirectResponse::Included(Box::new(proof)))
     }
-}
-
-fn describe_unknown_outcome() -> ApiError {
-    let message = "the transaction may be in the record; send it again or read the record";
-    ApiError::new(ErrorCode::OutcomeUnknown, message)
 }

@@ -37,7 +37,7 @@ use utoipa::OpenApi;
 use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
 use zkpot_api::{ApiError, ErrorCode, paths};
-use zkpot_ledger::{BootId, Configuration, PublicKey};
+use zkpot_ledger::{BootId, Configuration, PublicKey, Signer};
 use zkpot_storage::Store;
 use zkpot_tls::Identity;
 use zkpot_transport::Transport;
@@ -80,6 +80,8 @@ pub(crate) struct ApiSettings {
     pub trusted_proxies: TrustedProxies,
     pub uplink_mbit_s: NonZeroU32,
     pub identity: Identity,
+    /// Signs the votes and acks that the replica has released.
+    pub signer: Arc<dyn Signer>,
     pub boot_id: BootId,
     pub file_descriptor_limit: usize,
     /// Serves the connections that exceed their quota, at a low priority.

@@ -11,8 +11,8 @@ use tokio::sync::mpsc;
 use tokio::task::JoinSet;
 use tokio::time::timeout;
 use zkpot_api::{ApiError, ClientFrame, ErrorCode, ServerFrame};
-use zkpot_consensus::{Response, StreamId};
-use zkpot_ledger::DirectRequest;
+use zkpot_consensus::{Response, ResponseDraft, StreamId};
+use zkpot_ledger::{DirectRequest, DirectResponse};
 use zkpot_transport::budget::Reservation;
 
 use super::Api;
@@ -152,10 +152,10 @@ impl Session<'_> {
         self.api.submit_request(self.client, request, self.response_sender.clone()).await
     }
 
-    async fn handle_response(&mut self, label: RequestLabel, response: Response) {
-        match response {
+    async fn handle_response(&mut self, label: RequestLabel, draft: ResponseDraft) {
+        match draft.sign(&*self.api.signer) {
             Response::Superseded => self.open_request_count -= 1,
-            Response::RoundFinal(_) => {
+            response @ Response::RoundFinal(_) => {
                 let (api, client) = (Arc::clone(self.api), self.client.clone());
                 self.settlements.spawn(async move {
                     (label.number, api.convert_response(&client, label, response).await)
@@ -175,7 +175,8 @@ impl Session<'_> {
     }
 
     fn queue_response(&mut self, number: u32, result: DirectResult) {
-        if result.is_err() {
+        let has_refusal = |r: &_| matches!(r, DirectResponse::Batch(r) if !r.refusals.is_empty());
+        if result.as_ref().ok().is_none_or(has_refusal) {
             self.queue_configuration();
         }
         self.queue_frame(&ServerFrame::Response(number, result));

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use tokio::sync::{OwnedSemaphorePermit, mpsc};
-use zkpot_consensus::{RequestId, Response, Timestamp};
+use zkpot_consensus::{RequestId, ResponseDraft, Timestamp};
 use zkpot_ledger::TransactionId;
 
 use crate::intake::quota::Quota;
@@ -57,13 +57,14 @@ pub(crate) struct Arrival {
 pub(crate) struct RequestLabel {
     /// The client's number of the request on its stream.
     pub number: u32,
+    /// The id of its first member.
     pub transaction_id: TransactionId,
     /// The monotonic time of its arrival.
     pub arrived_at: Duration,
 }
 
 /// Carries the replica's responses to a connection. A channel allocates 32 items at once, hence the box.
-pub(crate) type ResponseSender = mpsc::UnboundedSender<Box<(RequestLabel, Response)>>;
+pub(crate) type ResponseSender = mpsc::UnboundedSender<Box<(RequestLabel, ResponseDraft)>>;
 
 /// What accompanies a request's event on its way to the replica.
 pub(crate) struct ClientRequest {

@@ -274,6 +274,7 @@ impl Assembly<'_> {
             trusted_proxies: config.trusted_proxies.clone(),
             uplink_mbit_s: config.get_uplink_mbit_s(),
             identity: self.create_tls_identity(),
+            signer: self.secret_key.clone(),
             boot_id: self.boot_id,
             file_descriptor_limit: self.file_descriptor_limit,
             background_runtime: node.get_runtimes().background_api.handle().clone(),

@@ -140,20 +140,34 @@ impl WorkerPool {
         }
     }
 
-    /// Queues `job` of one of `bank_count` banks. Its verdict arrives as [`Event::ProofVerified`].
-    pub fn start_verification(&self, job: VerificationJob, bank_count: usize) {
-        let is_awaited = job.priority == Priority::Receipt;
-        let proof = QueuedProof::new(job, bank_count);
-        if is_awaited { &self.foreground } else { &self.background }
-            .send_edit(move |queue| queue.push_proof(proof));
+    /// Queues `jobs` at once, for some of `bank_count` banks. Each verdict arrives as
+    /// [`Event::ProofVerified`].
+    pub fn start_verifications(&self, jobs: Vec<VerificationJob>, bank_count: usize) {
+        let proofs = jobs.into_iter().map(|job| QueuedProof::new(job, bank_count));
+        let (awaited, other): (Vec<_>, _) =
+            proofs.partition(|proof| proof.job.priority == Priority::Receipt);
+        for (pool, proofs) in [(&self.foreground, awaited), (&self.background, other)] {
+            if !proofs.is_empty() {
+                pool.send_edit(|queue| {
+                    proofs.into_iter().for_each(|proof| queue.push_proof(proof))
+                });
+            }
+        }
     }
 
-    /// Moves the job of an admitted transaction to the background, unless it has started.
-    pub fn defer_verification(&self, id: TransactionId) {
+    /// Moves the jobs of the admitted transactions `ids` to the background, unless they have started.
+    pub fn defer_verifications(&self, ids: Vec<TransactionId>) {
+        if ids.is_empty() {
+            return;
+        }
         let background = Arc::clone(&self.background);
         self.foreground.send_removal(move |queue| {
-            if let Some(proof) = queue.remove_receipt_proof(id) {
-                background.send_edit(move |queue| queue.push_admitted_proof(proof));
+            let proofs =
+                Vec::from_iter(ids.into_iter().filter_map(|id| queue.remove_receipt_proof(id)));
+            if !proofs.is_empty() {
+                background.send_edit(|queue| {
+                    proofs.into_iter().for_each(|proof| queue.push_admitted_proof(proof));
+                });
             }
         });
     }
@@ -320,9 +334,8 @@ mod tests {
         let (consensus_pool, (done_sender, done)) = (pool.clone(), mpsc::channel());
         pool.foreground.apply_edit(|_| {
             thread::spawn(move || {
-                consensus_pool.start_verification(build_job(1), 1);
-                consensus_pool.start_verification(build_job(2), 1);
-                consensus_pool.defer_verification(TransactionId([1; 32]));
+                consensus_pool.start_verifications(vec![build_job(1), build_job(2)], 1);
+                consensus_pool.defer_verifications(vec![TransactionId([1; 32])]);
                 consensus_pool.handle_final_round(1);
                 done_sender.send(())
             });

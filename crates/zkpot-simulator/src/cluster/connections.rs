@@ -130,6 +130,7 @@ impl Cluster {
         let result = match response {
             Response::Superseded => return,
             Response::Progress(progress) => Ok(DirectResponse::Progress(progress)),
+            Response::Batch(response) => Ok(DirectResponse::Batch(response)),
             Response::Refused(refusal) => Err(refusal.into()),
             Response::Unknown => Err(ApiError::new(ErrorCode::OutcomeUnknown, "")),
             Response::RoundFinal(_) => {

@@ -418,7 +418,8 @@ impl Cluster {
                     self.schedule_input(0, index, Input::Event(Box::new(event)));
                 }
                 Effect::DeferVerification(id) => process.verifier.defer_job(id),
-                Effect::Respond(id, response) => {
+                Effect::Respond(id, draft) => {
+                    let response = draft.sign(&get_validator_signer(index));
                     self.write_trace(format_args!("{index} answers request {id}: {response:?}"));
                     self.handle_response(id, response)?;
                 }

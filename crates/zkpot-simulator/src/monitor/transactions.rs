@@ -339,6 +339,13 @@ fn classify_response(response: &Response) -> Counter {
         Response::Progress(Progress::UnverifiedVote { .. }) => Counter::UnverifiedVote,
         Response::Progress(Progress::Admitted(_)) => Counter::AnsweredAdmitted,
         Response::Progress(Progress::Ack { .. }) => Counter::Ack,
+        Response::Batch(response) => match response.vote {
+            Some(vote) if vote.verified.is_empty() => Counter::UnverifiedVote,
+            Some(_) => Counter::VerifiedVote,
+            None if response.ack.is_some() => Counter::Ack,
+            None if response.certificates.is_empty() => Counter::OutcomeUnknown,
+            None => Counter::AnsweredAdmitted,
+        },
         Response::RoundFinal(_) => Counter::AnsweredFromRecord,
         Response::Refused(Refusal::Sealed { .. }) => Counter::RefusedSealed,
         Response::Refused(Refusal::SubmissionLimit) => Counter::RefusedSubmissionLimit,

@@ -6,14 +6,14 @@ use std::time::Duration;
 use zkpot_ledger::claims::Vote;
 use zkpot_ledger::{AttemptId, TransactionId, VOTE_TIMEOUT};
 
-use super::MAX_WAITING_REQUEST_COUNT;
+use super::open_requests::MAX_WAITING_REQUEST_COUNT;
 
 /// The expiry of a vote that still waits for the disk.
 const UNSENT: Duration = Duration::MAX;
 
 #[derive(Debug)]
 struct OpenVote {
-    /// It covers the sender's key, so nobody else's intent matches the vote.
+    /// The id of its batch. That covers the submitter's key, so nobody else's intent matches the vote.
     attempt_id: AttemptId,
     expiry: Duration,
 }

@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use zkpot_ledger::{BodyKind, Header, PublicKey, Transaction, TransactionId};
 
-use crate::checker::CheckedVoteRequest;
+use crate::checker::CheckedMember;
 use crate::context::Context;
 use crate::event::Priority;
 use crate::refusal::Refusal;
@@ -106,7 +106,7 @@ impl Senders {
     /// the request, so that the bank can repeat it after the deadline.
     pub fn check_arrival_time(
         &mut self,
-        request: &CheckedVoteRequest,
+        member: &CheckedMember,
         arrival: Timestamp,
         sealer: &Sealer,
         scope: &RoundScope,
@@ -124,16 +124,12 @@ impl Senders {
                 Err(Refusal::Late { .. }) => ArrivalTime::Late,
                 Err(refusal) => return Err(refusal),
             };
-        let header = request.transaction.get_header();
+        let header = &member.signed_header.header;
         let sender = self.0.entry(header.into()).or_default();
-        match sender.record_arrival(
-            request.claim.transaction_id,
-            header.compute_weight(),
-            arrival_time,
-        ) {
+        match sender.record_arrival(member.id, header.compute_weight(), arrival_time) {
             ArrivalTime::OnTime => Ok(()),
             // Rule A2 [M]: one of the witnesses is correct, but its clock may be far behind.
-            ArrivalTime::WithinSkew if request.has_witnesses => Ok(()),
+            ArrivalTime::WithinSkew if member.has_witnesses => Ok(()),
             ArrivalTime::WithinSkew | ArrivalTime::Late => {
                 Err(Refusal::Late { round, deadline_ms })
             }
