@@ -20,6 +20,7 @@ from zkpot.errors import (
 # The `zkpot` command imports this module, so `typing` and the classes load only on demand.
 TYPE_CHECKING = False
 if TYPE_CHECKING:
+    from zkpot._agent import Agent
     from zkpot._bank import Bank, Receipt
     from zkpot._benchmark import Benchmark
     from zkpot._model import Model
@@ -28,15 +29,16 @@ else:
     def __getattr__(name: str) -> object:
         if name not in __all__:
             raise AttributeError(f"module 'zkpot' has no attribute {name!r}")
-        from zkpot import _bank
+        from zkpot import _agent, _bank
 
-        return getattr(_bank, name)
+        return getattr(_agent if name == "Agent" else _bank, name)
 
     def __dir__() -> list[str]:
         return __all__
 
 
 __all__ = [
+    "Agent",
     "Bank",
     "Benchmark",
     "BrokenPromiseError",

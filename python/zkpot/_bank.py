@@ -78,6 +78,11 @@ def check_rounds(**rounds: int | None) -> None:
             raise InputError(f"{name} is {round}, but rounds start at 1")
 
 
+def disable_core_dumps() -> None:
+    """A core dump would contain the secret key."""
+    resource.setrlimit(resource.RLIMIT_CORE, (0, resource.getrlimit(resource.RLIMIT_CORE)[1]))
+
+
 class Bank:
     """One bank's key, state directory and connections. Threads may share it."""
 
@@ -91,8 +96,7 @@ class Bank:
         """
         if not 0 <= retry_seconds < 2**32:
             raise InputError(f"retry_seconds is {retry_seconds}, expected 0 to {2**32 - 1}")
-        # A core dump would contain the secret key.
-        resource.setrlimit(resource.RLIMIT_CORE, (0, resource.getrlimit(resource.RLIMIT_CORE)[1]))
+        disable_core_dumps()
         self._native = _native.Bank(config, passphrase, retry_seconds)
 
     def fetch_benchmark(self, round: int | None = None) -> Benchmark:

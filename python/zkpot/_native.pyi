@@ -75,6 +75,20 @@ class Model:
     def evaluate(self, benchmark: Benchmark, metric: str | None) -> tuple[str, bytes]: ...
 
 @final
+class Agent:
+    def __new__(
+        cls,
+        config: _Path,
+        path: _Path,
+        is_processor: bool,
+        passphrase: str | None,
+        last_round: int | None,
+        metrics_address: str | None,
+    ) -> Agent: ...
+    def receive_event(self) -> str | None: ...
+    def stop(self) -> None: ...
+
+@final
 class Bank:
     def __new__(cls, config: _Path, passphrase: str | None, retry_seconds: int) -> Bank: ...
     def fetch_benchmark(self, round: int | None, next_schema: bool) -> Benchmark: ...

@@ -1,5 +1,6 @@
 //! The state that a bank's operations share.
 
+use std::collections::BTreeMap;
 use std::fmt;
 use std::fs::File;
 use std::path::Path;
@@ -10,15 +11,17 @@ use std::time::Duration;
 use tokio::sync::Mutex;
 use zkpot_client::{LedgerReader, ReadError, Session, SessionError, Submitter};
 use zkpot_files::{FileError, lock_path};
-use zkpot_ledger::{BankId, Commitment, Round, Signer, Transaction};
+use zkpot_ledger::{BankId, Commitment, Round, Signer};
 use zkpot_model::PrivateModel;
 use zkpot_secrets::{Keyring, SecretDirectory};
 use zkpot_train::ModelFile;
 
 use crate::commitment_cache::CommitmentCache;
 use crate::model_store::ModelStore;
+use crate::participation::AdmissionAnswer;
 use crate::phases::PhaseLog;
-use crate::proving_time::ProverLock;
+use crate::proving::TimedSubmission;
+use crate::shared::SharedState;
 use crate::{BankError, SendOptions};
 
 /// A step of a long operation.
@@ -50,15 +53,20 @@ pub struct Bank {
     /// The copies of models that later rounds need.
     pub(crate) models: Arc<ModelStore>,
     pub(crate) report_progress: Arc<dyn Fn(ProgressEvent) + Send + Sync>,
-    /// Held by the running proof, which stops shortly after its future is dropped.
-    pub(crate) prover_lock: Arc<ProverLock>,
+    pub(crate) shared: Arc<SharedState>,
+    /// The name of a hosted bank's subdirectory.
+    pub(crate) name: Option<Arc<str>>,
+    /// Whether an agent runs it. Its benchmarks then stay in memory, and its proofs end at their deadline.
+    pub(crate) is_unattended: bool,
     /// Held from the search for a stored registration until a new one is sent.
     pub(crate) registration_lock: Arc<Mutex<()>>,
     /// The last result of [`Bank::reuse_stored_model`], which may have no transaction yet.
     pub(crate) last_model: Arc<std::sync::Mutex<Option<ModelFile>>>,
     pub(crate) commitments: Arc<CommitmentCache>,
-    /// A submission that was proved before its round, and has not been stored.
-    pub(crate) prepared_submission: Arc<Mutex<Option<Transaction>>>,
+    /// The submissions that were proved before their round, and have not been stored.
+    pub(crate) prepared_submissions: Arc<Mutex<BTreeMap<Round, TimedSubmission>>>,
+    /// The validators' last answer about the model that a holdout admits for a hosted bank.
+    pub(crate) admitted_commitment: Arc<Mutex<Option<AdmissionAnswer>>>,
     pub(crate) phases: Arc<PhaseLog>,
     /// The submissions up to this round have been pruned.
     pub(crate) pruned_round: Arc<AtomicU64>,
@@ -73,7 +81,14 @@ impl Bank {
     /// Like [`Bank::open`], with the `keyring` that decrypts the key. Once the keyring has a
     /// passphrase, the copies of models in the state directory are encrypted.
     pub fn open_with_keyring(path: &Path, keyring: Keyring) -> Result<Self, BankError> {
-        let session = Arc::new(Session::open_with_keyring(path, keyring)?);
+        Self::from_session(Session::open_with_keyring(path, keyring)?, SharedState::new(false))
+    }
+
+    pub(crate) fn from_session(
+        session: Session,
+        shared: Arc<SharedState>,
+    ) -> Result<Self, BankError> {
+        let session = Arc::new(session);
         let models = Arc::new(ModelStore::new(&session));
         session.get_key()?;
         models.protect_files(&session)?;
@@ -81,11 +96,14 @@ impl Bank {
             session,
             models,
             report_progress: Arc::new(drop),
-            prover_lock: Arc::default(),
+            shared,
+            name: None,
+            is_unattended: false,
             registration_lock: Arc::default(),
             last_model: Arc::default(),
             commitments: Arc::default(),
-            prepared_submission: Arc::default(),
+            prepared_submissions: Arc::default(),
+            admitted_commitment: Arc::default(),
             phases: Arc::default(),
             pruned_round: Arc::default(),
         })

@@ -84,6 +84,19 @@ pub enum BankError {
     InvalidReceipt(ChainError),
     #[error("cannot start the prover's threads: {0}")]
     ProverThreads(#[from] rayon::ThreadPoolBuildError),
+    #[error("the proof did not end before the deadline of round {0}")]
+    ProofAfterDeadline(Round),
+    #[error("key {key} is already in use for the subdirectory {other_name:?}")]
+    DuplicateKey { key: PublicKey, other_name: String },
+    #[error("a file operation or lock has not returned for {} s", .0.as_secs())]
+    HungOperation(std::time::Duration),
+    #[error("the configured key is not a member's, so the connections use the key of {0:?}")]
+    BorrowedKey(String),
+    #[error(
+        "another agent has replaced this bank's registration, and has submitted its model in round \
+         {0}; that registration stays while it does so"
+    )]
+    RegistrationInUse(Round),
     #[error(transparent)]
     Prove(#[from] ProveError),
     #[error(transparent)]

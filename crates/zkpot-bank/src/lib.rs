@@ -13,7 +13,7 @@
 //! # }
 //! ```
 //!
-//! An [`Agent`] does the same in every round.
+//! An [`Agent`] does the same in every round, for one bank or for all that a processor hosts.
 
 mod account_scope;
 mod agent;
@@ -30,8 +30,8 @@ mod model_store;
 mod next_step;
 mod participation;
 mod phases;
+mod proof_queue;
 mod proving;
-mod proving_time;
 mod pruning;
 mod receipt_report;
 mod registration;
@@ -40,11 +40,12 @@ mod round_range;
 mod score_report;
 mod send;
 mod send_report;
+mod shared;
 mod submission;
 mod submission_report;
 
 pub use account_scope::{AccountScope, ScopeError, find_bank};
-pub use agent::{Agent, Event, Step};
+pub use agent::{Agent, BankEvent, Event, MAX_BLOCKING_THREAD_COUNT, Step};
 pub use bank::{Bank, ProgressEvent};
 pub use benchmark::{fetch_benchmark, fetch_current_benchmark, fetch_next_schema_benchmark};
 pub use error::BankError;
@@ -54,6 +55,7 @@ pub use model::{read_model_file, read_model_file_with_keyring};
 pub use model_store::encrypt_model_copies;
 pub use participation::have_equal_parameters;
 pub use phases::{Phase, PhaseDurations};
+pub use proof_queue::DeadlineWarning;
 pub use receipt_report::{ReceiptReport, confirm_receipt, verify_receipt};
 pub use round_range::{RangeError, RoundRange};
 pub use score_report::ScoreReport;

@@ -4,25 +4,25 @@ use std::hint::black_box;
 
 use rustix::process::{Resource, getrlimit};
 use sysinfo::{ProcessRefreshKind, ProcessesToUpdate, System};
-use zkpot_proof::estimate_prover_memory;
 
 use crate::BankError;
-use crate::proving_time::ProofSize;
+use crate::proof_queue::ProofSize;
 
-/// The stacks and small tables that the prover's estimate leaves out.
-const FIXED_BYTES: u64 = 64 << 20;
-
-/// Fails if a proof of `size` needs more memory than is available.
+/// Fails if a proof of `size` on the current thread pool needs more memory than is available.
 pub(crate) fn check_prover_memory(size: &ProofSize) -> Result<(), BankError> {
-    let row_count = size.row_count;
-    // The estimate counts live allocations. A quarter more covers the allocator's overhead.
-    let required_bytes =
-        estimate_prover_memory(&size.shape, row_count, size.version) / 4 * 5 + FIXED_BYTES;
-    let available_bytes = read_limits().map_or(u64::MAX, |limits| limits.get_available_bytes());
+    // Each thread reserves its stack and its allocator arena when it first allocates.
+    rayon::broadcast(|_| black_box(Box::new(0)));
+    let (row_count, required_bytes) = (size.row_count, size.estimate_memory());
+    let available_bytes = read_available_memory();
     if required_bytes > available_bytes {
         return Err(BankError::OutOfMemory { row_count, required_bytes, available_bytes });
     }
     Ok(())
+}
+
+/// Returns the bytes that this process can still allocate.
+pub(crate) fn read_available_memory() -> u64 {
+    read_limits().map_or(u64::MAX, |limits| limits.get_available_bytes())
 }
 
 /// A limit and how much of it is in use, in bytes.
@@ -50,8 +50,6 @@ impl MemoryLimits {
 }
 
 fn read_limits() -> Option<MemoryLimits> {
-    // Each thread reserves its stack and its allocator arena when it first allocates.
-    rayon::broadcast(|_| black_box(Box::new(0)));
     let (mut system, id) = (System::new().ok()?, sysinfo::get_current_pid().ok()?);
     system.refresh_memory();
     let kind = ProcessRefreshKind::nothing().with_memory();

@@ -11,7 +11,7 @@ use std::time::Duration;
 use zkpot_api::ErrorCode;
 use zkpot_client::{ReadError, SessionError, TransactionKind, get_time_ms};
 use zkpot_files::{Access, IfExists, lock_path, write_atomically};
-use zkpot_ledger::{Header, Round, RoundBenchmark, Transaction};
+use zkpot_ledger::{BankId, Commitment, Header, Round, RoundBenchmark, Transaction};
 use zkpot_model::PrivateModel;
 use zkpot_train::ModelFile;
 
@@ -23,6 +23,12 @@ use crate::{Bank, BankError, OutcomeName, ProgressEvent, SendOptions, SendReport
 const SEED_LOCK_NAME: &str = "seeds";
 /// How long a wait for a holdout pauses after a failed read.
 const OUTAGE_RETRY_DELAY: Duration = Duration::from_secs(1);
+
+/// A holdout, a bank, and its [`PlanInputs::refused_cutoff_round`].
+pub(crate) type AdmissionQuery = (RoundBenchmark, BankId, Option<Round>);
+
+/// A query, with the commitment that its holdout admits.
+pub(crate) type AdmissionAnswer = (AdmissionQuery, Option<Commitment>);
 
 /// What to do in a round, once the facts have been read.
 pub(crate) struct Plan {
@@ -225,12 +231,17 @@ impl Bank {
         let saved = self.find_registration(cutoff_round).await?;
         let unrefuted = saved.filter(|(round, _)| Some(*round) > inputs.refused_cutoff_round);
         // The answer to the submission confirms or refutes this, without a read before the proof.
-        if unrefuted.is_some_and(|(_, commitment)| commitment == inputs.commitment) {
-            return admit(inputs.commitment);
+        // A processor relies on it for earlier models too, because it would need a read for each bank.
+        if let Some((_, commitment)) = unrefuted
+            && (commitment == inputs.commitment
+                || (self.shared.is_processor && self.has_stored_model(commitment)))
+        {
+            return admit(commitment);
         }
         // This state directory may be old, restored or one of several.
         let (round, bank_id) = (inputs.round, self.get_id(inputs.round)?);
-        match (self.get_reader().fetch_admitted_commitment(round, bank_id).await, unrefuted) {
+        let query = (benchmark, bank_id, inputs.refused_cutoff_round);
+        match (self.fetch_admitted_commitment(round, query).await, unrefuted) {
             (Ok(Some(commitment)), _) => admit(commitment),
             (Ok(None), _) => Ok(AdmittedModel::Unregistered { cutoff_round }),
             // The outcome of that submission is the answer, also while no validator is reachable.
@@ -245,6 +256,24 @@ impl Bank {
             }
             (Err(_), _) => Ok(AdmittedModel::Unknown),
         }
+    }
+
+    /// Returns the commitment that the holdout of `round` admits. All its rounds have one answer, so a
+    /// hosted bank asks once.
+    pub(crate) async fn fetch_admitted_commitment(
+        &self,
+        round: Round,
+        query @ (_, bank_id, _): AdmissionQuery,
+    ) -> Result<Option<Commitment>, ReadError> {
+        let known = *self.admitted_commitment.lock().await;
+        if let Some((_, answer)) = known.filter(|(known_query, _)| *known_query == query) {
+            return Ok(answer);
+        }
+        let _permit = self.shared.acquire_read_permit().await;
+        let answer = self.get_reader().fetch_admitted_commitment(round, bank_id).await?;
+        *self.admitted_commitment.lock().await =
+            self.shared.is_processor.then_some((query, answer));
+        Ok(answer)
     }
 
     async fn read_registration(

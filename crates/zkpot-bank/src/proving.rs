@@ -1,24 +1,20 @@
 //! Obtains a round's submission, from the state directory or from the prover.
 
-use std::panic::resume_unwind;
 use std::sync::Arc;
 use std::time::Duration;
 
-use tokio::task::spawn_blocking;
-use tokio::time::{Instant, sleep, sleep_until};
+use tokio::time::{Instant, sleep_until, timeout_at};
 use zkpot_api::ErrorCode;
-use zkpot_client::{
-    ReadError, SessionError, TransactionKind, get_time_ms, prove_submission, wait_for_download_time,
-};
+use zkpot_client::{ReadError, SessionError, TransactionKind, get_time_ms, prove_submission};
 use zkpot_ledger::{
     BenchmarkDigest, Commitment, Header, PublicKey, RecordHash, Round, RoundBenchmark, Signer,
     Submission, Transaction,
 };
 use zkpot_model::{Benchmark, ModelShape, PrivateModel, ProofVersion};
-use zkpot_proof::{CancellationGuard, Prover, TableKind};
+use zkpot_proof::{Prover, TableKind};
 
 use crate::memory::check_prover_memory;
-use crate::proving_time::ProofSize;
+use crate::proof_queue::{ProofRequest, ProofSize, ProofTimer};
 use crate::round_choice::prove_before_deadline;
 use crate::{Bank, BankError, Phase, ProgressEvent};
 
@@ -26,8 +22,10 @@ use crate::{Bank, BankError, Phase, ProgressEvent};
 const SUBMIT_MARGIN_MS: u64 = 1_000;
 /// A delayed submission is sent this long before the deadline at the latest, or a quarter of a round.
 const RELEASE_MARGIN_MS: u64 = 10_000;
-/// With less time until a round opens, a failed download of its benchmark is left to that round.
-const MIN_PREFETCH_INTERVAL_MS: u64 = 2_000;
+/// Each hosted bank adds this to [`RELEASE_MARGIN_MS`].
+const RELEASE_MARGIN_PER_BANK_MS: u64 = 20;
+/// A hosted bank's smaller proof relies on the queue's count of the memory, and does not read it again.
+const MIN_CHECKED_BYTES: u64 = 256 << 20;
 
 /// The inputs of a submission that can change within one round. A stored submission can stand in
 /// for a new proof only if all of them are equal.
@@ -57,6 +55,9 @@ impl Binding {
         Some(Self { sender, commitment, benchmark_digest, cutoff_record_hash, proof_version })
     }
 }
+
+/// A submission, with the timer of its release if it was proved after its round opened.
+pub(crate) type TimedSubmission = (Transaction, Option<ProofTimer>);
 
 impl Bank {
     /// Proves the score of `model` and signs the submission, without storing or sending it. The
@@ -89,6 +90,18 @@ impl Bank {
         benchmark: RoundBenchmark,
         model: &PrivateModel,
     ) -> Result<Transaction, BankError> {
+        let (transaction, timer) = self.find_or_prove(round, benchmark, model).await?;
+        self.wait_for_release(round, timer).await;
+        Ok(transaction)
+    }
+
+    /// The first part of [`Bank::load_submission`].
+    pub(crate) async fn find_or_prove(
+        &self,
+        round: Round,
+        benchmark: RoundBenchmark,
+        model: &PrivateModel,
+    ) -> Result<TimedSubmission, BankError> {
         self.check_model_size(round, model)?;
         let expected = Binding {
             sender: self.session.get_key()?.get_public_key(),
@@ -99,34 +112,44 @@ impl Bank {
         };
         let send_log = self.session.get_send_log();
         let stored = send_log.list_transactions(TransactionKind::Submission, round)?;
-        let prepared = self.prepared_submission.lock().await.clone();
-        let mut candidates = stored.into_iter().chain(prepared);
+        let prepared = self.prepared_submissions.lock().await.get(&round).cloned();
+        let mut candidates = stored.into_iter().map(|stored| (stored, None)).chain(prepared);
         let is_expected = |header: &Header| {
             header.round == round && Binding::from_header(header) == Some(expected)
         };
-        if let Some(transaction) = candidates.find(|candidate| is_expected(candidate.get_header()))
-        {
-            return Ok(transaction);
+        if let Some(found) = candidates.find(|(candidate, _)| is_expected(candidate.get_header())) {
+            return Ok(found);
         }
-        let (transaction, release_time) = self.create_submission(round, benchmark, model).await?;
-        // A proof that ends before its round opens needs no delay, and none may make it late.
-        let timing = self.get_reader().get_configuration(round).timing;
-        let [opening_time, last_time] =
-            [(round - 1, 0), (round, RELEASE_MARGIN_MS.min(timing.round_duration_ms / 4))].map(
-                |(round, margin_ms)| {
-                    let time_ms = timing.get_deadline_ms(round).saturating_sub(margin_ms);
-                    Instant::now() + Duration::from_millis(time_ms.saturating_sub(get_time_ms()))
-                },
-            );
-        if opening_time <= Instant::now() {
-            let send_time = release_time.min(last_time);
-            let duration = send_time.saturating_duration_since(Instant::now());
-            if !duration.is_zero() {
-                (self.report_progress)(ProgressEvent::Delaying { duration });
+        let (transaction, timer) = self.create_submission(round, benchmark, model).await?;
+        // A proof that ends before its round opens needs no delay.
+        Ok((transaction, (self.get_reader().get_open_round() >= round).then_some(timer)))
+    }
+
+    /// Waits until sending a proof for `round` reveals no forest's size. No delay may make it late.
+    pub(crate) async fn wait_for_release(&self, round: Round, timer: Option<ProofTimer>) {
+        let Some(timer) = timer else { return };
+        let round_duration_ms = self.get_reader().get_configuration(round).timing.round_duration_ms;
+        let margin_ms =
+            RELEASE_MARGIN_MS + RELEASE_MARGIN_PER_BANK_MS * self.shared.get_bank_count() as u64;
+        let last_time = self.get_deadline(round, margin_ms.min(round_duration_ms / 4));
+        let compute_send_time = || timer.compute_release_time().min(last_time);
+        let duration = compute_send_time().saturating_duration_since(Instant::now());
+        if !duration.is_zero() {
+            (self.report_progress)(ProgressEvent::Delaying { duration });
+        }
+        let delay = async {
+            while let Some(send_time) = Some(compute_send_time()).filter(|t| *t > Instant::now()) {
+                sleep_until(send_time).await;
             }
-            self.phases.measure_phase(round, Phase::Delay, sleep_until(send_time)).await;
-        }
-        Ok(transaction)
+        };
+        self.phases.measure_phase(round, Phase::Delay, delay).await;
+    }
+
+    /// Returns the time `margin_ms` before the deadline of `round`, or the present if that has passed.
+    fn get_deadline(&self, round: Round, margin_ms: u64) -> Instant {
+        let timing = self.get_reader().get_configuration(round).timing;
+        let time_ms = timing.get_deadline_ms(round).saturating_sub(margin_ms);
+        Instant::now() + Duration::from_millis(time_ms.saturating_sub(get_time_ms()))
     }
 
     /// Stores and returns `transaction`, unless another thread or process has stored a submission of
@@ -153,30 +176,12 @@ impl Bank {
         benchmark: RoundBenchmark,
         model: &PrivateModel,
     ) -> Result<(), BankError> {
-        let transaction = self.load_submission(round, benchmark, model).await?;
-        *self.prepared_submission.lock().await = Some(transaction);
+        let submission = self.find_or_prove(round, benchmark, model).await?;
+        let (mut prepared, open_round) =
+            (self.prepared_submissions.lock().await, self.get_reader().get_open_round());
+        prepared.retain(|other_round, _| *other_round >= open_round);
+        prepared.insert(round, submission);
         Ok(())
-    }
-
-    /// Downloads and stores the benchmark that `round`, the next one, starts to use.
-    pub(crate) async fn prefetch_benchmark(&self, round: Round) -> Result<(), BankError> {
-        let Some(digest) = wait_for_download_time(self.get_reader(), round).await? else {
-            return Ok(());
-        };
-        loop {
-            let timing = self.get_reader().get_configuration(round).timing;
-            let download = self.session.load_benchmark(digest);
-            let result = self.phases.measure_phase(round, Phase::Download, download).await;
-            let remaining_ms = timing.get_deadline_ms(round - 1).saturating_sub(get_time_ms());
-            match result {
-                // The rows of a scheduled benchmark may be released as late as its first round.
-                Err(SessionError::Read(_)) if remaining_ms < MIN_PREFETCH_INTERVAL_MS => {
-                    return Ok(());
-                }
-                Err(SessionError::Read(_)) => sleep(Duration::from_millis(remaining_ms / 2)).await,
-                result => return Ok(result.map(drop)?),
-            }
-        }
     }
 
     pub(crate) async fn fetch_round_benchmark(
@@ -189,14 +194,19 @@ impl Bank {
             .ok_or(BankError::NoBenchmark(round))
     }
 
-    /// Also returns the first time at which sending the submission reveals nothing about `model`.
     async fn create_submission(
         &self,
         round: Round,
         RoundBenchmark { scheduled, cutoff_record_hash }: RoundBenchmark,
         model: &PrivateModel,
-    ) -> Result<(Transaction, Instant), BankError> {
-        let download = self.session.load_benchmark(scheduled.digest);
+    ) -> Result<(Transaction, ProofTimer), BankError> {
+        let (benchmarks, digest) = (&self.shared.benchmarks, scheduled.digest);
+        // A lone bank's proof for the open round may follow that for the next one.
+        let open_round = self.get_reader().get_open_round();
+        let may_precede_open = round > open_round && !self.shared.is_processor;
+        benchmarks.remove_unused(digest, open_round.saturating_sub(may_precede_open.into()));
+        let kept_round = self.is_unattended.then_some(round);
+        let download = benchmarks.load_benchmark(&self.session, digest, kept_round);
         let benchmark = self.phases.measure_phase(round, Phase::Download, download).await;
         let benchmark = benchmark.map_err(|error| match error {
             SessionError::Read(error @ ReadError::Absent { .. }) => {
@@ -208,44 +218,43 @@ impl Bank {
         let (shape, row_count) = (model.model.get_shape(), benchmark.get_row_count());
         let prover = self.create_prover(round, benchmark, &shape);
         let prover = self.phases.measure_phase(round, Phase::Download, prover).await;
-        let start_time = Instant::now();
         let version = self.get_reader().get_configuration(round).get_proof_version();
-        let size = ProofSize { shape, row_count, version };
-        let (guard, timer) = self.prover_lock.start_proof(size.clone()).await;
+        let (size, deadline) =
+            (ProofSize { shape, row_count, version }, self.get_deadline(round, 0));
+        let request =
+            ProofRequest { size: size.clone(), round, deadline, bank_name: self.name.clone() };
         let (bank, model) = (self.clone(), model.clone());
-        let cancellation = CancellationGuard::default();
-        let token = cancellation.create_token();
-        let proof = spawn_blocking(move || {
-            let _guard = guard;
-            token.run_cancellable(|| bank.run_prover(round, &prover, &model, &size))
-        });
-        let result = proof.await.unwrap_or_else(|error| resume_unwind(error.into_panic()))?;
-        let transaction = result.expect("only dropping this future cancels the proof")?;
+        let prove = move || bank.run_prover(round, &prover, &model, &size);
+        let proof = self.shared.proofs.run_proof(request, prove);
+        let (transaction, timer) = match self.is_unattended {
+            true => {
+                timeout_at(deadline, proof).await.or(Err(BankError::ProofAfterDeadline(round)))?
+            }
+            false => proof.await,
+        }?;
         let key = self.session.get_key()?;
         let transaction = transaction.bind_to_cutoff(key, cutoff_record_hash);
         key.check_signature(&transaction.signed_header.signature).map_err(SessionError::from)?;
-        let release_time = timer.compute_release_time();
-        self.phases.update_round(round, |phases| {
-            phases.add_proof(start_time.elapsed(), release_time - start_time)
-        });
-        Ok((transaction, release_time))
+        let [actual, padded] = timer.compute_durations();
+        self.phases.update_round(round, |phases| phases.add_proof(actual, padded));
+        Ok((transaction, timer))
     }
 
     /// Returns a prover with the table that a proof about `shape` opens in `round`.
     async fn create_prover(
         &self,
         round: Round,
-        benchmark: Benchmark,
+        benchmark: Arc<Benchmark>,
         shape: &ModelShape,
     ) -> Prover {
-        let benchmark = Arc::new(benchmark);
+        let kind = TableKind::from_shape(shape);
         let prover = Prover::new(Arc::clone(&benchmark));
         // If the schema has no table for `shape`, the prover names what the model and it differ in.
         if self.get_reader().get_configuration(round).get_proof_version().has_tables()
-            && let Ok(table) =
-                self.session.load_table(&benchmark, TableKind::from_shape(shape)).await
+            && let Some(table) =
+                self.shared.benchmarks.load_table(&self.session, &benchmark, kind).await
         {
-            prover.insert_table(table.into()).expect("the digests are equal");
+            prover.insert_table(table).expect("the digests are equal");
         }
         prover
     }
@@ -258,7 +267,9 @@ impl Bank {
         size: &ProofSize,
     ) -> Result<Transaction, BankError> {
         let (key, row_count) = (self.session.get_key()?, size.row_count);
-        check_prover_memory(size)?;
+        if !self.shared.is_processor || size.estimate_memory() >= MIN_CHECKED_BYTES {
+            check_prover_memory(size)?;
+        }
         (self.report_progress)(ProgressEvent::Proving { round, row_count });
         let start_time = Instant::now();
         let configuration = self.get_reader().get_configuration(round);

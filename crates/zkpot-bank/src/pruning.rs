@@ -85,6 +85,7 @@ impl Bank {
         // This directory may be old, restored or one of several, so only the ledger can tell.
         let bank_id =
             self.get_id(self.session.get_next_round()).or_else(|_| self.get_id(final_round))?;
+        let _permit = self.shared.acquire_background_read_permit().await;
         match reader.fetch_admissible_commitments(final_round, bank_id).await {
             // Validators report a round at slightly different times. The next call asks again.
             Err(ReadError::Absent { .. } | ReadError::Unconfirmed { .. }) => copies.clear(),

@@ -12,6 +12,7 @@ use zkpot_model::PrivateModel;
 use zkpot_train::ModelFile;
 
 use crate::model_store::{ARCHIVE_SUFFIX, UNSENT_PREFIX, find_commitment, format_model_name};
+use crate::send::sign_body;
 use crate::{Bank, BankError, SendOptions, SendReport};
 
 impl Bank {
@@ -45,10 +46,24 @@ impl Bank {
         options: &SendOptions,
     ) -> Result<SendReport, BankError> {
         let _guard = self.registration_lock.lock().await;
-        let round = self.session.get_next_round();
+        let (transaction, is_new) = self.load_registration(model_file)?;
+        if is_new {
+            return self.send_new_registration(&transaction, model_file, options).await;
+        }
+        let report = options.send_transaction(&self.session, &transaction).await?;
+        if !report.has_missed_deadline(&self.session) {
+            return Ok(report);
+        }
+        self.send_registration(model_file, options).await
+    }
+
+    /// Returns the open round's last registration if it is of the model, or else stores a new one, and
+    /// tells whether it is new. Processes that share the state directory so send the same one.
+    fn load_registration(&self, model_file: &ModelFile) -> Result<(Transaction, bool), BankError> {
+        let (round, send_log) = (self.session.get_next_round(), self.session.get_send_log());
         let commitment = self.compute_commitment(round, model_file.get_private_model())?;
-        let stored =
-            self.session.get_send_log().list_transactions(TransactionKind::Registration, round)?;
+        let _lock = self.acquire_lock("registrations")?;
+        let stored = send_log.list_transactions(TransactionKind::Registration, round)?;
         let registrations = stored
             .iter()
             .filter_map(|sent| Some((sent.get_header().body.get_registration()?, sent)));
@@ -57,12 +72,11 @@ impl Bank {
             && body.commitment == commitment
             && transaction.get_header().sender == self.session.get_key()?.get_public_key()
         {
-            let report = options.send_transaction(&self.session, transaction).await?;
-            if !report.has_missed_deadline(&self.session) {
-                return Ok(report);
-            }
+            return Ok((transaction.clone(), false));
         }
-        self.send_registration(model_file, options).await
+        let transaction = self.sign_registration(round, model_file)?;
+        send_log.stage_transaction(&transaction)?;
+        Ok((transaction, true))
     }
 
     async fn send_registration(
@@ -70,7 +84,17 @@ impl Bank {
         model_file: &ModelFile,
         options: &SendOptions,
     ) -> Result<SendReport, BankError> {
-        let (round, model) = (self.session.get_next_round(), model_file.get_private_model());
+        let transaction = self.sign_registration(self.session.get_next_round(), model_file)?;
+        self.send_new_registration(&transaction, model_file, options).await
+    }
+
+    /// Also stores a copy of the model.
+    fn sign_registration(
+        &self,
+        round: Round,
+        model_file: &ModelFile,
+    ) -> Result<Transaction, BankError> {
+        let model = model_file.get_private_model();
         let is_advance = self.find_schema_round(round, model)? > round;
         self.check_model_size(round, model)?;
         let commitment = self.compute_commitment(round, model)?;
@@ -84,8 +108,19 @@ impl Bank {
         } else {
             Body::Registration(registration)
         };
-        let report = options.send_body(&self.session, body).await?;
-        if report.header.round > round {
+        Ok(sign_body(&self.session, round, body)?)
+    }
+
+    async fn send_new_registration(
+        &self,
+        transaction: &Transaction,
+        model_file: &ModelFile,
+        options: &SendOptions,
+    ) -> Result<SendReport, BankError> {
+        let report = options.send_or_defer(&self.session, transaction).await?;
+        if report.header.round > transaction.get_header().round
+            && let Some(commitment) = find_commitment(&report.header)
+        {
             // Only the age of the copy has kept another process from pruning it meanwhile.
             self.store_model(commitment, model_file)?;
         }

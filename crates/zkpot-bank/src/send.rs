@@ -4,7 +4,7 @@ use std::time::{Duration, Instant};
 
 use zkpot_api::{ApiError, ErrorCode};
 use zkpot_client::{ReadError, RequestError, Session, SessionError, SubmitOptions, get_time_ms};
-use zkpot_ledger::{Body, Round, Transaction, get_quorum_size};
+use zkpot_ledger::{Body, Header, Round, Transaction, get_quorum_size};
 
 use crate::{Bank, BankError, PhaseDurations, SendReport};
 
@@ -21,6 +21,18 @@ pub struct SendOptions {
     /// uploads, but may always take 5 s. `None` retries until the round's deadline, and awaits answers
     /// for one more round.
     pub retry_timeout: Option<Duration>,
+}
+
+/// Signs a transaction without a proof.
+pub(crate) fn sign_body(
+    session: &Session,
+    round: Round,
+    body: Body,
+) -> Result<Transaction, SessionError> {
+    let (key, chain_id) = (session.get_key()?, session.get_genesis().chain_id);
+    let transaction = Transaction::sign(key, chain_id, round, body, Default::default());
+    key.check_signature(&transaction.signed_header.signature)?;
+    Ok(transaction)
 }
 
 impl SendOptions {
@@ -58,14 +70,20 @@ impl SendOptions {
         session: &Session,
         body: Body,
     ) -> Result<SendReport, SessionError> {
-        let (key, chain) = (session.get_key()?, session.get_reader().get_chain());
-        let chain_id = chain.get_newest().chain_id;
-        let sign_body =
-            |round| Transaction::sign(key, chain_id, round, body.clone(), Default::default());
-        let round = session.get_next_round();
-        let report = self.send_transaction(session, &sign_body(round)).await?;
+        self.send_or_defer(session, &sign_body(session, session.get_next_round(), body)?).await
+    }
+
+    /// Sends `transaction`, which has no proof. If its round closes first, it sends the same body in the
+    /// next one.
+    pub(crate) async fn send_or_defer(
+        &self,
+        session: &Session,
+        transaction: &Transaction,
+    ) -> Result<SendReport, SessionError> {
+        let report = self.send_transaction(session, transaction).await?;
         if report.has_missed_deadline(session) {
-            return self.send_transaction(session, &sign_body(round + 1)).await;
+            let Header { round, body, .. } = report.header;
+            return self.send_transaction(session, &sign_body(session, round + 1, body)?).await;
         }
         Ok(report)
     }

@@ -1,10 +1,14 @@
 //! Background tasks, which may still run when an error ends the command.
 
+mod single_flight;
+
 use std::future::pending;
 use std::panic::resume_unwind;
 
 use tokio::task::{JoinError, JoinHandle};
 use tokio_util::task::AbortOnDropHandle;
+
+pub use self::single_flight::SingleFlight;
 
 /// Runs `future` on the runtime's workers until the result is dropped.
 pub fn spawn_task<T: Send + 'static>(

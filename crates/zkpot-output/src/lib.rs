@@ -16,6 +16,9 @@ pub struct Output {
 }
 
 impl Output {
+    /// The format of `--json`.
+    pub const JSON: Self = Self { is_json: true };
+
     /// Runs `command` and returns its exit code. An error is printed, and the exit code is then 1.
     pub fn run_command(self, command: impl FnOnce(Self) -> anyhow::Result<ExitCode>) -> ExitCode {
         command(self).unwrap_or_else(|error| {

@@ -10,7 +10,7 @@ use zkpot_client::{ReadError, SessionError};
 use zkpot_files::{FileError, FileErrorKind};
 
 /// The command's options that messages name, and the corresponding Python parameters.
-const PARAMETER_NAMES: [(&str, &str); 18] = [
+const PARAMETER_NAMES: [(&str, &str); 19] = [
     ("pass a JSON file with --categories", "pass a dict as categories"),
     ("--benchmark-column-order", "input_columns=benchmark.feature_names"),
     ("--categories", "categories"),
@@ -19,6 +19,7 @@ const PARAMETER_NAMES: [(&str, &str); 18] = [
     ("--fill-missing", "fill_missing=True"),
     ("--ignore-column", "ignore_columns"),
     ("--input-columns", "input_columns"),
+    ("--metrics-address", "metrics_address"),
     ("--metric", "metric"),
     ("--missing-category COLUMN=TEXT", "missing_categories={COLUMN: TEXT}"),
     ("--missing-category COLUMN", "missing_categories={COLUMN: None}"),

@@ -35,10 +35,15 @@ impl Logger {
     }
 }
 
-fn get_runtime() -> PyResult<&'static Runtime> {
+pub fn get_runtime() -> PyResult<&'static Runtime> {
     static RUNTIME: OnceLock<(u32, std::io::Result<Runtime>)> = OnceLock::new();
-    let build_runtime =
-        || Builder::new_multi_thread().worker_threads(WORKER_COUNT).enable_all().build();
+    let build_runtime = || {
+        Builder::new_multi_thread()
+            .worker_threads(WORKER_COUNT)
+            .max_blocking_threads(zkpot_bank::MAX_BLOCKING_THREAD_COUNT)
+            .enable_all()
+            .build()
+    };
     match RUNTIME.get_or_init(|| (process::id(), build_runtime())) {
         (process_id, _) if *process_id != process::id() => Err(PyRuntimeError::new_err(
             "zkpot's threads do not survive a fork; use multiprocessing's \"spawn\" start method",

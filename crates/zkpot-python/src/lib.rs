@@ -2,6 +2,7 @@
 //!
 //! Reports cross the boundary as the JSON that the commands print. `_native.pyi` has the types.
 
+mod agent;
 mod bank;
 mod benchmark;
 mod comparison;
@@ -24,7 +25,9 @@ mod _native {
     use pyo3::types::PyCFunction;
 
     #[pymodule_export]
-    use crate::{bank::Bank, benchmark::Benchmark, memory_file::MemoryFile, model::Model};
+    use crate::{
+        agent::Agent, bank::Bank, benchmark::Benchmark, memory_file::MemoryFile, model::Model,
+    };
 
     #[pymodule_export]
     use crate::comparison::{compare_predictions, find_positive_class, match_categories};

@@ -13,11 +13,13 @@ use tokio::sync::Notify;
 use zkpot_output::Output;
 
 /// Further events are only counted, until standard output has accepted some.
-const MAX_QUEUED_EVENT_COUNT: usize = 4_096;
+pub const MAX_QUEUED_EVENT_COUNT: usize = 4_096;
 /// A write that takes this long causes a warning.
 const BLOCKED_WRITE_DURATION: Duration = Duration::from_secs(2);
 /// How often a write to a full stream with `O_NONBLOCK` is repeated.
 const WRITE_RETRY_INTERVAL: Duration = Duration::from_millis(20);
+/// The writer ends within this time after the last other reference to its queue.
+const IDLE_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// A stream whose writes wait, even if a process that shares it has set `O_NONBLOCK`.
 struct BlockingWriter<W>(W);
@@ -78,7 +80,7 @@ pub struct EventQueue {
     state: Mutex<QueueState>,
     entry_added: Condvar,
     write_ended: Notify,
-    /// The entries, and the one that is being written.
+    /// The events of the entries, and of the one that is being written.
     unwritten_count: Arc<AtomicUsize>,
 }
 
@@ -98,8 +100,11 @@ impl EventQueue {
         let (writer_queue, mut stream) = (Arc::clone(&queue), BlockingWriter(stream));
         thread::Builder::new().name("event-writer".into()).spawn(move || {
             let error = loop {
-                if let Err(error) = writer_queue.write_next_entry(&mut stream) {
-                    break error;
+                match writer_queue.write_next_entry(&mut stream) {
+                    // Only this thread has the queue.
+                    Ok(()) if Arc::strong_count(&writer_queue) == 1 => return,
+                    Ok(()) => {}
+                    Err(error) => break error,
                 }
             };
             writer_queue.lock_state().write_error = Some(error);
@@ -114,8 +119,18 @@ impl EventQueue {
 
     /// Queues `event` without waiting.
     pub fn push_event(&self, event: &(impl Serialize + Display)) -> anyhow::Result<()> {
+        self.push_with_capacity(event, MAX_QUEUED_EVENT_COUNT)
+    }
+
+    /// Like [`EventQueue::push_event`], but drops `event` only if `capacity` entries are queued.
+    pub fn push_with_capacity(
+        &self,
+        event: &(impl Serialize + Display),
+        capacity: usize,
+    ) -> anyhow::Result<()> {
         let (text, mut state) = (self.output.format_report(event)?, self.lock_state());
-        let entry = if state.entries.len() < MAX_QUEUED_EVENT_COUNT {
+        self.unwritten_count.fetch_add(1, Ordering::Release);
+        let entry = if state.entries.len() < capacity {
             Entry::Text(text)
         } else if let Some(Entry::Dropped(dropped)) = state.entries.back_mut() {
             dropped.count += 1;
@@ -124,7 +139,6 @@ impl EventQueue {
             Entry::Dropped(DroppedEvents { count: 1 })
         };
         state.entries.push_back(entry);
-        self.unwritten_count.fetch_add(1, Ordering::Release);
         self.entry_added.notify_one();
         Ok(())
     }
@@ -161,22 +175,25 @@ impl EventQueue {
         }
     }
 
+    /// Returns without a write if no entry arrives within [`IDLE_TIMEOUT`].
     fn write_next_entry(&self, stream: &mut impl Write) -> anyhow::Result<()> {
-        let state =
-            self.entry_added.wait_while(self.lock_state(), |state| state.entries.is_empty());
-        let mut state = state.expect("the lock is never held across a panic");
-        let entry = state.entries.pop_front().expect("the wait ends with an entry");
+        let is_empty = |state: &mut QueueState| state.entries.is_empty();
+        let state = self.entry_added.wait_timeout_while(self.lock_state(), IDLE_TIMEOUT, is_empty);
+        let mut state = state.expect("the lock is never held across a panic").0;
+        let Some(entry) = state.entries.pop_front() else { return Ok(()) };
         state.write_start_time = Some(Instant::now());
         drop(state);
-        let text = match entry {
-            Entry::Text(text) => text,
-            Entry::Dropped(dropped) => self.output.format_report(&dropped)?,
+        let (text, event_count) = match entry {
+            Entry::Text(text) => (text, 1),
+            Entry::Dropped(dropped) => {
+                (self.output.format_report(&dropped)?, dropped.count as usize)
+            }
         };
         stream.write_all(text.as_bytes())?;
         // Standard output buffers the rest of a partly written line.
         stream.flush()?;
         self.lock_state().write_start_time = None;
-        self.unwritten_count.fetch_sub(1, Ordering::Release);
+        self.unwritten_count.fetch_sub(event_count, Ordering::Release);
         self.write_ended.notify_one();
         Ok(())
     }

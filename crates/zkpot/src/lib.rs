@@ -9,6 +9,7 @@ macro_rules! eprintln {
     }};
 }
 
+mod agent_service;
 mod arguments;
 mod commands;
 mod configuration_report;
@@ -32,6 +33,7 @@ use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use zkpot_node::BurstAllocator;
 use zkpot_output::{Output, parse_argument_list};
 
+pub use crate::agent_service::ServiceOptions;
 use crate::arguments::PassphraseArgument;
 use crate::commands::Command;
 

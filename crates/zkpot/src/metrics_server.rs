@@ -22,12 +22,22 @@ use zkpot_api::OPENMETRICS_MEDIA_TYPE;
 const MAX_CONNECTION_COUNT: usize = 32;
 const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
 
-/// Serves `registry` on `address` until the runtime ends. Each request first calls `update_gauges`.
+/// Stops listening when it is dropped.
+#[must_use]
+pub struct MetricsServer(JoinHandle<()>);
+
+impl Drop for MetricsServer {
+    fn drop(&mut self) {
+        self.0.abort();
+    }
+}
+
+/// Serves `registry` on `address`. Each request first calls `update_gauges`.
 pub async fn start_metrics_server(
     address: SocketAddr,
     registry: Registry,
     update_gauges: impl Fn() + Clone + Send + Sync + 'static,
-) -> anyhow::Result<()> {
+) -> anyhow::Result<MetricsServer> {
     let listener = TcpListener::bind(address).await;
     let listener =
         listener.with_context(|| format!("cannot listen on --metrics-address {address}"))?;
@@ -39,8 +49,7 @@ pub async fn start_metrics_server(
         ([(CONTENT_TYPE, OPENMETRICS_MEDIA_TYPE)], text)
     };
     let router = Router::new().route("/metrics", get(get_metrics));
-    tokio::spawn(serve_connections(listener, router));
-    Ok(())
+    Ok(MetricsServer(tokio::spawn(serve_connections(listener, router))))
 }
 
 async fn serve_connections(listener: TcpListener, router: Router) {

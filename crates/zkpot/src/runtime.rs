@@ -17,6 +17,7 @@ pub fn block_on<T>(future: impl Future<Output = anyhow::Result<T>>) -> anyhow::R
     let worker_count = std::thread::available_parallelism().map_or(1, |count| count.get().min(4));
     let runtime = tokio::runtime::Builder::new_multi_thread()
         .worker_threads(worker_count)
+        .max_blocking_threads(zkpot_bank::MAX_BLOCKING_THREAD_COUNT)
         .enable_all()
         .build()?;
     let result = runtime.block_on(future);

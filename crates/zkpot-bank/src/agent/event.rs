@@ -3,9 +3,9 @@
 use std::fmt;
 
 use serde::Serialize;
-use zkpot_ledger::Round;
+use zkpot_ledger::{PublicKey, Round};
 
-use crate::{BankError, Explanation, SendReport};
+use crate::{BankError, DeadlineWarning, Explanation, SendReport};
 
 /// One of the agent's recurring tasks.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize)]
@@ -25,13 +25,33 @@ pub enum Step {
     Submit,
     /// Looks the submissions of a closed round up in its record.
     CheckInclusion,
-    /// Downloads the next round's benchmark, and proves a forest for that round.
+    /// Downloads the next round's benchmark, and proves ahead for that round.
     Prepare,
     /// Removes the files that no later round needs from the state directory.
     Prune,
+    /// Lists the subdirectories of a processor's directory.
+    ListBanks,
 }
 
 /// One line of the agent's JSON output.
+#[derive(Debug, Serialize)]
+pub struct BankEvent {
+    /// What happened.
+    #[serde(flatten)]
+    pub event: Event,
+    /// The name of the subdirectory, if the event concerns one hosted bank.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub bank: Option<String>,
+}
+
+impl fmt::Display for BankEvent {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.bank.iter().try_for_each(|name| write!(formatter, "[bank {name:?}] "))?;
+        self.event.fmt(formatter)
+    }
+}
+
+/// Something that the agent has done or noticed.
 #[derive(Debug, Serialize)]
 #[serde(tag = "event", rename_all = "snake_case")]
 pub enum Event {
@@ -55,6 +75,15 @@ pub enum Event {
         /// The cut-off round of its holdout.
         cutoff_round: Round,
     },
+    /// A hosted bank's files have been read, and it takes part from now on.
+    BankAdded {
+        /// Its key.
+        public_key: PublicKey,
+    },
+    /// A hosted bank's key or model is gone.
+    BankRemoved,
+    /// The queued proofs of a round will probably not all end before its deadline.
+    DeadlineWarning(DeadlineWarning),
     /// A step failed, and will be repeated.
     Error {
         /// The round that the step is for.
@@ -87,6 +116,23 @@ impl fmt::Display for Event {
                 "[awaiting holdout] round {round} admits only models that were registered by round \
                  {cutoff_round}"
             ),
+            Self::BankAdded { public_key } => write!(formatter, "[bank added] key {public_key}"),
+            Self::BankRemoved => write!(formatter, "[bank removed]"),
+            Self::DeadlineWarning(warning) => {
+                let DeadlineWarning { round, required_seconds, remaining_seconds, late_banks } =
+                    warning;
+                write!(
+                    formatter,
+                    "[deadline warning] the proofs for round {round} need about {required_seconds} s, \
+                     but its deadline is in {remaining_seconds} s"
+                )?;
+                match late_banks.first() {
+                    Some(name) => {
+                        write!(formatter, "; {} would be late, from {name:?} on", late_banks.len())
+                    }
+                    None => Ok(()),
+                }
+            }
             Self::Error { round, step, message } => {
                 write!(formatter, "[error] round {round}, step {step}: {message}")
             }

@@ -2,13 +2,14 @@
 
 use std::collections::btree_map::Entry;
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 use std::time::Duration;
 
-use futures::{StreamExt, stream};
+use futures::{FutureExt, StreamExt, stream};
 use tokio::time::timeout;
 use zkpot_client::LedgerReader;
 use zkpot_client::tasks::spawn_blocking_task;
-use zkpot_ledger::{BankId, Ed25519, Round, ScheduledBenchmark};
+use zkpot_ledger::{Ed25519, LedgerState, Round, ScheduledBenchmark};
 
 use super::steps::StepContext;
 use crate::Bank;
@@ -35,9 +36,11 @@ pub(super) async fn fetch_benchmarks(
     rounds: Vec<Round>,
     synchronized_round: Round,
 ) -> Vec<BenchmarkLookup> {
-    let reader = context.bank.get_reader();
+    let (reader, shared) = (context.bank.get_reader(), &context.bank.shared);
     if rounds.iter().any(|round| *round > synchronized_round) {
-        let _ = timeout(LOOKUP_TIMEOUT, reader.synchronize()).await;
+        let reader = reader.clone();
+        let read = async move { reader.synchronize().await.map(drop) };
+        let _ = timeout(LOOKUP_TIMEOUT, shared.synchronizations.run_operation((), read)).await;
     }
     let create_lookup =
         |round| BenchmarkLookup { round, benchmark: None, awaited_cutoff_round: None };
@@ -87,9 +90,10 @@ async fn was_registered(bank: &Bank, round: Round, cutoff_round: Round) -> Optio
         // Validators answer only for a round that is not final. All rounds of a holdout have one answer.
         for asked_round in [bank.session.get_next_round(), round] {
             let benchmark = reader.fetch_round_benchmark(asked_round).await.ok()?;
-            if benchmark.and_then(|benchmark| benchmark.scheduled.get_cutoff_round())
-                == Some(cutoff_round)
-                && let Ok(commitment) = reader.fetch_admitted_commitment(asked_round, bank_id).await
+            if let Some(benchmark) = benchmark
+                && benchmark.scheduled.get_cutoff_round() == Some(cutoff_round)
+                && let query = (benchmark, bank_id, None)
+                && let Ok(commitment) = bank.fetch_admitted_commitment(asked_round, query).await
             {
                 return Some(Some(commitment.is_some()));
             }
@@ -98,13 +102,17 @@ async fn was_registered(bank: &Bank, round: Round, cutoff_round: Round) -> Optio
     };
     match timeout(LOOKUP_TIMEOUT, read_answer).await.ok()?? {
         // The validators are reachable, so this takes only as long as the records need.
-        None => replay_registration(reader, round, bank_id).await,
+        None => {
+            let replay = replay_records(reader.clone(), round).map(|state| state.ok_or(()));
+            let state = bank.shared.replays.run_operation(round, replay).await.ok()?;
+            Some(state.get_round_context(round, &Ed25519)?.get_cutoff_commitment(bank_id).is_some())
+        }
         answer => answer,
     }
 }
 
-/// Returns whether `round` admitted a model of `bank_id`, by the records since the last period's state.
-async fn replay_registration(reader: &LedgerReader, round: Round, bank_id: BankId) -> Option<bool> {
+/// Returns the state before `round`, by the records since the last period's state.
+async fn replay_records(reader: LedgerReader, round: Round) -> Option<Arc<LedgerState>> {
     let mut state = reader.fetch_period_state(round - 1).await.ok()?;
     let mut records = stream::iter(state.get_round() + 1..round)
         .map(|round| reader.fetch_record(round))
@@ -113,7 +121,7 @@ async fn replay_registration(reader: &LedgerReader, round: Round, bank_id: BankI
         let record = record.ok()?.into_inner().record;
         state = spawn_blocking_task(move || state.apply_record(&record)).await.ok()?;
     }
-    Some(state.get_round_context(round, &Ed25519)?.get_cutoff_commitment(bank_id).is_some())
+    Some(Arc::new(state))
 }
 
 #[derive(Debug, Default)]

@@ -3,14 +3,13 @@
 use std::collections::BTreeMap;
 use std::sync::{Arc, Mutex, MutexGuard, OnceLock};
 
-use futures::FutureExt;
-use futures::future::{BoxFuture, WeakShared};
 use zkpot_ledger::{
     FinalHeader, FinalRecord, InclusionProof, MerkleTree, Round, TransactionId, Verified,
 };
 
 use super::LedgerReader;
 use crate::ReadError;
+use crate::tasks::SingleFlight;
 
 /// The records of this many rounds before the open one are shared. Few banks read an older one at the
 /// same time, so each reads only its entry.
@@ -38,8 +37,8 @@ impl RoundResults {
 /// What the clones of a reader from [`LedgerReader::share_results`] have in common.
 #[derive(Debug, Default)]
 pub(super) struct SharedResults {
-    waits: SharedReads<Verified<FinalHeader>>,
-    downloads: SharedReads<Arc<RoundResults>>,
+    waits: SingleFlight<Round, Verified<FinalHeader>, ReadError>,
+    downloads: SingleFlight<Round, Arc<RoundResults>, ReadError>,
     records: Mutex<BTreeMap<Round, Arc<RoundResults>>>,
 }
 
@@ -64,15 +63,19 @@ impl LedgerReader {
         }
     }
 
+    /// Returns whether all calls for results of `round` share one download of its record.
+    pub fn shares_round(&self, round: Round) -> bool {
+        self.shared_results.is_some()
+            && self.get_open_round().saturating_sub(round) <= SHARED_ROUND_COUNT as Round
+    }
+
     /// Returns the results of the final `round`, or `None` if this reader does not share them.
     pub(super) async fn fetch_shared_results(
         &self,
         round: Round,
     ) -> Result<Option<Arc<RoundResults>>, ReadError> {
         match &self.shared_results {
-            Some(shared)
-                if self.get_open_round().saturating_sub(round) <= SHARED_ROUND_COUNT as Round =>
-            {
+            Some(shared) if self.shares_round(round) => {
                 shared.fetch_results(self, round).await.map(Some)
             }
             _ => Ok(None),
@@ -97,7 +100,9 @@ impl SharedResults {
         round: Round,
     ) -> Result<Verified<FinalHeader>, ReadError> {
         let reader = reader.to_unshared();
-        self.waits.join_read(round, || async move { reader.poll_header(round).await }.boxed()).await
+        self.waits
+            .run_operation(round, Box::pin(async move { reader.poll_header(round).await }))
+            .await
     }
 
     async fn fetch_results(
@@ -113,53 +118,14 @@ impl SharedResults {
             return Ok(results);
         }
         let reader = reader.to_unshared();
-        let download = || async move { reader.download_results(round).await }.boxed();
-        let results = self.downloads.join_read(round, download).await?;
+        let download = Box::pin(async move { reader.download_results(round).await });
+        let results = self.downloads.run_operation(round, download).await?;
         let mut records = lock_map(&self.records);
         records.insert(round, Arc::clone(&results));
         if records.len() > SHARED_ROUND_COUNT {
             records.pop_first();
         }
         Ok(results)
-    }
-}
-
-type Read<T> = BoxFuture<'static, Result<T, ReadError>>;
-
-/// At most one read per round. It continues while any caller awaits it, and all get its result.
-struct SharedReads<T>(Mutex<BTreeMap<Round, WeakShared<Read<T>>>>);
-
-impl<T: Clone> SharedReads<T> {
-    async fn join_read(
-        &self,
-        round: Round,
-        start: impl FnOnce() -> Read<T>,
-    ) -> Result<T, ReadError> {
-        let read = {
-            let mut reads = lock_map(&self.0);
-            // A failed read is not reused, although its callers may not all have run yet.
-            reads.retain(|_, read| {
-                read.upgrade().is_some_and(|read| !matches!(read.peek(), Some(Err(_))))
-            });
-            reads.get(&round).and_then(WeakShared::upgrade).unwrap_or_else(|| {
-                let read = start().shared();
-                reads.extend(read.downgrade().map(|weak| (round, weak)));
-                read
-            })
-        };
-        read.await
-    }
-}
-
-impl<T> Default for SharedReads<T> {
-    fn default() -> Self {
-        Self(Mutex::default())
-    }
-}
-
-impl<T> std::fmt::Debug for SharedReads<T> {
-    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
-        formatter.debug_list().entries(lock_map(&self.0).keys()).finish()
     }
 }
 

@@ -118,6 +118,7 @@ impl Arguments {
             (config.open_session()?, self.comparison.ignores_missing_exports());
         let curator = Curator::open(session, intake, first_round, exports, ignores_missing)?;
         let (errors, refused_files, failing): (Counter, Gauge, Gauge) = Default::default();
+        let mut _server = None;
         if let Some(address) = self.metrics_address {
             let mut registry = Registry::with_prefix("zkpot_curator");
             registry.register("errors", "The reported failures", errors.clone());
@@ -128,7 +129,7 @@ impl Arguments {
                 refused_files.set(count_refused_files(&directory) as i64);
                 failing.set(is_failing.load(Ordering::Relaxed).into());
             };
-            start_metrics_server(address, registry, update_gauges).await?;
+            _server = Some(start_metrics_server(address, registry, update_gauges).await?);
         }
         let (events, log_queue) =
             (EventQueue::start_writer(output, std::io::stdout())?, LogQueue::start_writer()?);

@@ -8,7 +8,7 @@ use crate::governance::approve_change;
 use crate::rolling::list_events;
 
 /// Records `edit`, and returns its first round.
-fn record_edit(cluster: &Cluster, edit: &str) -> u64 {
+pub fn record_edit(cluster: &Cluster, edit: &str) -> u64 {
     approve_change(cluster, "change", &format!("[[edits]]\n{edit}"), 1);
     let command = "change submit change --config operator-0/operator.toml --wait";
     cluster.run_command(command).unwrap()["round"].as_u64().unwrap() + 2

@@ -1,0 +1,137 @@
+//! Takes part for the bank in one subdirectory of a processor's directory.
+
+use std::collections::BTreeSet;
+use std::ffi::OsString;
+use std::fs;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::sync::atomic::Ordering;
+
+use tokio::time::sleep;
+use zkpot_client::{ClientConfig, SessionError};
+use zkpot_files::{FileError, describe_io};
+use zkpot_ledger::Signer;
+use zkpot_secrets::{KeyLocation, Keyring};
+
+use super::bank_agent::{BankAgent, End};
+use super::bank_files::{OpenedBank, VersionedPath, acquire_derivation_permit};
+use super::bank_tasks::BankTasks;
+use super::{Event, Step};
+use crate::{Bank, BankError};
+
+const KEY_FILE: &str = "bank.key";
+const MODEL_FILE: &str = "model.zkm";
+/// The bank's own passphrase, which replaces the agent's.
+const PASSPHRASE_FILE: &str = "passphrase";
+/// The bank's configuration for other commands. The agent takes only its `state_directory`.
+const CONFIG_FILE: &str = "bank.toml";
+
+/// Returns the names in `directory`, apart from hidden ones. It reads nothing of them, so none can hang it.
+pub(super) fn list_names(directory: &Path) -> Result<BTreeSet<OsString>, FileError> {
+    let names = fs::read_dir(directory).and_then(|entries| {
+        entries.map(|entry| Ok(entry?.file_name())).collect::<Result<BTreeSet<_>, _>>()
+    });
+    let mut names = names.map_err(describe_io(directory))?;
+    names.retain(|name| !name.as_encoded_bytes().starts_with(b"."));
+    Ok(names)
+}
+
+/// Counts a bank as hosted until it is dropped.
+struct Membership(Arc<BankTasks>);
+
+impl Membership {
+    fn add_bank(tasks: &Arc<BankTasks>, bank: &Bank) -> Result<Self, BankError> {
+        let public_key = bank.session.get_key()?.get_public_key();
+        tasks.state.identities.set_key(&tasks.name, &bank.session)?;
+        tasks.state.shared.bank_count.fetch_add(1, Ordering::Relaxed);
+        tasks.report_event(Event::BankAdded { public_key });
+        Ok(Self(Arc::clone(tasks)))
+    }
+}
+
+impl Drop for Membership {
+    fn drop(&mut self) {
+        self.0.state.shared.bank_count.fetch_sub(1, Ordering::Relaxed);
+        self.0.name.iter().for_each(|name| self.0.state.identities.remove_key(name));
+    }
+}
+
+/// An entry of the processor's directory, which need not hold a bank yet.
+pub(super) struct Subdirectory {
+    tasks: Arc<BankTasks>,
+    path: PathBuf,
+    /// It remembers its key derivations between attempts. The flag tells whether the bank has a passphrase file.
+    keyring: Option<(bool, Keyring)>,
+}
+
+impl Subdirectory {
+    pub fn new(tasks: Arc<BankTasks>, path: PathBuf) -> Self {
+        Self { tasks, path, keyring: None }
+    }
+
+    /// Takes part whenever both files exist, until the entry is gone or the last round is checked.
+    pub async fn run_bank(self) {
+        let tasks = Arc::clone(&self.tasks);
+        let Some((agent, _membership)) =
+            tasks.run_blocking(Step::ReadKey, self.wait_for_bank()).await
+        else {
+            return;
+        };
+        if tasks.run_blocking(Step::CheckInclusion, agent.run_rounds()).await == End::Removed {
+            tasks.report_event(Event::BankRemoved);
+        }
+    }
+
+    async fn wait_for_bank(mut self) -> Option<(Box<BankAgent>, Membership)> {
+        let paths = [KEY_FILE, MODEL_FILE].map(|name| self.path.join(name));
+        loop {
+            if !paths.iter().any(|path| VersionedPath::read_version(path.as_path()).is_absent()) {
+                match self.open_bank(&paths).await {
+                    Ok(opened) => return Some(opened),
+                    Err((step, error)) => self.tasks.report_error(step, &error),
+                }
+            } else if self.path.symlink_metadata().is_err() {
+                return None;
+            }
+            if self.tasks.state.is_last_round_closed() {
+                return None;
+            }
+            sleep(self.tasks.state.get_step_interval()).await;
+        }
+    }
+
+    async fn open_bank(
+        &mut self,
+        [key_path, model_path]: &[PathBuf; 2],
+    ) -> Result<(Box<BankAgent>, Membership), (Step, BankError)> {
+        let _permit = acquire_derivation_permit(&self.tasks.state, &[key_path, model_path]).await;
+        let bank = self.open_key(key_path).map_err(|error| (Step::ReadKey, error))?;
+        let opened = OpenedBank::read_files(bank, model_path).map_err(|e| (Step::ReadModel, e))?;
+        let membership =
+            Membership::add_bank(&self.tasks, &opened.bank).map_err(|e| (Step::ReadKey, e))?;
+        Ok((Box::new(BankAgent::new(Arc::clone(&self.tasks), opened)), membership))
+    }
+
+    fn open_key(&mut self, key_path: &Path) -> Result<Bank, BankError> {
+        let (keyring, state) = (self.load_keyring(), &self.tasks.state);
+        let location = KeyLocation::File(key_path.to_owned());
+        let key = location.open_key(&keyring).map_err(SessionError::from)?;
+        let state_directory = match self.path.join(CONFIG_FILE) {
+            path if path.exists() => ClientConfig::read_file(&path)?.state_directory,
+            _ => self.path.join(ClientConfig::new("", None).state_directory),
+        };
+        let session = state.session.create_sibling((key, location), state_directory, keyring);
+        let bank = Bank::from_session(session, Arc::clone(&state.shared))?;
+        Ok(Bank { name: self.tasks.name.clone(), ..bank })
+    }
+
+    /// Returns the bank's own keyring, so that no other bank's passphrase is tried or used for its files.
+    fn load_keyring(&mut self) -> Keyring {
+        let own_path =
+            Some(self.path.join(PASSPHRASE_FILE)).filter(|p| p.symlink_metadata().is_ok());
+        self.keyring.take_if(|(has_own_file, _)| *has_own_file != own_path.is_some());
+        let agent_keyring = self.tasks.state.session.get_keyring();
+        let create_keyring = || (own_path.is_some(), agent_keyring.create_sibling(own_path));
+        self.keyring.get_or_insert_with(create_keyring).1.clone()
+    }
+}

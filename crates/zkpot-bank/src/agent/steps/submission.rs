@@ -1,0 +1,137 @@
+//! Proves and submits the model that a round admits.
+
+use std::collections::BTreeSet;
+
+use zkpot_api::ErrorCode;
+use zkpot_client::TransactionKind;
+use zkpot_ledger::{Round, Signer, Transaction, TransactionId};
+use zkpot_model::ModelShape;
+
+use super::{StepContext, StepReport};
+use crate::agent::{Event, Step};
+use crate::next_step::{AdmittedModel, Goal};
+use crate::participation::Plan;
+use crate::{BankError, SendOptions, SendReport};
+
+impl StepContext {
+    /// Proves a forest for `round`, which is the next one, so that the time of the submission does not depend
+    /// on the proof's. A hosted network may wait for forests in the queue, so it is proved now too.
+    pub async fn prepare_round(self, round: Round) -> Result<StepReport, BankError> {
+        // `submit_model` reports any failure, if it persists once the round is open.
+        if let Ok(plan) = self.plan_round(Goal::EnterRound, round).await
+            && let Ok(Some((benchmark, model))) = self.select_model(&plan)
+            && (self.bank.shared.is_processor
+                || matches!(model.model.get_shape(), ModelShape::Forest(_)))
+        {
+            // A submission that waited for this lock would show the proof's duration. The queue
+            // pads its own waits.
+            drop(self.preparation_lock.lock().await);
+            let _ = self.bank.prove_ahead(round, benchmark, &model).await;
+        }
+        Ok(StepReport::complete([]))
+    }
+
+    /// Submits the model for `round`, unless its submission is among `reported_ids`.
+    pub async fn submit_model(
+        self,
+        round: Round,
+        reported_ids: BTreeSet<TransactionId>,
+    ) -> Result<StepReport, BankError> {
+        let bank = &self.bank;
+        let preparation = self.preparation_lock.lock().await;
+        if bank.get_reader().get_open_round() != round {
+            return Ok(StepReport::default());
+        }
+        let plan = self.plan_round(Goal::EnterRound, round).await?;
+        // The validators do not tell the registration of a round that has become final meanwhile.
+        if plan.inputs.admitted_model == Some(AdmittedModel::Unknown)
+            && bank.get_reader().get_open_round() != round
+        {
+            return Ok(StepReport::default());
+        }
+        let (benchmark, model) = match self.select_model(&plan) {
+            Ok(Some(selection)) => selection,
+            Ok(None) => return Ok(self.explain_skipped_round(&plan)),
+            Err(error @ BankError::RegisteredModelMissing { .. }) => {
+                return Ok(StepReport::complete([Event::from_error(round, Step::Submit, &error)]));
+            }
+            Err(error) => return Err(error),
+        };
+        if !bank.shared.is_processor {
+            bank.get_submitter().open_connections(round);
+        }
+        let (transaction, timer) = bank.find_or_prove(round, benchmark, &model).await?;
+        drop((preparation, model));
+        bank.wait_for_release(round, timer).await;
+        let transaction = bank.deduplicate_submission(transaction)?;
+        if reported_ids.contains(&transaction.get_header().compute_id()) {
+            return Ok(StepReport::complete([]));
+        }
+        let report = self.send_submission(&transaction).await?;
+        let is_unregistered = report.get_error_code() == Some(ErrorCode::UnregisteredCommitment);
+        let cutoff_round = benchmark.scheduled.get_cutoff_round();
+        Ok(StepReport {
+            is_round_ineligible: is_unregistered
+                && plan.inputs.admitted_model == Some(AdmittedModel::Unknown)
+                && cutoff_round.is_none_or(|cutoff| !self.could_register(round, cutoff)),
+            refused_cutoff_round: cutoff_round.filter(|_| is_unregistered),
+            ..StepReport::from_send_report(report, Event::Submission)
+        })
+    }
+
+    /// Sends `transaction`, and adds the phases of its round to the report.
+    async fn send_submission(&self, transaction: &Transaction) -> Result<SendReport, BankError> {
+        let (bank, options) = (&self.bank, SendOptions::default());
+        let header = transaction.get_header();
+        let configuration = bank.get_reader().get_configuration(header.round);
+        let _permit = match bank.session.get_send_log().has_receipt_file(header)? {
+            true => None,
+            false => Some(bank.shared.acquire_send_permit(&configuration).await),
+        };
+        let (mut report, phases) =
+            options.send_timed_transaction(&bank.session, transaction).await?;
+        report.phases = bank.phases.take_round(report.header.round);
+        report.phases.merge_durations(phases);
+        Ok(report)
+    }
+
+    /// Sends the submissions of `round` that an earlier run left without an answer. The validators
+    /// that got one in time still admit it after the deadline.
+    pub async fn resend_submissions(self, round: Round) -> Result<StepReport, BankError> {
+        let session = &self.bank.session;
+        let (send_log, key) = (session.get_send_log(), session.get_key()?.get_public_key());
+        let mut events = Vec::new();
+        for transaction in send_log.list_transactions(TransactionKind::Submission, round)? {
+            let header = transaction.get_header();
+            if header.sender == key && send_log.is_unanswered(header)? {
+                events.push(Event::Submission(self.send_submission(&transaction).await?));
+            }
+        }
+        Ok(StepReport { is_resend: true, events, ..StepReport::default() })
+    }
+
+    /// Returns whether the agent ran for the whole `cutoff_round`, and the bank of `round` was a member.
+    fn could_register(&self, round: Round, cutoff_round: Round) -> bool {
+        cutoff_round > self.start_round
+            && self.bank.get_id(round).is_ok_and(|id| self.is_member(id, cutoff_round))
+    }
+
+    fn explain_skipped_round(&self, Plan { inputs, .. }: &Plan) -> StepReport {
+        let round = inputs.round;
+        let report_error = |error| Event::from_error(round, Step::Submit, &error);
+        let event = match inputs.admitted_model {
+            Some(AdmittedModel::Unregistered { cutoff_round })
+                if self.could_register(round, cutoff_round) =>
+            {
+                return StepReport::complete([report_error(BankError::Unregistered(cutoff_round))]);
+            }
+            Some(AdmittedModel::Unregistered { cutoff_round }) => {
+                Some(Event::AwaitingHoldout { round, cutoff_round })
+            }
+            // With curators, a round without a benchmark means that no holdout is in force.
+            _ => (self.bank.get_reader().get_configuration(round).has_curators())
+                .then(|| report_error(BankError::NoBenchmark(round))),
+        };
+        StepReport { is_round_ineligible: true, ..StepReport::complete(event) }
+    }
+}

@@ -1,0 +1,119 @@
+use std::sync::mpsc;
+
+use tokio::task::JoinHandle;
+use zkpot_ledger::testing::TestConsortium;
+use zkpot_model::{ForestShape, ModelShape, ProofVersion};
+
+use super::*;
+
+const MEMORY_LIMIT: u64 = 8 << 30;
+const ROUND_DURATION: Duration = Duration::from_secs(600);
+
+fn build_size(tree_count: usize, row_count: usize) -> ProofSize {
+    let shape = ModelShape::Forest(ForestShape::new(30, tree_count, 32, 32, 16).unwrap());
+    ProofSize { shape, row_count, version: ProofVersion::V3 }
+}
+
+/// A proof that ends when it is dropped.
+struct TestProof {
+    name: &'static str,
+    _end_sender: mpsc::Sender<()>,
+    task: JoinHandle<Result<(), BankError>>,
+}
+
+impl TestProof {
+    async fn queue(queue: &ProofQueue, name: &'static str, round: Round, size: ProofSize) -> Self {
+        let (sender, receiver) = mpsc::channel();
+        let (queue, receiver) = (queue.clone(), Mutex::new(receiver));
+        let deadline = Instant::now() + ROUND_DURATION * round as u32;
+        let request = ProofRequest { size, round, deadline, bank_name: Some(name.into()) };
+        let prove = move || {
+            receiver.lock().unwrap().recv().unwrap_err();
+            Ok(TestConsortium::new(1, 1, 1).sign_submission(0, 1, 90, Default::default()))
+        };
+        let task = tokio::spawn(async move { queue.run_proof(request, prove).await.map(drop) });
+        tokio::task::yield_now().await;
+        Self { name, _end_sender: sender, task }
+    }
+
+    async fn finish(self) {
+        let Self { name, task, _end_sender } = self;
+        drop(_end_sender);
+        task.await.unwrap().expect(name);
+    }
+}
+
+/// Returns the name, the state and the threads of each proof that has started.
+fn describe_executions(queue: &ProofQueue) -> Vec<String> {
+    let state = queue.lock_state();
+    let describe = |(priority, execution): (_, &Execution)| {
+        let status = match (&execution.guard, execution.resume_time) {
+            (None, _) => "cancelled",
+            (_, None) => "paused",
+            _ => "running",
+        };
+        let name = state.jobs[priority].bank_name.as_ref().unwrap();
+        format!("{name} {status} {}", execution.thread_count)
+    };
+    state.executions.iter().map(describe).collect()
+}
+
+#[tokio::test]
+async fn a_large_proof_is_paused_for_a_smaller_one_and_for_an_earlier_round() {
+    let queue = ProofQueue::with_limits(2, true, || MEMORY_LIMIT);
+    let large = TestProof::queue(&queue, "large", 2, build_size(1_024, 50_000)).await;
+    assert_eq!(describe_executions(&queue), ["large running 2"]);
+    let first = TestProof::queue(&queue, "first", 2, build_size(16, 50_000)).await;
+    let second = TestProof::queue(&queue, "second", 2, build_size(16, 50_000)).await;
+    let third = TestProof::queue(&queue, "third", 2, build_size(16, 50_000)).await;
+    assert_eq!(
+        describe_executions(&queue),
+        ["first running 1", "second running 1", "large paused 2"]
+    );
+    let urgent = TestProof::queue(&queue, "urgent", 1, build_size(512, 50_000)).await;
+    let expected = ["urgent running 2", "first paused 1", "second paused 1", "large paused 2"];
+    assert_eq!(describe_executions(&queue), expected);
+    for proof in [urgent, first, second, third] {
+        proof.finish().await;
+    }
+    assert_eq!(describe_executions(&queue), ["large running 2"]);
+    large.finish().await;
+    assert!(queue.lock_state().jobs.is_empty());
+}
+
+#[tokio::test]
+async fn proofs_start_only_within_the_memory_and_a_later_one_gives_its_memory_up() {
+    fn build_large_size() -> ProofSize {
+        build_size(1_024, 500_000)
+    }
+    let queue = ProofQueue::with_limits(4, true, || build_large_size().estimate_memory() + 1);
+    let first = TestProof::queue(&queue, "first", 2, build_large_size()).await;
+    let second = TestProof::queue(&queue, "second", 2, build_large_size()).await;
+    assert_eq!(describe_executions(&queue), ["first running 4"]);
+    first.finish().await;
+    assert_eq!(describe_executions(&queue), ["second running 4"]);
+    let small = TestProof::queue(&queue, "small", 2, build_size(16, 1_000)).await;
+    assert_eq!(describe_executions(&queue), ["second cancelled 4"]);
+    second.finish().await;
+    small.finish().await;
+
+    let result = TestProof::queue(&queue, "oversized", 2, build_size(4_096, 1_000_000)).await.task;
+    assert!(matches!(result.await.unwrap(), Err(BankError::OutOfMemory { .. })));
+}
+
+#[tokio::test]
+async fn warns_about_the_banks_whose_proofs_would_end_after_the_deadline() {
+    let (queue, size) = (ProofQueue::with_limits(1, true, || MEMORY_LIMIT), build_size(16, 50_000));
+    let cpu_time = ROUND_DURATION * 2 / 5;
+    queue.lock_state().measurements.add_finished_proof(size.bound_cpu_time(), cpu_time);
+    let mut proofs = Vec::new();
+    for (name, round) in [("a", 1), ("b", 1), ("c", 2), ("d", 2)] {
+        proofs.push(TestProof::queue(&queue, name, round, size.clone()).await);
+    }
+    assert_eq!(queue.list_warnings(), []);
+    for (name, round) in [("e", 1), ("f", 2)] {
+        proofs.push(TestProof::queue(&queue, name, round, size.clone()).await);
+    }
+    let late = queue.list_warnings().into_iter().map(|w| (w.round, w.late_banks.concat()));
+    assert_eq!(Vec::from_iter(late), [(1, "e".into()), (2, "f".into())]);
+}

@@ -1,0 +1,58 @@
+"""The agent, for a processor's banks and for one bank."""
+
+import shutil
+from pathlib import Path
+from typing import Any
+
+import pytest
+from conftest import Devnet, create_model
+from zkpot import Agent, Benchmark, InputError
+
+
+def find_event(agent: Agent, **fields: object) -> dict[str, Any]:
+    return next(event for event in agent if fields.items() <= event.items())
+
+
+def test_takes_part_for_each_subdirectory_and_repeats_an_unhandled_result(
+    fast_devnet: Devnet, benchmark: Benchmark, tmp_path: Path
+) -> None:
+    def host_bank(name: str) -> None:
+        (tmp_path / name).mkdir()
+        shutil.copy(fast_devnet.allocate_config().with_name("bank.key"), tmp_path / name)
+        create_model(benchmark).save(tmp_path / name / "model.zkm")
+
+    config = fast_devnet.allocate_config()
+    host_bank("north")
+    with Agent(config, bank_directory=tmp_path) as agent:
+        find_event(agent, bank="north", status="included")
+        host_bank("south")
+        unhandled = find_event(agent, bank="south", status="included")
+    assert list(agent) == []
+
+    events = Agent(config, bank_directory=tmp_path, last_round=unhandled["round"])
+    ids = [event["submission_id"] for event in events if event["event"] == "result"]
+    assert unhandled["submission_id"] in ids
+
+
+def test_takes_part_for_the_configured_bank(
+    devnet: Devnet, benchmark: Benchmark, tmp_path: Path
+) -> None:
+    create_model(benchmark).save(tmp_path / "model.zkm")
+    with Agent(devnet.allocate_config(), model=tmp_path / "model.zkm") as agent:
+        event = find_event(agent, event="submission")
+    assert event["outcome"] == "saved"
+    assert "bank" not in event
+
+
+@pytest.mark.parametrize(
+    ("arguments", "message"),
+    [
+        ({}, "exactly one"),
+        ({"bank_directory": ".", "model": "model.zkm"}, "exactly one"),
+        ({"bank_directory": "missing"}, "missing"),
+        ({"bank_directory": ".", "metrics_address": "7002"}, "metrics_address"),
+    ],
+)
+def test_refuses_invalid_arguments(devnet: Devnet, arguments: dict[str, Any], message: str) -> None:
+    with pytest.raises(InputError, match=message):
+        Agent(devnet.directory / "auditor/auditor.toml", **arguments)
