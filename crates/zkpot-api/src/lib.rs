@@ -22,7 +22,7 @@ pub use reads::{
     MAX_PAGE_LENGTH, MAX_WAIT_MS, PageQuery, TRANSACTION_PAGE_LENGTH, TransactionQuery, WaitQuery,
 };
 pub use status::{Availability, GatewayStatus, HistoryMargin, HistoryStatus, PeerStatus, Status};
-pub use stream::{ClientFrame, STREAM_PROTOCOL, ServerFrame};
+pub use stream::{ClientFrame, SPARE_ALPN_ENTRY, STREAM_PROTOCOL, ServerFrame};
 pub use timeline::{
     AckLatency, MAX_OPEN_VOTE_COUNT, MAX_TIMELINE_PAGE_LENGTH, MAX_VIEW_COUNT, OpenVote, PeerTimes,
     PhaseTimes, ProposalState, RoundTimeline, STORED_TIMELINE_COUNT, ViewTimeline, Wait,

@@ -10,6 +10,10 @@ use crate::ApiError;
 /// The ALPN protocol that selects a stream instead of HTTP.
 pub const STREAM_PROTOCOL: &[u8] = b"zkpot/3";
 
+/// The ALPN entry of a second connection beside a silent one. No validator selects it, and one that is
+/// behind postpones the handshake.
+pub const SPARE_ALPN_ENTRY: &[u8] = b"zkpot-spare";
+
 /// What a client sends on a stream.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 #[allow(clippy::large_enum_variant, reason = "the large variant is the frequent one")]

@@ -2,6 +2,7 @@
 
 use std::collections::HashMap;
 use std::io;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Mutex, MutexGuard};
 
 use zkpot_ledger::{PublicKey, SecretKey, Validator};
@@ -20,6 +21,7 @@ pub struct ConnectionSet {
     identity: Arc<Mutex<Option<Identity>>>,
     connector: Arc<dyn Connector>,
     endpoints: Arc<Mutex<Endpoints>>,
+    is_shared: Arc<AtomicBool>,
 }
 
 impl ConnectionSet {
@@ -35,7 +37,19 @@ impl ConnectionSet {
     }
 
     pub(crate) fn with_identity(identity: Option<Identity>, connector: Arc<dyn Connector>) -> Self {
-        Self { identity: Arc::new(Mutex::new(identity)), connector, endpoints: Arc::default() }
+        Self {
+            identity: Arc::new(Mutex::new(identity)),
+            connector,
+            endpoints: Arc::default(),
+            is_shared: Arc::default(),
+        }
+    }
+
+    /// Declares that this set and its clones carry concurrent submissions, as a processor's do. Opening the
+    /// connections in advance then opens three streams to each validator, so that notices and admissions
+    /// do not wait behind proofs. Without this, the second and third are opened on demand.
+    pub fn share_channels(&self) {
+        self.is_shared.store(true, Ordering::Relaxed);
     }
 
     /// Makes all clones authenticate with `identity`. The requests in progress keep their connections.
@@ -80,7 +94,7 @@ impl ConnectionSet {
     /// Keeps a submission channel open to each of `validators`, and closes those to all others.
     pub(crate) fn open_channels(&self, validators: &[Validator]) {
         for validator in validators {
-            self.get_endpoint(validator).open_channel();
+            self.get_endpoint(validator).open_channel(self.is_shared.load(Ordering::Relaxed));
         }
         for endpoint in self.list_endpoints() {
             let Validator { public_key, api_url, .. } = endpoint.get_validator();

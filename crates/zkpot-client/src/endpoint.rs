@@ -31,7 +31,6 @@ use zkpot_proof::{BenchmarkTable, TableKind};
 use zkpot_submission::sanitize_text;
 use zkpot_tls::Identity;
 
-pub(crate) use self::direct::ChannelLease;
 use self::responsiveness::ReadHistory;
 use crate::connection::{Channel, Connection, ConnectionPool, STALL_TIMEOUT, describe_stall};
 use crate::read_error::is_absence;
@@ -120,8 +119,8 @@ pub struct Endpoint {
     pool: Arc<ConnectionPool>,
     request_permits: Semaphore,
     read_history: Mutex<ReadHistory>,
-    /// `None` before its first use, and while a submission has it.
-    channel: Mutex<Option<Channel>>,
+    /// `None` before its first use.
+    channel: Mutex<Option<Arc<Channel>>>,
 }
 
 impl Endpoint {

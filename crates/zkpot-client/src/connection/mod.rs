@@ -26,7 +26,9 @@ use zkpot_api::{ApiError, CONFIGURATION_HEADER};
 use zkpot_ledger::{ConfigurationHash, MAX_HEADER_LENGTH};
 use zkpot_submission::sanitize_text;
 
-pub(crate) use self::channel::{Attachment, Channel, MAX_REUSABLE_SILENCE, Message, Status};
+pub(crate) use self::channel::{
+    Attachment, Channel, Link, MAX_REUSABLE_SILENCE, Message, Repetitions,
+};
 pub use self::connector::{ByteStream, Connector, TcpConnector};
 pub(crate) use self::pool::ConnectionPool;
 pub(crate) use self::proxy::ProxyConnector;

@@ -14,7 +14,7 @@ use rustix::io::Errno;
 use tokio::time::timeout;
 use tokio_rustls::TlsConnector;
 use url::{Position, Url};
-use zkpot_api::{BORSH_MEDIA_TYPE, NOTICE_ALPN_PREFIX, STREAM_PROTOCOL};
+use zkpot_api::{BORSH_MEDIA_TYPE, NOTICE_ALPN_PREFIX, SPARE_ALPN_ENTRY, STREAM_PROTOCOL};
 use zkpot_ledger::{Notice, Validator};
 use zkpot_submission::REQUEST_TIMEOUT;
 use zkpot_tls::{Identity, create_client_config, derive_server_name, rustls};
@@ -33,6 +33,14 @@ pub(super) type TlsStream = tokio_rustls::client::TlsStream<CorkedStream<Box<dyn
 pub(super) enum Socket {
     Http(Box<dyn ByteStream>),
     Stream(Box<TlsStream>),
+}
+
+/// What the ClientHello says, if the connection has one.
+#[derive(Clone, Copy, Default)]
+pub(super) struct Hello {
+    pub offers_stream: bool,
+    pub notice: Option<Notice>,
+    pub is_spare: bool,
 }
 
 pub(crate) struct ConnectionPool {
@@ -110,14 +118,14 @@ impl ConnectionPool {
     }
 
     pub(crate) async fn open_connection(&self) -> Result<Connection, RequestError> {
-        match self.limit_connect_time(self.open_socket(false, None)).await? {
+        match self.limit_connect_time(self.open_socket(Hello::default())).await? {
             Socket::Http(socket) => Connection::new(socket).await,
             Socket::Stream(_) => unreachable!("rustls rejects a protocol that was not offered"),
         }
     }
 
     /// The name look-up, in which each unresponsive name server takes 5 s, gets as long as a request.
-    pub(super) async fn limit_connect_time<T>(
+    async fn limit_connect_time<T>(
         &self,
         connect: impl Future<Output = Result<T, RequestError>>,
     ) -> Result<T, RequestError> {
@@ -127,11 +135,10 @@ impl ConnectionPool {
         timeout(duration, connect).await.map_err(report_timeout)?
     }
 
-    /// Connects without a timeout. The ClientHello, if there is one, carries `notice`.
+    /// Connects without a timeout.
     pub(super) async fn open_socket(
         &self,
-        offers_stream: bool,
-        notice: Option<Notice>,
+        Hello { offers_stream, notice, is_spare }: Hello,
     ) -> Result<Socket, RequestError> {
         let url = self.get_url()?;
         let connect = async {
@@ -142,6 +149,7 @@ impl ConnectionPool {
             }
             let protocols = (offers_stream.then(|| STREAM_PROTOCOL.to_vec()).into_iter())
                 .chain([b"http/1.1".to_vec()])
+                .chain(is_spare.then(|| SPARE_ALPN_ENTRY.to_vec()))
                 .chain(notice.map(|notice| format!("{NOTICE_ALPN_PREFIX}{notice}").into_bytes()));
             self.connect_tls(url, &address, &Vec::from_iter(protocols)).await
         };

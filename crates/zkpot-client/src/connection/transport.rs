@@ -1,20 +1,22 @@
 //! One connection of a channel: a stream of frames if the validator selects that by ALPN, and
 //! otherwise HTTP, with one request at a time.
 
-use std::io::Write;
+use std::io::{self, Write};
+use std::pin::{Pin, pin};
+use std::sync::Arc;
+use std::task::{Context, Poll, ready};
 
-use bytes::Bytes;
+use bytes::{Buf, Bytes};
 use futures::StreamExt;
-use hyper::{Method, Request};
-use tokio::io::AsyncWriteExt;
+use futures::future::BoxFuture;
+use hyper::Method;
+use tokio::io::{AsyncWrite, AsyncWriteExt};
 use tokio_util::codec::{FramedRead, LengthDelimitedCodec};
 use zkpot_api::{ApiError, ClientFrame, NOTICE_HEADER, ServerFrame, paths};
-use zkpot_ledger::{
-    ConfigurationHash, DirectRequest, DirectResponse, MAX_HEADER_LENGTH, Notice, Progress,
-};
+use zkpot_ledger::{BatchRequest, MAX_MEMBER_COUNT, ConfigurationHash, DirectRequest, DirectResponse, MAX_HEADER_LENGTH, Notice};
 use zkpot_submission::{RequestKind, sanitize_text};
 
-use super::pool::{Socket, TlsStream};
+use super::pool::{Hello, Socket, TlsStream};
 use super::{Connection, ConnectionPool, describe_interruption};
 use crate::RequestError;
 
@@ -22,215 +24,346 @@ use crate::RequestError;
 const MAX_RESPONSE_LENGTH: usize = 2 * MAX_HEADER_LENGTH;
 /// Room for a vote or an ack.
 const READ_BUFFER_LENGTH: usize = 512;
-
+/// The most bytes of a request that are encoded at a time: three full TLS records.
+const CHUNK_LENGTH: usize = 48 << 10;
 /// An unverified vote, and then an error after its `Configuration` frame.
 const MAX_FRAMES_PER_REQUEST: u64 = 3;
+/// Each member of a batch can cause that many.
+const MAX_FRAMES_PER_BATCH: u64 = MAX_FRAMES_PER_REQUEST * MAX_MEMBER_COUNT as u64;
+
+/// A request with its number in the channel, of which its frame has the low 32 bits.
+pub(super) struct Request {
+    pub number: u64,
+    /// `None` if its response is not reported.
+    pub kind: Option<RequestKind>,
+    /// The length of the frame's encoding.
+    pub length: usize,
+    frame: ClientFrame,
+}
+
+impl Request {
+    pub fn new(number: u64, request: DirectRequest) -> Self {
+        let kind = RequestKind::from_request(&request);
+        let frame = ClientFrame::Request(number as u32, request);
+        let length = borsh::object_length(&frame).expect("a frame has a total Borsh encoding");
+        Self { number, kind, length, frame }
+    }
+
+    /// Returns whether the answer to this request ends the wait for `earlier`, of the same attempt.
+    pub fn supersedes(&self, earlier: &Self) -> bool {
+        // A validator omits the vote once it has the admission.
+        matches!(self.get_body(), DirectRequest::Admission(_)) && earlier.number < self.number
+    }
+
+    fn get_body(&self) -> &DirectRequest {
+        let ClientFrame::Request(_, request) = &self.frame else {
+            unreachable!("`new` creates this variant")
+        };
+        request
+    }
+
+    /// Returns up to [`CHUNK_LENGTH`] bytes of the frame, with its length prefix, from `offset` on.
+    fn encode_chunk(&self, offset: usize) -> Vec<u8> {
+        let length = CHUNK_LENGTH.min(size_of::<u32>() + self.length - offset);
+        let mut writer = ChunkWriter { offset, length, bytes: Vec::with_capacity(length) };
+        // The writer ends the encoding with an error once it is full.
+        let _ = borsh::to_writer(&mut writer, &(self.length as u32, &self.frame));
+        writer.bytes
+    }
+}
+
+/// Skips `offset` bytes, and keeps the next `length`.
+struct ChunkWriter {
+    offset: usize,
+    length: usize,
+    bytes: Vec<u8>,
+}
+
+impl Write for ChunkWriter {
+    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
+        let start = self.offset.min(bytes.len());
+        let end = bytes.len().min(start + self.length - self.bytes.len());
+        self.offset -= start;
+        self.bytes.extend_from_slice(&bytes[start..end]);
+        Ok(end)
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        Ok(())
+    }
+}
+
+/// What a transport can send. Over HTTP, a notice alone is omitted.
+pub(super) enum Frame {
+    /// The notice of the next request.
+    Notice(Notice),
+    /// The notice of a request on another stream, which a ping follows.
+    DetachedNotice(Notice),
+    Ping,
+    Request(Arc<Request>),
+}
+
+/// A response to a request.
+pub(super) struct Answer {
+    /// The number in the request's frame.
+    pub number: u32,
+    pub result: Result<DirectResponse, ApiError>,
+}
+
+impl Answer {
+    /// Returns whether no further response to the request follows.
+    pub fn is_final(&self) -> bool {
+        self.result.as_ref().map_or(true, DirectResponse::is_final)
+    }
+}
 
 /// Anything that the validator has sent.
 pub(super) struct Response {
-    /// `None` unless it answers a vote request or an admission of the current submission.
-    pub answer: Option<(RequestKind, Result<DirectResponse, ApiError>)>,
+    /// `None` for an announcement of `newest_hash`, or another answer to a ping.
+    pub answer: Option<Answer>,
     pub newest_hash: Option<ConfigurationHash>,
-    /// Whether this very frame of a stream has announced `newest_hash`.
-    pub is_announcement: bool,
 }
 
-pub(super) struct Transport<'a> {
-    pool: &'a ConnectionPool,
+#[allow(clippy::large_enum_variant, reason = "the large variant is the frequent one")]
+pub(super) enum Progress {
+    /// The last frame has been written.
+    Written,
+    /// The connection has accepted bytes that it had no room for.
+    Unblocked,
+    Received(Response),
+}
+
+pub(super) struct Transport {
+    pool: Arc<ConnectionPool>,
     protocol: Protocol,
-    /// The notice that the validator holds for the next vote request.
+    /// The notice that the validator holds for the next request.
     notice: Option<Notice>,
 }
 
+type Exchange = BoxFuture<'static, Result<(Connection, Response), RequestError>>;
+
 enum Protocol {
-    Http(Connection),
-    Stream(Box<Stream>),
+    /// `None` only within a method.
+    IdleHttp(Option<Connection>),
+    BusyHttp(Exchange),
+    Frames(Box<FrameStream>),
 }
 
-struct Stream {
+struct FrameStream {
     frames: FramedRead<TlsStream, LengthDelimitedCodec>,
-    request_count: u32,
-    /// The numbers of the current submission's last vote request and last admission, until their
-    /// final responses.
-    request_numbers: [Option<u32>; 2],
-    /// Whether that vote request has had its one response that is not final.
-    has_unverified_vote: bool,
+    /// `Some` until the last frame has been flushed.
+    output: Option<Output>,
     /// The most frames that a correct validator can still send in answer to those of the client.
     frame_credit: u64,
     newest_hash: Option<ConfigurationHash>,
 }
 
-impl<'a> Transport<'a> {
-    /// Returns a connection on which the validator's process has answered. A TLS handshake is an answer.
-    /// A TCP handshake is not, because the kernel completes it for a paused process.
+#[derive(Default)]
+struct Output {
+    /// A notice that precedes the chunk in a TLS record of its own.
+    notice: Option<Notice>,
+    chunk: Bytes,
+    /// The request that has further chunks, and the offset of the next one.
+    remainder: Option<(Arc<Request>, usize)>,
+    is_blocked: bool,
+}
+
+impl Transport {
+    /// Returns a connection on which the validator's process has answered, without a timeout. A TLS
+    /// handshake is an answer. A TCP handshake is not, because the kernel completes it for a paused process.
     ///
-    /// With a `notice` the wait makes nothing late, and has no timeout. The end of the TLS handshake then
-    /// leaves with the first request.
+    /// With a `notice`, the end of the TLS handshake leaves with the first request, unless `is_spare`.
     pub async fn connect(
-        pool: &'a ConnectionPool,
+        pool: Arc<ConnectionPool>,
         notice: Option<Notice>,
+        is_spare: bool,
     ) -> Result<Self, RequestError> {
-        let connect = async {
-            let protocol = match pool.open_socket(true, notice).await? {
-                Socket::Stream(mut socket) => {
-                    if notice.is_none() {
-                        socket.flush().await.map_err(describe_interruption)?;
-                    }
-                    let mut codec = LengthDelimitedCodec::builder();
-                    let codec =
-                        codec.little_endian().max_frame_length(MAX_RESPONSE_LENGTH).new_codec();
-                    Protocol::Stream(Box::new(Stream {
-                        frames: FramedRead::with_capacity(*socket, codec, READ_BUFFER_LENGTH),
-                        request_count: 0,
-                        has_unverified_vote: false,
-                        frame_credit: 0,
-                        request_numbers: [None; 2],
-                        newest_hash: None,
-                    }))
+        let hello = Hello { offers_stream: true, notice, is_spare };
+        let protocol = match pool.open_socket(hello).await? {
+            Socket::Stream(mut socket) => {
+                if notice.is_none() || is_spare {
+                    socket.flush().await.map_err(describe_interruption)?;
                 }
-                Socket::Http(socket) => {
-                    let mut connection = Connection::new(socket).await?;
-                    if !pool.is_encrypted() {
-                        check_health(pool, &mut connection, notice).await?;
-                    }
-                    Protocol::Http(connection)
+                let mut codec = LengthDelimitedCodec::builder();
+                let codec = codec.little_endian().max_frame_length(MAX_RESPONSE_LENGTH).new_codec();
+                Protocol::Frames(Box::new(FrameStream {
+                    frames: FramedRead::with_capacity(*socket, codec, READ_BUFFER_LENGTH),
+                    output: None,
+                    frame_credit: 0,
+                    newest_hash: None,
+                }))
+            }
+            Socket::Http(socket) => {
+                let mut connection = Connection::new(socket).await?;
+                if !pool.is_encrypted() {
+                    check_health(&pool, &mut connection, notice).await?;
                 }
-            };
-            Ok(Self { pool, protocol, notice })
+                Protocol::IdleHttp(Some(connection))
+            }
         };
-        if notice.is_some() { connect.await } else { pool.limit_connect_time(connect).await }
+        Ok(Self { pool, protocol, notice })
     }
 
-    /// Ignores the responses to earlier requests from now on, and sends `notice` on a stream.
-    pub async fn start_submission(&mut self, notice: Option<Notice>) -> Result<(), RequestError> {
-        if let Protocol::Stream(stream) = &mut self.protocol {
-            stream.request_numbers = [None; 2];
-            if let Some(notice) = notice {
-                self.notice = Some(notice);
-                stream.send_frames(None, &ClientFrame::Notice(notice)).await?;
-            }
+    pub fn is_http(&self) -> bool {
+        !matches!(self.protocol, Protocol::Frames(_))
+    }
+
+    pub fn get_notice(&self) -> Option<Notice> {
+        self.notice
+    }
+
+    /// Returns whether [`Self::start_frame`] may be called.
+    pub fn is_ready(&self) -> bool {
+        match &self.protocol {
+            Protocol::IdleHttp(_) => true,
+            Protocol::BusyHttp(_) => false,
+            Protocol::Frames(stream) => stream.output.is_none(),
         }
-        Ok(())
     }
 
-    /// Sends `request`. Over HTTP it also returns the response.
-    pub async fn send_request(
+    /// Begins to send `frame`. [`Self::poll_progress`] does the rest.
+    pub fn start_frame(&mut self, frame: Frame) {
+        match (&mut self.protocol, frame) {
+            (Protocol::Frames(stream), frame) => {
+                let next_notice =
+                    if let Frame::Notice(notice) = frame { Some(notice) } else { None };
+                stream.start_frame(frame, std::mem::replace(&mut self.notice, next_notice));
+            }
+            (_, Frame::Notice(_) | Frame::DetachedNotice(_)) => {}
+            (Protocol::IdleHttp(connection), frame) => {
+                let connection = connection.take().expect("an idle transport has a connection");
+                let request =
+                    if let Frame::Request(request) = frame { Some(request) } else { None };
+                let exchange = exchange_http(Arc::clone(&self.pool), connection, request);
+                (self.protocol, self.notice) = (Protocol::BusyHttp(Box::pin(exchange)), None);
+            }
+            (Protocol::BusyHttp(_), _) => unreachable!("the transport is ready"),
+        }
+    }
+
+    /// Writes and reads. An error ends the connection.
+    pub fn poll_progress(
         &mut self,
-        request: DirectRequest,
-    ) -> Result<Option<Response>, RequestError> {
-        let (kind, sent_notice) = (RequestKind::from_request(&request), self.notice.take());
-        match &mut self.protocol {
-            Protocol::Http(connection) => {
-                let result = match Box::pin(post_request(self.pool, connection, &request)).await {
-                    Ok(response) => Ok(response),
-                    Err(RequestError::Api(error)) => Err(error),
-                    Err(error) => return Err(error),
-                };
-                let newest_hash = connection.get_configuration_hash();
-                let answer = kind.map(|kind| (kind, result));
-                Ok(Some(Response { answer, newest_hash, is_announcement: false }))
-            }
-            Protocol::Stream(stream) => {
-                stream.request_count = stream.request_count.wrapping_add(1);
-                if let Some(kind) = kind {
-                    stream.request_numbers[kind as usize] = Some(stream.request_count);
-                    stream.has_unverified_vote &= kind != RequestKind::Vote;
-                }
-                // A repeated notice would replace the earlier one's arrival time.
-                let notice = compute_notice(&request).filter(|notice| Some(*notice) != sent_notice);
-                stream
-                    .send_frames(notice, &ClientFrame::Request(stream.request_count, request))
-                    .await?;
-                Ok(None)
-            }
-        }
-    }
-
-    pub fn is_stream(&self) -> bool {
-        matches!(self.protocol, Protocol::Stream(_))
-    }
-
-    /// Asks for any response. Over HTTP it also returns that.
-    pub async fn send_ping(&mut self) -> Result<Option<Response>, RequestError> {
-        match &mut self.protocol {
-            Protocol::Http(connection) => {
-                Box::pin(check_health(self.pool, connection, None)).await?;
-                Ok(Some(Response { answer: None, newest_hash: None, is_announcement: false }))
-            }
-            Protocol::Stream(stream) => {
-                stream.send_frames(None, &ClientFrame::Ping).await.map(|()| None)
-            }
-        }
-    }
-
-    /// Waits for a stream's next frame, or for the end of the connection. It is safe to cancel.
-    pub async fn receive_response(&mut self) -> Result<Response, RequestError> {
+        context: &mut Context<'_>,
+    ) -> Poll<Result<Progress, RequestError>> {
         match &mut self.protocol {
             // Polling the connection would write the end of the TLS handshake.
-            Protocol::Http(_) if self.notice.is_some() => std::future::pending().await,
-            Protocol::Http(connection) => connection.wait_until_closed().await,
-            Protocol::Stream(stream) => {
-                if let Some(bytes) = stream.frames.next().await {
-                    return stream.decode_frame(&bytes.map_err(describe_interruption)?);
-                }
+            Protocol::IdleHttp(_) if self.notice.is_some() => return Poll::Pending,
+            Protocol::IdleHttp(connection) => {
+                let connection = connection.as_mut().expect("an idle transport has a connection");
+                ready!(pin!(connection.wait_until_closed()).poll(context));
             }
+            Protocol::BusyHttp(exchange) => {
+                let (connection, response) = ready!(exchange.as_mut().poll(context))?;
+                self.protocol = Protocol::IdleHttp(Some(connection));
+                return Poll::Ready(Ok(Progress::Received(response)));
+            }
+            // A validator that closes the stream may first have said why.
+            Protocol::Frames(stream) => match stream.frames.poll_next_unpin(context) {
+                Poll::Pending => return stream.poll_output(context).map_err(describe_interruption),
+                Poll::Ready(Some(bytes)) => {
+                    let response = stream.decode_frame(&bytes.map_err(describe_interruption)?);
+                    return Poll::Ready(response.map(Progress::Received));
+                }
+                Poll::Ready(None) => {}
+            },
         }
-        Err(RequestError::Unanswered("the validator closed the connection".to_owned()))
+        Poll::Ready(Err(RequestError::Unanswered("the validator closed the connection".to_owned())))
     }
 }
 
-impl Stream {
-    /// Sends `frame`, after any `notice` in a TLS record of its own, with one write.
-    async fn send_frames(
-        &mut self,
-        notice: Option<Notice>,
-        frame: &ClientFrame,
-    ) -> Result<(), RequestError> {
-        self.frame_credit += MAX_FRAMES_PER_REQUEST;
-        let socket = self.frames.get_mut();
-        let send = async {
-            if let Some(notice) = notice {
-                socket
-                    .get_mut()
-                    .1
-                    .writer()
-                    .write_all(&encode_frame(&ClientFrame::Notice(notice)))?;
-            }
-            socket.write_all(&encode_frame(frame)).await?;
-            socket.flush().await
+impl FrameStream {
+    fn start_frame(&mut self, frame: Frame, sent_notice: Option<Notice>) {
+        let is_batch = matches!(&frame, Frame::Request(r) if matches!(r.get_body(), DirectRequest::Batch(_)));
+        self.frame_credit += if is_batch { MAX_FRAMES_PER_BATCH } else { MAX_FRAMES_PER_REQUEST };
+        let create_output = |notice, frame| Output {
+            notice,
+            chunk: encode_frame(&frame).into(),
+            ..Output::default()
         };
-        send.await.map_err(describe_interruption)
+        self.output = Some(match frame {
+            Frame::Notice(notice) => create_output(None, ClientFrame::Notice(notice)),
+            Frame::DetachedNotice(notice) => create_output(Some(notice), ClientFrame::Ping),
+            Frame::Ping => create_output(None, ClientFrame::Ping),
+            Frame::Request(request) => Output {
+                // A repeated notice would replace the earlier one's arrival time.
+                notice: compute_notice(request.get_body()).filter(|n| Some(*n) != sent_notice),
+                remainder: Some((request, 0)),
+                ..Output::default()
+            },
+        });
+    }
+
+    fn poll_output(&mut self, context: &mut Context<'_>) -> Poll<io::Result<Progress>> {
+        let (Some(output), socket) = (&mut self.output, self.frames.get_mut()) else {
+            return Poll::Pending;
+        };
+        if let Some(notice) = output.notice.take() {
+            socket.get_mut().1.writer().write_all(&encode_frame(&ClientFrame::Notice(notice)))?;
+        }
+        loop {
+            if let Some((request, offset)) = output.remainder.take_if(|_| output.chunk.is_empty()) {
+                output.chunk = request.encode_chunk(offset).into();
+                let end = offset + output.chunk.len();
+                output.remainder =
+                    (end < size_of::<u32>() + request.length).then_some((request, end));
+            }
+            let result = match output.chunk.is_empty() {
+                true => Pin::new(&mut *socket).poll_flush(context).map_ok(|()| None),
+                false => Pin::new(&mut *socket).poll_write(context, &output.chunk).map_ok(Some),
+            };
+            let was_blocked = std::mem::replace(&mut output.is_blocked, result.is_pending());
+            match ready!(result)? {
+                Some(0) => return Poll::Ready(Err(io::ErrorKind::WriteZero.into())),
+                Some(length) => output.chunk.advance(length),
+                None if was_blocked => {}
+                None => {
+                    self.output = None;
+                    return Poll::Ready(Ok(Progress::Written));
+                }
+            }
+            if was_blocked {
+                return Poll::Ready(Ok(Progress::Unblocked));
+            }
+        }
     }
 
     fn decode_frame(&mut self, bytes: &[u8]) -> Result<Response, RequestError> {
         let describe_excess = || RequestError::from_invalid("more frames than were requested");
         self.frame_credit = self.frame_credit.checked_sub(1).ok_or_else(describe_excess)?;
-        let frame = borsh::from_slice(bytes).map_err(RequestError::from_invalid)?;
-        let is_announcement = matches!(frame, ServerFrame::Configuration(_));
-        let answer = match frame {
+        let answer = match borsh::from_slice(bytes).map_err(RequestError::from_invalid)? {
             ServerFrame::Configuration(hash) => {
                 self.newest_hash = Some(hash);
                 None
             }
             ServerFrame::Response(number, result) => {
-                let mut kinds = [RequestKind::Vote, RequestKind::Admission].into_iter();
-                let kind = kinds.find(|kind| self.request_numbers[*kind as usize] == Some(number));
-                let is_unverified =
-                    matches!(result, Ok(DirectResponse::Progress(Progress::UnverifiedVote { .. })));
-                match kind {
-                    Some(RequestKind::Vote) if is_unverified && !self.has_unverified_vote => {
-                        self.has_unverified_vote = true;
-                    }
-                    Some(kind) => self.request_numbers[kind as usize] = None,
-                    None => {}
-                }
                 let result = result
                     .map_err(|error| ApiError { message: sanitize_text(&error.message), ..error });
-                kind.map(|kind| (kind, result))
+                Some(Answer { number, result })
             }
         };
-        Ok(Response { answer, newest_hash: self.newest_hash, is_announcement })
+        Ok(Response { answer, newest_hash: self.newest_hash })
     }
+}
+
+/// Sends `request`, or else a ping.
+async fn exchange_http(
+    pool: Arc<ConnectionPool>,
+    mut connection: Connection,
+    request: Option<Arc<Request>>,
+) -> Result<(Connection, Response), RequestError> {
+    let Some(request) = request else {
+        check_health(&pool, &mut connection, None).await?;
+        return Ok((connection, Response { answer: None, newest_hash: None }));
+    };
+    let result = match post_request(&pool, &mut connection, request.get_body()).await {
+        Ok(response) => Ok(response),
+        Err(RequestError::Api(error)) => Err(error),
+        Err(error) => return Err(error),
+    };
+    let answer = Some(Answer { number: request.number as u32, result });
+    let newest_hash = connection.get_configuration_hash();
+    Ok((connection, Response { answer, newest_hash }))
 }
 
 fn encode_frame(frame: &ClientFrame) -> Vec<u8> {
@@ -241,8 +374,13 @@ fn encode_frame(frame: &ClientFrame) -> Vec<u8> {
 }
 
 fn compute_notice(request: &DirectRequest) -> Option<Notice> {
-    let DirectRequest::Vote(request) = request else { return None };
-    Some(request.compute_attempt().compute_notice(request.validator))
+    match request {
+        DirectRequest::Vote(vote) => Some(vote.compute_attempt().compute_notice(vote.validator)),
+        DirectRequest::Batch(BatchRequest::Vote(vote)) => {
+            Some(vote.attempt.compute_notice(vote.validator))
+        }
+        _ => None,
+    }
 }
 
 /// Sends `request` by `POST /v1/direct`, and waits for its response without a timeout.
@@ -270,7 +408,7 @@ async fn check_health(
     connection.send_request(request, MAX_RESPONSE_LENGTH, None).await.map(drop)
 }
 
-fn add_notice(mut request: Request<Bytes>, notice: Option<Notice>) -> Request<Bytes> {
+fn add_notice(mut request: hyper::Request<Bytes>, notice: Option<Notice>) -> hyper::Request<Bytes> {
     if let Some(notice) = notice {
         let value = notice.to_string().try_into().expect("hexadecimal digits are a valid value");
         request.headers_mut().insert(NOTICE_HEADER, value);

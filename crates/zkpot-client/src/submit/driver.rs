@@ -1,6 +1,7 @@
 //! Performs the actions of a [`SubmissionMachine`] on the channels to the validators.
 
 use std::collections::HashMap;
+use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::join_all;
@@ -16,13 +17,9 @@ use zkpot_submission::{
     Action, Event, REQUEST_TIMEOUT, RequestKind, SubmissionMachine, is_invalid,
 };
 
-use super::spare_connections::SpareConnections;
-use crate::connection::{Attachment, Message};
-use crate::endpoint::ChannelLease;
-use crate::{LedgerReader, SubmitOutcome, SubmitReport};
+use crate::connection::{Attachment, Link, Message, Repetitions};
+use crate::{Endpoint, LedgerReader, SubmitOutcome, SubmitReport};
 
-/// With less time than this until the deadline, a handshake that has no notice is not awaited.
-const DEADLINE_MARGIN: Duration = Duration::from_secs(2);
 /// The uploads of a longer proof could delay the last validators' notices, so all notices go first.
 const MAX_SHORT_PROOF_LENGTH: usize = 16 << 10;
 /// The limit on writing a withdrawal.
@@ -39,9 +36,10 @@ enum Completion {
 }
 
 /// The submission's connection to one validator.
-struct Link {
-    lease: ChannelLease,
-    connection_number: u64,
+struct OpenLink {
+    link: Link,
+    endpoint: Arc<Endpoint>,
+    link_number: u64,
     has_answered_admission: bool,
     has_intent: bool,
 }
@@ -56,10 +54,9 @@ pub(super) struct Driver {
     start_time: Instant,
     /// The time since `start_time` from which nothing is repeated on a spare connection.
     retry_end_time: Duration,
-    /// It is dropped before `links`, so that the endpoints keep the primary connections.
-    spares: SpareConnections,
-    links: HashMap<PublicKey, Link>,
-    connection_count: u64,
+    repetitions: Arc<Repetitions>,
+    links: HashMap<PublicKey, OpenLink>,
+    link_count: u64,
     message_sender: mpsc::UnboundedSender<Box<Message>>,
     messages: mpsc::UnboundedReceiver<Box<Message>>,
     tasks: JoinSet<Completion>,
@@ -81,9 +78,9 @@ impl Driver {
             is_proof_long: proof_length > MAX_SHORT_PROOF_LENGTH,
             start_time: Instant::now(),
             retry_end_time: retry_timeout.unwrap_or(Duration::MAX),
-            spares: SpareConnections::new(),
+            repetitions: Arc::default(),
             links: HashMap::new(),
-            connection_count: 0,
+            link_count: 0,
             message_sender,
             messages,
             tasks: JoinSet::new(),
@@ -97,15 +94,13 @@ impl Driver {
         sender: &dyn Signer,
         should_stop: impl Fn(&SubmissionMachine) -> bool,
     ) -> Option<SubmitOutcome> {
+        self.repetitions.set_end_time(self.start_time.checked_add(self.retry_end_time));
         while !should_stop(&self.machine) {
+            self.extend_timeouts_for_trials();
             match self.poll_action(sender) {
                 Action::Finish(outcome) => {
                     self.release_finished_links();
                     return Some(self.apply_late_repetitions(outcome));
-                }
-                Action::Wait(time) => {
-                    let time = self.poll_spares().map_or(time, |due_time| due_time.min(time));
-                    self.wait_for_input(time).await;
                 }
                 action => self.perform_action(action).await,
             }
@@ -116,8 +111,7 @@ impl Driver {
     /// The machine does not see the refusals of repetitions. If f + 1 validators have refused one as late,
     /// the cause of a `no_quorum` is the deadline.
     fn apply_late_repetitions(&self, outcome: SubmitOutcome) -> SubmitOutcome {
-        let (committee, count) =
-            (self.machine.get_committee(), self.spares.count_late_validators());
+        let (committee, count) = (self.machine.get_committee(), self.repetitions.get_late_count());
         match outcome {
             SubmitOutcome::Refused(error)
                 if error.code == ErrorCode::NoQuorum
@@ -144,7 +138,6 @@ impl Driver {
                 <= self.machine.get_committee().get_validator_count()
         {
             self.extend_timeouts((self.start_time.elapsed() - now) * SIGNATURES_PER_VALIDATOR);
-            self.spares.postpone_trial();
         }
         action
     }
@@ -153,31 +146,16 @@ impl Driver {
         self.machine.extend_timeouts(duration);
         if !self.retry_end_time.is_zero() {
             self.retry_end_time = self.retry_end_time.saturating_add(duration);
+            self.repetitions.set_end_time(self.start_time.checked_add(self.retry_end_time));
         }
     }
 
-    /// Repeats what silent connections have not answered, and returns when to do so again.
-    fn poll_spares(&mut self) -> Option<Duration> {
-        let committee = self.machine.get_committee();
-        let open_connection = |validator, notice| {
-            self.connection_count += 1;
-            let (messages, connection_number) =
-                (self.message_sender.clone(), self.connection_count);
-            let attachment =
-                Attachment { messages, connection_number, notice, is_notice_early: false };
-            let endpoint = self.links[&validator].lease.get_endpoint();
-            (endpoint.lease_new_channel(attachment), connection_number)
-        };
-        let may_retry = self.start_time.elapsed() < self.retry_end_time;
-        let connect_time =
-            may_retry.then(|| self.spares.poll_repetitions(open_connection)).flatten();
-        // On a slow link, each spare connection takes at most one validator's share from the other uploads.
-        let (slow_count, slow_time) = self.spares.take_slow_spares();
-        let duration = REQUEST_TIMEOUT * slow_count / committee.get_validator_count() as u32;
-        if slow_count > 0 {
-            self.extend_timeouts(duration);
+    /// On a slow link, each trial takes at most one validator's share from the other uploads.
+    fn extend_timeouts_for_trials(&mut self) {
+        let validator_count = self.machine.get_committee().get_validator_count() as u32;
+        if let trial_count @ 1.. = self.repetitions.take_trial_count() {
+            self.extend_timeouts(REQUEST_TIMEOUT * trial_count / validator_count);
         }
-        connect_time.into_iter().chain(slow_time).min().map(|time| time - self.start_time)
     }
 
     /// Gets the certificate to the validators that were slower than the quorum, or the withdrawal to all.
@@ -187,7 +165,7 @@ impl Driver {
             self.release_finished_links();
         }
         self.links.retain(|_, link| link.has_intent);
-        let flushes = self.links.values().map(|link| link.lease.flush_requests());
+        let flushes = self.links.values().map(|link| link.link.flush_requests());
         let _ = timeout(FLUSH_TIMEOUT, join_all(flushes)).await;
     }
 
@@ -203,9 +181,7 @@ impl Driver {
     }
 
     fn release_finished_links(&mut self) {
-        for (validator, _link) in self.links.extract_if(|_, link| link.has_answered_admission) {
-            self.spares.remove_connection(validator);
-        }
+        self.links.retain(|_, link| !link.has_answered_admission);
     }
 
     async fn perform_action(&mut self, action: Action) {
@@ -215,16 +191,10 @@ impl Driver {
                 if let Some(link) = self.links.get_mut(&validator) {
                     link.has_intent = matches!(request, DirectRequest::Intent(_));
                     link.has_answered_admission = false;
-                    self.spares.track_request(validator, &request);
-                    link.lease.send_request(request);
+                    link.link.send_request(request);
                 }
             }
-            Action::Disconnect { validator } => {
-                self.spares.remove_connection(validator);
-                if let Some(link) = self.links.remove(&validator) {
-                    link.lease.close_connection();
-                }
-            }
+            Action::Disconnect { validator } => drop(self.links.remove(&validator)),
             Action::ReadRecord => {
                 let (reader, round, id) = (
                     self.reader.clone(),
@@ -247,19 +217,23 @@ impl Driver {
             .reader
             .get_connections()
             .get_endpoint(&committee.get_configuration().validators[usize::from(index)]);
-        self.connection_count += 1;
-        let (messages, connection_number) = (self.message_sender.clone(), self.connection_count);
-        let attachment =
-            Attachment { messages, connection_number, notice, is_notice_early: self.is_proof_long };
-        let lease = endpoint.lease_channel(attachment, self.is_deadline_distant());
-        self.spares.track_connection(validator, notice);
-        let link =
-            Link { lease, connection_number, has_answered_admission: false, has_intent: false };
+        self.link_count += 1;
+        let link = endpoint.open_link(Attachment {
+            messages: self.message_sender.clone(),
+            link_number: self.link_count,
+            notice,
+            is_notice_early: self.is_proof_long,
+            deadline: self.start_time + self.machine.get_deadline(),
+            repetitions: Arc::clone(&self.repetitions),
+        });
+        let link = OpenLink {
+            link,
+            endpoint,
+            link_number: self.link_count,
+            has_answered_admission: false,
+            has_intent: false,
+        };
         self.links.insert(validator, link);
-    }
-
-    fn is_deadline_distant(&self) -> bool {
-        self.start_time.elapsed() + DEADLINE_MARGIN < self.machine.get_deadline()
     }
 
     async fn wait_for_input(&mut self, time: Duration) {
@@ -292,7 +266,7 @@ impl Driver {
         });
         match unknown_hash.zip(self.links.get(&message.validator)) {
             Some((hash, link)) => {
-                let (reader, endpoint) = (self.reader.clone(), link.lease.get_endpoint());
+                let (reader, endpoint) = (self.reader.clone(), Arc::clone(&link.endpoint));
                 self.tasks.spawn(async move {
                     // Without the configuration, the machine rejects what is signed under it.
                     let _ = Box::pin(reader.configurations.follow_configurations(&endpoint, hash))
@@ -305,17 +279,9 @@ impl Driver {
     }
 
     fn handle_message(&mut self, message: Message) {
-        let Message { validator, connection_number, mut event, newest_hash } = message;
-        let is_distant = self.is_deadline_distant();
-        let Some(link) = self.links.get_mut(&validator) else { return };
-        if link.connection_number != connection_number {
-            let spare =
-                self.spares.handle_spare_event(validator, connection_number, &event, is_distant);
-            let Some(spare) = spare else { return };
-            std::mem::replace(&mut link.lease, spare.lease).close_connection();
-            link.connection_number = spare.connection_number;
-        }
-        self.spares.handle_primary_event(validator, &event);
+        let Message { validator, link_number, mut event, newest_hash } = message;
+        let link = self.links.get_mut(&validator).filter(|link| link.link_number == link_number);
+        let Some(link) = link else { return };
         match &mut event {
             Event::Closed(_) => drop(self.links.remove(&validator)),
             Event::Response(RequestKind::Admission, Ok(_)) => link.has_answered_admission = true,

@@ -2,7 +2,6 @@
 
 mod driver;
 mod report;
-mod spare_connections;
 
 use rand::RngExt;
 use tokio::sync::watch;
