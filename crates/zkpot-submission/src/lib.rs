@@ -44,7 +44,8 @@ pub enum Action {
         /// The request.
         request: DirectRequest,
     },
-    /// Close the connection, which has timed out, and report none of its further events.
+    /// Close the connection to an address that the validator has left, and report none of its further
+    /// events.
     Disconnect {
         /// The other end.
         validator: PublicKey,
@@ -65,7 +66,8 @@ pub enum Event {
     Connected,
     /// The validator responded to a request. Nothing in the response has been verified.
     Response(RequestKind, Result<DirectResponse, ApiError>),
-    /// It could not be opened, or has ended.
+    /// It could not be opened, has ended, or is dead. The machine abandons no silent connection, so the
+    /// driver must detect one that the network has dropped.
     Closed(RequestError),
 }
 

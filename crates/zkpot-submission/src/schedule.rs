@@ -6,14 +6,16 @@ use zkpot_ledger::{Committee, Transaction};
 
 /// A submission that starts this long before the deadline is on time.
 pub const ON_TIME_MARGIN: Duration = Duration::from_millis(400);
-/// When an unanswered request is repeated on a new connection. It doubles each time. Nothing
+/// How long a validator may leave a request unanswered before it counts as silent (rule B5). Nothing
 /// is retried if the round opens later than this by the local clock.
 pub const REQUEST_TIMEOUT: Duration = Duration::from_secs(10);
 /// The interval between two renewals of the votes (rule B5).
 pub(crate) const RENEWAL_INTERVAL: Duration = Duration::from_secs(2);
 /// Postpones a retry while a quorum of the other validators may still answer.
-pub(crate) const SPARE_RETRY_DELAY: Duration = Duration::from_millis(500);
-const MIN_RETRY_DELAY: Duration = Duration::from_millis(125);
+const QUORUM_RETRY_DELAY: Duration = Duration::from_millis(500);
+const FIRST_RETRY_DELAY: Duration = Duration::from_millis(125);
+/// The shortest interval between two retries at one validator, except before a deadline's last retry.
+const MIN_RETRY_INTERVAL: Duration = Duration::from_secs(1);
 const MAX_RETRY_DELAY: Duration = Duration::from_secs(2);
 /// The validators' default `max_clock_skew`.
 pub(crate) const MAX_CLOCK_SKEW: Duration = Duration::from_secs(2);
@@ -26,6 +28,14 @@ pub struct SubmitOptions {
     /// The limit on the whole submission. `None` means until the following round's deadline, and
     /// at least 20 s.
     pub timeout: Option<Duration>,
+}
+
+/// When a failed handshake or request is repeated.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) struct Retry {
+    pub time: Duration,
+    /// Replaces `time` while a quorum of the other validators may still answer.
+    pub postponed_time: Duration,
 }
 
 /// The times of one submission, by the local clock. A time that has already passed is zero.
@@ -99,22 +109,25 @@ impl Schedule {
         time + ON_TIME_MARGIN <= self.deadline
     }
 
-    /// Returns when a handshake is abandoned that would otherwise time out at `timeout_time`.
-    pub fn get_handshake_end_time(&self, timeout_time: Duration) -> Duration {
-        // Rule B1 [M]: a queued handshake holds the arrival time, which no repetition could obtain.
-        if self.is_on_time_at(timeout_time + MAX_RETRY_DELAY) {
-            timeout_time
-        } else {
-            timeout_time.max(self.settlement_time)
-        }
-    }
-
     /// Returns when to contact a validator again after its failure number `failure_count`, from 1.
-    /// The delay is at most half the time left, so that a last retry precedes the deadline.
-    pub fn get_retry_time(&self, failure_count: u32, now: Duration) -> Duration {
-        let backoff = MIN_RETRY_DELAY * 2u32.saturating_pow(failure_count - 1);
-        let mut limits = [self.deadline, self.first_contact_end_time].into_iter();
-        let remaining = limits.find_map(|time| time.checked_sub(now)).unwrap_or(Duration::MAX);
-        now + backoff.min(remaining / 2).clamp(MIN_RETRY_DELAY, MAX_RETRY_DELAY)
+    /// `latency` is how long the failed handshake or request took.
+    pub fn plan_retry(&self, failure_count: u32, latency: Duration, now: Duration) -> Retry {
+        let limit = [self.deadline, self.first_contact_end_time].into_iter().find(|t| *t >= now);
+        let delay = match failure_count {
+            1 => FIRST_RETRY_DELAY,
+            2 => MIN_RETRY_INTERVAL,
+            _ => (limit.map_or(MAX_RETRY_DELAY, |limit| (limit - now) / 2))
+                .clamp(MIN_RETRY_INTERVAL, MAX_RETRY_DELAY),
+        };
+        // The notice of a new connection arrives after one and a half round trips.
+        let margin = (latency * 3 / 2).clamp(FIRST_RETRY_DELAY, ON_TIME_MARGIN);
+        let mut last_times = [self.deadline, self.first_contact_end_time]
+            .into_iter()
+            .map(|t| t.saturating_sub(margin));
+        let last_time = last_times.find(|time| *time > now).unwrap_or(Duration::MAX);
+        Retry {
+            time: last_time.min(now + delay),
+            postponed_time: last_time.min(now + delay + QUORUM_RETRY_DELAY),
+        }
     }
 }

@@ -58,6 +58,8 @@ pub(super) enum BankTask {
     },
     DeliverRequest(Connection, DirectRequest),
     DeliverClose(Connection),
+    /// The client's spare connection tries to reach the validator of a dead connection.
+    ProbeConnection(Connection),
     /// The validator answers from the record if it has reported it, and waits until this time.
     AnswerFromRecord(Connection, RequestKind, u64),
     DeliverEvent(Connection, Event),
@@ -126,6 +128,10 @@ impl Cluster {
             }
             BankTask::DeliverClose(connection) => {
                 self.schedule_notice_end(connection, false);
+                Ok(())
+            }
+            BankTask::ProbeConnection(connection) => {
+                self.probe_connection(connection);
                 Ok(())
             }
             BankTask::AnswerFromRecord(connection, kind, timeout_at_ms) => {

@@ -14,6 +14,9 @@ use crate::{Counter, HostIndex, Transport, Violation};
 /// How long a validator waits for the report of a final round before it answers a request.
 const REPORT_TIMEOUT_MS: u64 = 10_000;
 
+/// How long a client takes to find that a connection is dead, if it can reach the validator.
+const DEAD_CONNECTION_TIMEOUT_MS: u64 = 10_000;
+
 /// Identifies one connection of one bank process.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) struct Connection {
@@ -96,6 +99,8 @@ impl Cluster {
         if has_handshake && self.random.random() {
             let error = RequestError::NotSent("connection refused".to_owned());
             self.transmit_to_bank(connection, Event::Closed(error));
+        } else {
+            self.schedule_probe(connection);
         }
         Ok(())
     }
@@ -106,9 +111,7 @@ impl Cluster {
         request: DirectRequest,
     ) -> Result<(), Violation> {
         if !self.is_host_reachable(connection) {
-            if self.random.random() {
-                self.reset_connection(connection);
-            }
+            self.break_connection(connection);
         } else if self.hosts[connection.host].has_unstable_bank_links && self.random.random() {
             // The request is in the validator's socket, and a retry can overtake it.
             self.reset_connection(connection);
@@ -169,9 +172,32 @@ impl Cluster {
     pub(super) fn reset_bank_connections(&mut self, host: HostIndex) {
         let connections = self.banks.iter().filter_map(|bank| bank.links.get(&host)?.connection);
         for connection in connections.collect::<Vec<_>>() {
-            if self.random.random() {
-                self.reset_connection(connection);
-            }
+            self.break_connection(connection);
+        }
+    }
+
+    /// Resets `connection`, or drops it silently.
+    fn break_connection(&mut self, connection: Connection) {
+        if self.random.random() {
+            self.reset_connection(connection);
+        } else {
+            self.schedule_probe(connection);
+        }
+    }
+
+    fn schedule_probe(&mut self, connection: Connection) {
+        self.schedule_bank_task(DEAD_CONNECTION_TIMEOUT_MS, BankTask::ProbeConnection(connection));
+    }
+
+    /// Reports the dead `connection` as closed once its validator is reachable.
+    pub(super) fn probe_connection(&mut self, connection: Connection) {
+        if self.get_link_mut(connection).connection != Some(connection) {
+            return;
+        }
+        if self.is_host_reachable(connection) {
+            self.reset_connection(connection);
+        } else {
+            self.schedule_probe(connection);
         }
     }
 

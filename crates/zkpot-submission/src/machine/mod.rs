@@ -39,7 +39,6 @@ pub struct SubmissionMachine {
     certificate: Option<AdmissionCertificate>,
     /// When the first certificate was obtained, under any committee.
     certificate_time: Option<Duration>,
-    renewal_time: Duration,
     is_reading_record: bool,
     /// `Some` once the outcome is decided: until when slower validators get the certificate.
     delivery_end_time: Option<Duration>,
@@ -69,7 +68,6 @@ impl SubmissionMachine {
             witnesses: Vec::new(),
             certificate: None,
             certificate_time: None,
-            renewal_time: RENEWAL_INTERVAL,
             is_reading_record: false,
             delivery_end_time: None,
             actions: VecDeque::new(),
@@ -104,15 +102,11 @@ impl SubmissionMachine {
                     self.send_vote_request(recipient_index, sender, now)
                 }
                 Command::Send(RequestKind::Admission) => self.send_admission(validator),
-                Command::Disconnect => {
-                    self.record_closure(recipient_index, now);
-                    Action::Disconnect { validator }
-                }
             };
         }
         let times = (self.recipients.iter().filter_map(|r| r.get_due_time(&context)))
             .chain(self.schedule.list_times())
-            .chain(self.certificate.is_none().then_some(self.renewal_time));
+            .chain(self.list_renewal_times());
         Action::Wait(times.filter(|time| *time > now).fold(self.schedule.end_time, Duration::min))
     }
 
@@ -158,7 +152,8 @@ impl SubmissionMachine {
         self.select_recipients();
     }
 
-    /// Adds `duration` to both limits of the [`SubmitOptions`], and to the timeouts of what is in flight.
+    /// Adds `duration` to both limits of the [`SubmitOptions`], and to the time that validators may be
+    /// silent. The driver calls it for time that the sender itself has lost.
     pub fn extend_timeouts(&mut self, duration: Duration) {
         let Schedule { retry_end_time, end_time, .. } = &mut self.schedule;
         *end_time = end_time.saturating_add(duration);
@@ -166,13 +161,7 @@ impl SubmissionMachine {
             *retry_end_time = retry_end_time.saturating_add(duration);
         }
         for recipient in &mut self.recipients {
-            match &mut recipient.phase {
-                Phase::Connecting(time) => {
-                    *time = self.schedule.get_handshake_end_time(*time + duration)
-                }
-                Phase::Awaiting(_, time) => *time += duration,
-                _ => {}
-            }
+            recipient.silence_end_time += duration;
         }
     }
 
@@ -213,11 +202,7 @@ impl SubmissionMachine {
                 |recipient_index| previous.swap_remove(recipient_index),
             );
             recipient.index = index;
-            if let Phase::Voted | Phase::Acked | Phase::Awaiting(RequestKind::Admission, _) =
-                recipient.phase
-            {
-                recipient.phase = Phase::Ready;
-            }
+            recipient.discard_signatures();
             self.recipients.push(recipient);
         }
         self.recipients.shuffle(&mut self.rng);
@@ -230,6 +215,7 @@ impl SubmissionMachine {
             has_certificate: self.certificate.is_some(),
             has_enough_votes: self.votes.has_reached(&self.committee, Threshold::OneCorrect),
             has_witnesses: !self.witnesses.is_empty(),
+            has_vote_quorum: self.votes.has_reached(&self.committee, Threshold::Quorum),
             has_pending_quorum: self.have_recipients(Threshold::Quorum, Recipient::is_pending),
         }
     }
@@ -271,6 +257,11 @@ impl SubmissionMachine {
         }
     }
 
+    fn list_renewal_times(&self) -> impl Iterator<Item = Duration> {
+        let voters = self.recipients.iter().filter(|r| r.has_vote && self.certificate.is_none());
+        voters.map(|recipient| recipient.renewal_time)
+    }
+
     /// Rule B5: renews the votes while they are expected to become a certificate, and otherwise withdraws
     /// them, so that the round does not wait.
     fn send_intent(&mut self, sender: &dyn Signer, feasibility: Feasibility, now: Duration) {
@@ -281,21 +272,21 @@ impl SubmissionMachine {
         };
         let intent = match feasibility {
             _ if self.certificate.is_some() => return,
-            Feasibility::Feasible if now < self.renewal_time => return,
             Feasibility::Feasible if !self.have_recipients(Threshold::Quorum, is_awaited) => return,
             Feasibility::Feasible => Intent::Renew,
             Feasibility::Unlikely | Feasibility::Infeasible => Intent::Withdraw,
         };
-        self.renewal_time = now + RENEWAL_INTERVAL;
         for recipient in self.recipients.iter_mut().filter(|recipient| recipient.is_connected) {
             let is_addressed = match recipient.request_index.map(|i| &self.requests[i].answer) {
                 _ if intent == Intent::Withdraw && recipient.is_withdrawn => false,
-                Some(Answer::Accepted) => true,
+                _ if intent == Intent::Renew && now < recipient.renewal_time => false,
+                _ if recipient.has_vote => true,
                 Some(Answer::Pending) => feasibility == Feasibility::Infeasible,
                 _ => false,
             };
             if is_addressed {
                 recipient.is_withdrawn = intent == Intent::Withdraw;
+                recipient.renewal_time = now + RENEWAL_INTERVAL;
                 let round = self.committee.get_round();
                 let sign =
                     || SignedIntent::sign(sender, round, self.attempt, recipient.key, intent);

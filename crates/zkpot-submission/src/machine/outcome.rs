@@ -155,7 +155,8 @@ impl SubmissionMachine {
         let error = errors.iter().copied().max_by_key(|error| count_equal(*error));
         // Validators that accepted the connection of a late submission may be too busy to refuse it.
         let is_silent = |r: &Recipient| {
-            matches!(r.phase, Phase::Connecting(_)) && now >= self.schedule.settlement_time
+            r.phase == Phase::Connecting
+                && now >= self.schedule.settlement_time.min(r.silence_end_time)
                 || matches!(r.connection_error, Some(RequestError::Unanswered(_)))
         };
         let is_late = self.schedule.deadline.is_zero();

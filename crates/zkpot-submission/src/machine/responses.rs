@@ -13,6 +13,7 @@ use zkpot_ledger::{
 
 use super::SubmissionMachine;
 use crate::recipient::{Input, Phase};
+use crate::schedule::RENEWAL_INTERVAL;
 use crate::{Answer, Event, RequestError, RequestKind, RequestRecord, SubmitOutcome};
 
 impl SubmissionMachine {
@@ -116,7 +117,8 @@ impl SubmissionMachine {
             request.verified_vote_time = (!is_unverified).then_some(now);
         }
         let recipient = &mut self.recipients[recipient_index];
-        recipient.may_have_arrival = true;
+        (recipient.has_vote, recipient.may_have_arrival) = (true, true);
+        recipient.renewal_time = now + RENEWAL_INTERVAL;
         // The connection names the signer, so a validator cannot occupy another's index.
         let (signer, committee) = (recipient.index, &self.committee);
         let is_news =
@@ -229,7 +231,7 @@ impl SubmissionMachine {
     }
 
     /// Ends the record of a pending vote request, if its connection has failed.
-    pub(super) fn record_closure(&mut self, recipient_index: usize, now: Duration) {
+    fn record_closure(&mut self, recipient_index: usize, now: Duration) {
         if let Some(error) = self.recipients[recipient_index].connection_error.clone()
             && self
                 .find_request(recipient_index)

@@ -121,13 +121,70 @@ fn retries_until_just_before_the_deadline() {
 }
 
 #[test]
-fn repeats_requests_whose_connections_are_dead() {
-    let network = Network::new(3);
-    let run = network.run_submission(|call| match call.time.as_secs() {
-        0 => call.answer_with(Vec::new()),
+fn a_silent_validator_gets_one_handshake_and_one_request() {
+    let backlog = Duration::from_secs(25);
+    for is_handshake_slow in [false, true] {
+        let mut call_count = 0;
+        let run = Network::new(3).run_submission(|call| match call.index {
+            0..10 => refuse_connection(),
+            30 => {
+                call_count += 1;
+                let is_slow = call.request.is_none() == is_handshake_slow && call.time < backlog;
+                delay_events(backlog * is_slow.into(), call.answer_correctly())
+            }
+            _ => call.answer_correctly(),
+        });
+        // A handshake, the vote request and the admission.
+        assert_eq!((run.get_outcome_name(), call_count), ("saved", 3), "{is_handshake_slow}");
+    }
+}
+
+#[test]
+fn retries_at_most_once_a_second_and_once_just_before_the_deadline() {
+    let network = Network { remaining_ms: 10_000, ..Network::new(3) };
+    let run = network.run_submission(|call| match call.time.as_millis() {
+        ..9_800 => call.return_error(ErrorCode::Overloaded),
         _ => call.answer_correctly(),
     });
-    assert_eq!(check_receipt(&network, &run).as_secs(), 10);
+    assert!(check_receipt(&network, &run).as_millis() < 10_100, "{:?}", run.outcome_time);
+    let requests = run.requests.iter().filter(|(_, index, r)| *index == 0 && is_vote_request(r));
+    let times = Vec::from_iter(requests.map(|(time, ..)| *time));
+    let retry_times = &times[1..times.len() - 1];
+    assert!(retry_times.windows(2).all(|pair| (pair[1] - pair[0]).as_secs() >= 1), "{times:?}");
+}
+
+#[test]
+fn a_voter_whose_connection_ends_gets_renewals_and_no_second_proof() {
+    let (network, backlog) = (Network::new(3), Duration::from_secs(9));
+    for verification_time in [Duration::ZERO, Duration::from_secs(1_000)] {
+        let run = network.run_submission(|call| match call.index {
+            0..10 => refuse_connection(),
+            10 if call.request.is_some_and(is_vote_request) => {
+                let closure = delay_events(Duration::from_secs(1), reset_connection());
+                let votes = call.vote_before_verdict(verification_time);
+                [votes, closure].concat()
+            }
+            30 if call.time.is_zero() => delay_events(backlog, call.answer_correctly()),
+            _ => call.answer_correctly(),
+        });
+        check_receipt(&network, &run);
+        assert_eq!(run.count_requests(is_vote_request), 21);
+        let requests = Vec::from_iter(run.requests.iter().filter(|(_, index, _)| *index == 10));
+        assert!(requests.windows(2).all(|pair| pair[1].0 - pair[0].0 < VOTE_TIMEOUT / 2));
+    }
+}
+
+#[test]
+fn voters_whose_verdicts_were_lost_are_asked_again() {
+    let network = Network::new(3);
+    let run = network.run_submission(|call| match call.request {
+        Some(_) if call.time.as_millis() < 200 => {
+            let closure = delay_events(Duration::from_secs(1), reset_connection());
+            [call.vote_before_verdict(Duration::from_secs(1_000)), closure].concat()
+        }
+        _ => call.answer_correctly(),
+    });
+    assert!(check_receipt(&network, &run).as_secs() < 2, "{:?}", run.outcome_time);
 }
 
 #[test]

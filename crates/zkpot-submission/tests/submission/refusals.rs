@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use zkpot_api::ErrorCode;
 use zkpot_ledger::{DirectRequest, Intent};
-use zkpot_submission::{Action, Event, REQUEST_TIMEOUT, SubmissionMachine};
+use zkpot_submission::{Action, REQUEST_TIMEOUT, SubmissionMachine, SubmitOptions};
 
 use crate::faults::*;
 use crate::network::*;
@@ -214,23 +214,18 @@ fn votes_are_renewed_until_slow_validators_answer_a_first_contact_after_the_dead
 }
 
 #[test]
-fn the_time_of_signing_does_not_count_toward_the_timeout_of_a_handshake_or_request() {
-    let Network { consortium, committee, transaction, options, .. } = Network::new(3);
+fn time_that_the_sender_has_lost_does_not_count_toward_its_timeout() {
+    let Network { consortium, committee, transaction, .. } = Network::new(3);
+    let options = SubmitOptions { retry_timeout: None, timeout: Some(REQUEST_TIMEOUT) };
     let mut machine = SubmissionMachine::new(transaction, committee, &options, 0, [1; 32]);
     let list_actions = |machine: &mut SubmissionMachine, now| {
         let actions = std::iter::repeat_with(|| machine.poll_action(&consortium.bank_keys[0], now));
-        Vec::from_iter(actions.take_while(|action| !matches!(action, Action::Wait(_))))
+        Vec::from_iter(actions.take_while(|action| !matches!(action, Action::Wait(_))).take(31))
     };
     list_actions(&mut machine, Duration::ZERO);
-    machine.handle_event(
-        consortium.settings.validators[0].public_key,
-        Event::Connected,
-        Duration::ZERO,
-    );
-    assert!(matches!(list_actions(&mut machine, Duration::ZERO)[..], [Action::Send { .. }]));
     machine.extend_timeouts(REQUEST_TIMEOUT);
-    assert_eq!(list_actions(&mut machine, 2 * REQUEST_TIMEOUT), []);
-    assert_eq!(list_actions(&mut machine, 3 * REQUEST_TIMEOUT).len(), 31);
+    assert_eq!(list_actions(&mut machine, REQUEST_TIMEOUT), []);
+    assert!(matches!(list_actions(&mut machine, 2 * REQUEST_TIMEOUT)[..], [Action::Finish(_)]));
 }
 
 /// Expected to fail in its second case: see `journal/bug-renewals-without-quorum.md`.
