@@ -72,13 +72,13 @@ impl Driver {
     ) -> Self {
         let (message_sender, messages) = mpsc::unbounded_channel();
         Self {
+            repetitions: Repetitions::new(machine.get_committee().get_validator_count()).into(),
             newest_configuration_hash: machine.get_committee().get_configuration_hash(),
             reader,
             machine,
             is_proof_long: proof_length > MAX_SHORT_PROOF_LENGTH,
             start_time: Instant::now(),
             retry_end_time: retry_timeout.unwrap_or(Duration::MAX),
-            repetitions: Arc::default(),
             links: HashMap::new(),
             link_count: 0,
             message_sender,

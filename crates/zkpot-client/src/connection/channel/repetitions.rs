@@ -15,8 +15,10 @@ use zkpot_ledger::PublicKey;
 /// The interval after the first spare's handshake. It grows by as much with each further one.
 const CONNECT_INTERVAL: Duration = Duration::from_millis(250);
 const MAX_CONNECT_INTERVAL: Duration = Duration::from_secs(2);
-/// The same for trials, one of which a lying validator may ignore.
-const TRIAL_INTERVAL: Duration = Duration::from_secs(4);
+/// A lying validator may ignore a trial, so another one follows. Each takes one validator's share of a slow
+/// link, so their interval is this time divided by the number of validators. It grows likewise.
+const TRIAL_INTERVAL_SUM: Duration = Duration::from_secs(32);
+const MIN_TRIAL_INTERVAL: Duration = Duration::from_secs(1);
 /// For this long after a spare has overtaken its stream, the other silent streams need no turn.
 const OVERTAKE_VALIDITY: Duration = Duration::from_secs(2);
 
@@ -27,8 +29,11 @@ pub(super) enum Step {
     Repeat,
 }
 
-#[derive(Debug, Default)]
-pub(crate) struct Repetitions(Mutex<State>);
+#[derive(Debug)]
+pub(crate) struct Repetitions {
+    trial_interval: Duration,
+    state: Mutex<State>,
+}
 
 #[derive(Debug, Default)]
 struct State {
@@ -44,6 +49,11 @@ struct State {
 }
 
 impl Repetitions {
+    pub fn new(validator_count: usize) -> Self {
+        let trial_interval = MIN_TRIAL_INTERVAL.max(TRIAL_INTERVAL_SUM / validator_count as u32);
+        Self { trial_interval, state: Mutex::default() }
+    }
+
     /// Sets the time from which nothing is repeated. `None` is no limit.
     pub fn set_end_time(&self, end_time: Option<Instant>) {
         self.lock_state().end_time = end_time;
@@ -68,7 +78,7 @@ impl Repetitions {
     ) -> Result<(), Instant> {
         let (state, now) = (&mut *self.lock_state(), Instant::now());
         if state.end_time.is_some_and(|time| now >= time) {
-            return Err(now + TRIAL_INTERVAL);
+            return Err(now + MAX_CONNECT_INTERVAL);
         }
         if state.overtake_time.is_some_and(|time| now < time + OVERTAKE_VALIDITY) {
             return Ok(());
@@ -81,7 +91,7 @@ impl Repetitions {
         *count += 1;
         *next_time = Some(match step {
             Step::Connect => now + MAX_CONNECT_INTERVAL.min(CONNECT_INTERVAL * *count),
-            Step::Repeat => now + TRIAL_INTERVAL * *count,
+            Step::Repeat => now + self.trial_interval * *count,
         });
         state.new_trial_count += u32::from(matches!(step, Step::Repeat));
         Ok(())
@@ -96,6 +106,6 @@ impl Repetitions {
     }
 
     fn lock_state(&self) -> MutexGuard<'_, State> {
-        self.0.lock().expect("the lock is never held across a panic")
+        self.state.lock().expect("the lock is never held across a panic")
     }
 }
