@@ -190,17 +190,22 @@ impl Driver {
     }
 
     fn update_request_backlog(&mut self) {
-        let Services { requests, watermark, .. } = &mut self.services;
+        let Services { requests, watermark, metrics, .. } = &mut self.services;
         watermark.clamp_to_clock();
         self.replica.set_request_backlog(Some(requests.get_oldest_arrival(watermark.get_time())));
+        let is_behind = watermark.get_lag().is_behind();
+        self.replica.set_host_behind(is_behind);
+        metrics.behind.set(is_behind.into());
         self.has_new_watermark = false;
     }
 
     fn handle_request(&mut self, (event, request): CheckedRequest) {
         let ClientRequest { arrival, received_at, label, sender, .. } = request;
         let now = self.inbox.get_clock().get_timestamp().monotonic;
-        received_at
-            .inspect(|time| self.services.workers.observe_request_wait(now.saturating_sub(*time)));
+        if let Some(wait) = received_at.map(|time| now.saturating_sub(time)) {
+            self.services.workers.observe_request_wait(wait);
+            self.services.watermark.get_lag().record_wait(wait);
+        }
         let arrival_time = arrival.time;
         self.open_requests.insert(arrival.request_id, (label, sender));
         drop(arrival);

@@ -55,6 +55,8 @@ define_metrics! {
     reporting_stopped: Gauge = Gauge::default(),
     /// 1 while a write has exceeded its timeout.
     disk_stalled: Gauge = Gauge::default(),
+    /// 1 while clients' input waits for over a second, or is discarded for load.
+    behind: Gauge = Gauge::default(),
     /// The free space of the data directory's file system.
     disk_available_bytes: Gauge = Gauge::default(),
     /// The validator's wall clock, in Unix time.

@@ -13,7 +13,10 @@ use hyper::Method;
 use tokio::io::{AsyncWrite, AsyncWriteExt};
 use tokio_util::codec::{FramedRead, LengthDelimitedCodec};
 use zkpot_api::{ApiError, ClientFrame, NOTICE_HEADER, ServerFrame, paths};
-use zkpot_ledger::{BatchRequest, MAX_MEMBER_COUNT, ConfigurationHash, DirectRequest, DirectResponse, MAX_HEADER_LENGTH, Notice};
+use zkpot_ledger::{
+    BatchRequest, ConfigurationHash, DirectRequest, DirectResponse, MAX_HEADER_LENGTH,
+    MAX_MEMBER_COUNT, Notice,
+};
 use zkpot_submission::{RequestKind, sanitize_text};
 
 use super::pool::{Hello, Socket, TlsStream};
@@ -274,7 +277,8 @@ impl Transport {
 
 impl FrameStream {
     fn start_frame(&mut self, frame: Frame, sent_notice: Option<Notice>) {
-        let is_batch = matches!(&frame, Frame::Request(r) if matches!(r.get_body(), DirectRequest::Batch(_)));
+        let is_batch =
+            matches!(&frame, Frame::Request(r) if matches!(r.get_body(), DirectRequest::Batch(_)));
         self.frame_credit += if is_batch { MAX_FRAMES_PER_BATCH } else { MAX_FRAMES_PER_REQUEST };
         let create_output = |notice, frame| Output {
             notice,

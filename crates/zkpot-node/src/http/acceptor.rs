@@ -3,7 +3,7 @@
 use std::io;
 use std::net::IpAddr;
 use std::sync::Arc;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use axum::Router;
 use futures::StreamExt;
@@ -13,10 +13,10 @@ use rustix::event::PollFlags;
 use tokio::runtime::Handle;
 use tokio::sync::Notify;
 use tokio::task::spawn_blocking;
-use tokio::time::timeout;
+use tokio::time::{sleep, timeout};
 use tokio_rustls::LazyConfigAcceptor;
 use tokio_rustls::server::TlsStream;
-use zkpot_api::{NOTICE_ALPN_PREFIX, STREAM_PROTOCOL};
+use zkpot_api::{NOTICE_ALPN_PREFIX, SPARE_ALPN_ENTRY, STREAM_PROTOCOL};
 use zkpot_ledger::PublicKey;
 use zkpot_tls::rustls::ServerConfig;
 use zkpot_tls::{ClientPolicy, parse_alpn_value};
@@ -28,7 +28,9 @@ use super::client::Client;
 use super::handshake_queue::{HandshakeQueue, Placement, Priority};
 use super::request::STEP_TIMEOUT;
 use super::server::{ApiListener, BUFFER_LENGTH, serve_connection};
-use crate::intake::arrival::{ClientSocket, ClientStream, SocketTable, accept_until_stopped};
+use crate::intake::arrival::{
+    ClientSocket, ClientStream, LagMonitor, SocketTable, accept_until_stopped,
+};
 use crate::intake::quota::Quota;
 use crate::{ApiAccess, ByteStream, ClientProtocol};
 
@@ -46,6 +48,9 @@ pub(super) const MIN_OPEN_FILE_LIMIT: usize = 256;
 const RESERVED_OPEN_FILE_COUNT: usize = 1_024;
 /// At least one in this many of the other descriptors is for the connections that await a handshake.
 const QUEUE_SHARE_DIVISOR: usize = 8;
+/// The longest time for which a validator that is behind postpones the handshake of a spare connection.
+const MAX_SPARE_DELAY: Duration = Duration::from_secs(60);
+const SPARE_CHECK_INTERVAL: Duration = Duration::from_secs(1);
 #[cfg(target_os = "linux")]
 const CLOSED_FLAG: PollFlags = PollFlags::RDHUP;
 #[cfg(not(target_os = "linux"))]
@@ -190,7 +195,10 @@ impl Acceptor {
         match placement {
             Placement::Foreground(incoming) => self.start_task(incoming),
             Placement::Queued { evicted } => {
-                self.api.metrics.refused_connections.inc_by(evicted.is_some().into());
+                if evicted.is_some() {
+                    self.api.metrics.refused_connections.inc();
+                    self.socket_table.lag.record_overload();
+                }
                 self.wake_queue_task();
             }
         }
@@ -309,8 +317,10 @@ impl Acceptor {
                 reservation,
                 priority,
             ));
-            if let Some(Err(error)) = evicted.run_until_cancelled(opening).await {
-                tracing::debug!(%source, %error, "a client's handshake failed");
+            match evicted.run_until_cancelled(opening).await {
+                Some(Ok(())) => {}
+                Some(Err(error)) => tracing::debug!(%source, %error, "a client's handshake failed"),
+                None => acceptor.socket_table.lag.record_overload(),
             }
         }
     }
@@ -332,7 +342,7 @@ impl Acceptor {
             );
             return Ok(());
         };
-        let handshake = accept_unless_closed(tls_configs, &client.socket);
+        let handshake = accept_unless_closed(tls_configs, &client.socket, &self.socket_table.lag);
         let mut stream = client.socket.limit_client_delay(STEP_TIMEOUT, handshake).await??;
         drop(handshake_reservation);
         let (transport, session) = stream.get_mut();
@@ -389,7 +399,13 @@ impl Acceptor {
                 tracing::debug!(?owner, %error, "a client's connection failed");
             }
         });
-        let mut connection = Box::pin(evicted.run_until_cancelled_owned(serving));
+        let (lag, background_token) = (self.socket_table.lag.clone(), moved_to_background.clone());
+        let mut connection = Box::pin(async move {
+            let is_evicted = evicted.run_until_cancelled(serving).await.is_none();
+            if is_evicted && !background_token.is_cancelled() {
+                lag.record_overload();
+            }
+        });
         let background_runtime = self.api.background_runtime.clone();
         self.get_runtime(priority).spawn(async move {
             if moved_to_background.run_until_cancelled(&mut connection).await.is_none() {
@@ -404,16 +420,29 @@ impl Acceptor {
 async fn accept_unless_closed(
     configs: &TlsConfigs,
     socket: &Arc<ClientSocket>,
+    lag: &LagMonitor,
 ) -> io::Result<TlsStream<ClientStream>> {
-    if socket.is_ready(CLOSED_FLAG) {
-        return Err(io::ErrorKind::ConnectionAborted.into());
-    }
+    let check_open = || match socket.is_ready(CLOSED_FLAG) {
+        true => Err(io::Error::from(io::ErrorKind::ConnectionAborted)),
+        false => Ok(()),
+    };
+    check_open()?;
     let stream = ClientStream::new(Arc::clone(socket))?;
     let handshake = LazyConfigAcceptor::new(Default::default(), stream).await?;
     let client_hello = handshake.client_hello();
     socket.set_notice(parse_alpn_value(&client_hello, NOTICE_ALPN_PREFIX));
-    let offers_frames =
-        client_hello.alpn().into_iter().flatten().any(|name| name == STREAM_PROTOCOL);
+    let [offers_frames, is_spare] = [STREAM_PROTOCOL, SPARE_ALPN_ENTRY]
+        .map(|entry| client_hello.alpn().into_iter().flatten().any(|name| name == entry));
+    // The client's first connection is probably only waiting too, and its answer will end this one.
+    if is_spare && lag.is_behind() {
+        let wait_until_caught_up = async {
+            while lag.is_behind() {
+                sleep(SPARE_CHECK_INTERVAL).await;
+            }
+        };
+        let _ = socket.pause_reading(timeout(MAX_SPARE_DELAY, wait_until_caught_up)).await;
+        check_open()?;
+    }
     handshake
         .into_stream(Arc::clone(if offers_frames { &configs.frames } else { &configs.http }))
         .await
@@ -444,7 +473,8 @@ mod tests {
             client.write_all(b"not a handshake").unwrap();
             let _open_client = (!is_closed).then_some(client);
             let (socket, _) = socket_table.accept_socket().unwrap();
-            let error = accept_unless_closed(&configs, &socket).await.err().unwrap();
+            let error =
+                accept_unless_closed(&configs, &socket, &socket_table.lag).await.err().unwrap();
             assert_eq!(error.kind(), expected);
         }
     }

@@ -87,15 +87,14 @@ impl Api {
             DirectRequest::Batch(BatchRequest::Vote(request)) => Some(request.attempt.clone()),
             _ => None,
         };
-        let is_named =
-            |notice| attempt.as_ref().is_some_and(|a| a.compute_notice(self.public_key) == notice);
-        let arrival_time = client.socket.get_arrival_time(is_named);
+        let notice = attempt.as_ref().map(|attempt| attempt.compute_notice(self.public_key));
+        let arrival_time = client.socket.get_arrival_time(notice);
         let arrival = match client.socket.moved_to_background.is_cancelled() {
             true => self.requests.insert_background_arrival(arrival_time),
             false => self.requests.insert_arrival(arrival_time),
         };
         // The notice has kept the round open until the backlog does.
-        client.socket.set_notice(None);
+        client.socket.end_notices(notice);
         if let Some(attempt) = &attempt {
             for transaction_id in attempt.get_batch().get_member_ids() {
                 tracing::debug!(
@@ -103,7 +102,7 @@ impl Api {
                     target: "zkpot_node::api::admission",
                     %transaction_id,
                     arrival_ms = arrival.time.wall_ms,
-                    last_byte_ms = client.socket.get_arrival_time(|_| false).wall_ms,
+                    last_byte_ms = client.socket.get_arrival_time(None).wall_ms,
                     "read a vote request"
                 );
             }
@@ -135,8 +134,7 @@ impl Api {
             arrived_at: arrival.time.monotonic,
         };
         let event = Event::Request { request_id: arrival.request_id, request, stream_id };
-        let received_at =
-            (!is_background).then(|| client.socket.get_arrival_time(|_| false).monotonic);
+        let received_at = (!is_background).then(|| client.socket.get_ready_time());
         let request = ClientRequest { arrival, received_at, label, sender, quota, _permits };
         if is_background {
             self.workers.queue_background_request(event, request);

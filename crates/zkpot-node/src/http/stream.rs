@@ -12,7 +12,7 @@ use tokio::task::JoinSet;
 use tokio::time::timeout;
 use zkpot_api::{ApiError, ClientFrame, ErrorCode, ServerFrame};
 use zkpot_consensus::{Response, ResponseDraft, StreamId};
-use zkpot_ledger::{DirectRequest, DirectResponse};
+use zkpot_ledger::{DirectRequest, DirectResponse, Notice};
 use zkpot_transport::budget::Reservation;
 
 use super::Api;
@@ -43,6 +43,8 @@ struct Session<'a> {
     /// The responses that wait for a final round's report, each with its request's number.
     settlements: JoinSet<(u32, DirectResult)>,
     open_request_count: usize,
+    /// The last frame, if it was a notice.
+    last_notice: Option<Notice>,
     /// The encoded frames that have yet to be written.
     output: Vec<u8>,
 }
@@ -54,6 +56,7 @@ pub(super) async fn serve_frames(
     connection_reservation: &mut Reservation,
     api: &Arc<Api>,
 ) -> io::Result<()> {
+    client.socket.share_notices(&client.quota.detached_notices);
     let ((reader, mut writer), (response_sender, mut responses)) =
         (tokio::io::split(stream), mpsc::unbounded_channel());
     // The stream keeps a partial frame while the other branches of the `select` run.
@@ -67,6 +70,7 @@ pub(super) async fn serve_frames(
         response_sender,
         settlements: JoinSet::new(),
         open_request_count: 0,
+        last_notice: None,
         output: Vec::new(),
     };
     let mut is_open = true;
@@ -117,13 +121,23 @@ async fn read_frame(
 impl Session<'_> {
     /// Returns whether the stream stays open.
     async fn handle_frame(&mut self, received: Box<ReceivedFrame>) -> bool {
-        let ((frame, length, reservation), Self { api, client, .. }) = (*received, &*self);
+        let ((frame, length, reservation), api, client) = (*received, self.api, self.client);
         client.charge_request(api);
+        let previous_notice = self.last_notice.take();
         match frame {
-            ClientFrame::Notice(notice) => client.socket.set_notice(Some(notice)),
+            ClientFrame::Notice(notice) => {
+                client.socket.set_notice(Some(notice));
+                self.last_notice = Some(notice);
+            }
             // A connection never returns to the foreground, so its idle client had better reconnect.
-            ClientFrame::Ping if client.socket.moved_to_background.is_cancelled() => return false,
+            ClientFrame::Ping
+                if client.socket.moved_to_background.is_cancelled()
+                    && self.open_request_count == 0 =>
+            {
+                return false;
+            }
             ClientFrame::Ping => {
+                previous_notice.inspect(|notice| client.socket.detach_notice(*notice));
                 client.socket.set_notice(None);
                 self.queue_configuration();
             }

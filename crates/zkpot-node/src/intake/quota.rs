@@ -14,6 +14,8 @@ use zkpot_api::{ApiError, ErrorCode};
 use zkpot_consensus::TokenBucket;
 use zkpot_ledger::PublicKey;
 
+use crate::intake::arrival::DetachedNotices;
+
 /// A connection without a request is closed after this time.
 pub(crate) const IDLE_TIMEOUT: Duration = Duration::from_secs(120);
 /// It also applies to connections, because each vote request may need a new one.
@@ -49,6 +51,7 @@ impl Rate {
 pub(crate) struct Quota {
     origin: Instant,
     pub is_member: bool,
+    pub detached_notices: Arc<DetachedNotices>,
     vote_requests: Mutex<TokenBucket>,
     connections: Mutex<TokenBucket>,
     requests: Mutex<TokenBucket>,
@@ -68,6 +71,7 @@ impl Default for Quota {
         Self {
             origin: Instant::now(),
             is_member: false,
+            detached_notices: Arc::default(),
             vote_requests: Mutex::default(),
             connections: Mutex::default(),
             requests: Mutex::default(),

@@ -1,5 +1,7 @@
 //! A validator whose API threads are blocked across a deadline, in real time (rule A1).
 
+mod overload;
+
 use std::io::{Read, Write};
 use std::net::TcpStream;
 use std::num::NonZeroUsize;

@@ -47,6 +47,10 @@ impl TaskState {
     pub fn is_runnable(&self) -> bool {
         self.is_running || self.is_woken
     }
+
+    pub fn is_stalled(&self) -> bool {
+        self.stall_start_time.is_some()
+    }
 }
 
 impl Activity {

@@ -9,6 +9,8 @@
 
 mod accept;
 mod activity;
+mod detached_notices;
+mod lag;
 mod sampler;
 mod scan;
 mod socket;
@@ -23,6 +25,8 @@ use std::sync::{Arc, Weak};
 use parking_lot::Mutex;
 
 pub(crate) use self::accept::accept_until_stopped;
+pub(crate) use self::detached_notices::DetachedNotices;
+pub(crate) use self::lag::LagMonitor;
 pub(crate) use self::scan::ArrivalWatermark;
 pub(crate) use self::socket::ClientSocket;
 pub(crate) use self::stream::ClientStream;
@@ -35,6 +39,7 @@ pub(crate) struct SocketTable {
     accepted: Mutex<AcceptedSockets>,
     sampled_sockets: mio::Registry,
     clock: Clock,
+    pub lag: LagMonitor,
 }
 
 #[derive(Default)]
@@ -50,7 +55,8 @@ impl SocketTable {
     pub fn new(listener: TcpListener, clock: Clock) -> io::Result<(Self, mio::Poll)> {
         let poll = mio::Poll::new()?;
         let sampled_sockets = poll.registry().try_clone()?;
-        Ok((Self { listener, accepted: Mutex::default(), sampled_sockets, clock }, poll))
+        let lag = LagMonitor::new(clock.clone());
+        Ok((Self { listener, accepted: Mutex::default(), sampled_sockets, clock, lag }, poll))
     }
 
     pub fn get_listener(&self) -> &TcpListener {
@@ -62,7 +68,7 @@ impl SocketTable {
         let (stream, address) = self.listener.accept()?;
         *total_count += 1;
         let index = stream.as_raw_fd() as usize;
-        let socket = Arc::new(ClientSocket::new(stream, self.clock.clone()));
+        let socket = Arc::new(ClientSocket::new(stream, self.clock.clone(), self.lag.clone()));
         sockets.resize(sockets.len().max(index + 1), Weak::new());
         sockets[index] = Arc::downgrade(&socket);
         Ok((socket, address))

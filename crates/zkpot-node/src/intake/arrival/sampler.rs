@@ -1,8 +1,10 @@
 //! Notes when unread input arrived, before later input on the same connection overwrites that time.
 
+use std::collections::HashMap;
 use std::io::{self, PipeReader};
 use std::os::fd::AsRawFd;
-use std::time::Duration;
+use std::sync::{Arc, Weak};
+use std::time::{Duration, Instant};
 
 use mio::unix::SourceFd;
 use mio::{Events, Interest, Poll, Token};
@@ -12,6 +14,8 @@ use super::{ClientSocket, SocketTable};
 /// The pause between two samples, and so the most by which later input delays a stamp. Input that the
 /// API reads within a pause costs nothing here.
 const SAMPLE_INTERVAL: Duration = Duration::from_millis(10);
+/// The interval at which input that has stayed unread is checked against the limit on its wait.
+const WAIT_CHECK_INTERVAL: Duration = Duration::from_millis(500);
 const MAX_EVENT_COUNT: usize = 16_384;
 const STOP_TOKEN: Token = Token(usize::MAX);
 
@@ -30,8 +34,19 @@ impl SocketTable {
         let stop_source = &mut SourceFd(&stop_pipe.as_raw_fd());
         self.sampled_sockets.register(stop_source, STOP_TOKEN, Interest::READABLE)?;
         let mut events = Events::with_capacity(MAX_EVENT_COUNT);
+        let (mut unread_sockets, mut check_time) =
+            (HashMap::<Token, Weak<ClientSocket>>::new(), Instant::now());
         loop {
-            match poll.poll(&mut events, None) {
+            if check_time.elapsed() >= WAIT_CHECK_INTERVAL {
+                check_time = Instant::now();
+                // One long wait is enough, and a validator that is behind has thousands.
+                unread_sockets.retain(|_, socket| {
+                    !self.lag.needs_report()
+                        || socket.upgrade().is_some_and(|s| s.check_unread_input())
+                });
+            }
+            let timeout = (!unread_sockets.is_empty()).then_some(WAIT_CHECK_INTERVAL / 2);
+            match poll.poll(&mut events, timeout) {
                 Err(error) if error.kind() == io::ErrorKind::Interrupted => continue,
                 result => result?,
             }
@@ -40,7 +55,9 @@ impl SocketTable {
                     return Ok(());
                 }
                 let socket = self.accepted.lock().sockets[event.token().0].upgrade();
-                socket.inspect(|socket| socket.sample_input());
+                if let Some(socket) = socket.filter(|socket| socket.sample_input()) {
+                    unread_sockets.insert(event.token(), Arc::downgrade(&socket));
+                }
             }
             std::thread::sleep(SAMPLE_INTERVAL);
         }

@@ -3,10 +3,10 @@
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
-use zkpot_consensus::Timestamp;
+use zkpot_consensus::{MAX_CLIENT_WAIT, Timestamp};
 
 use super::socket::{NOTICE_TIMEOUT, PendingInput};
-use super::{ClientSocket, SocketTable};
+use super::{ClientSocket, LagMonitor, SocketTable};
 
 /// A scan pauses for this long between two passes, and as long again for each 100 sockets that
 /// remain, so that it takes about a tenth of its thread.
@@ -38,6 +38,10 @@ impl ArrivalWatermark {
 
     pub fn get_time(&self) -> Timestamp {
         self.time
+    }
+
+    pub fn get_lag(&self) -> &LagMonitor {
+        &self.socket_table.lag
     }
 
     /// Follows a correction of the wall clock, so that a round that reopens gets another scan.
@@ -78,13 +82,23 @@ impl SocketScan {
             self.sockets =
                 sockets.map(|list| list.into_iter().map(|s| (s, Duration::ZERO)).collect());
         }
-        let Some(sockets) = &mut self.sockets else { return false };
+        let age = now.saturating_sub(self.start_time.monotonic);
+        let Some(sockets) = &mut self.sockets else {
+            socket_table.lag.record_wait(age);
+            return false;
+        };
         let interval = now - std::mem::replace(&mut self.last_pass_at, now);
         sockets.retain_mut(|(socket, client_delay)| {
-            let socket = socket.upgrade();
-            match socket.and_then(|s| s.find_pending_input(self.start_time.monotonic)) {
+            let Some(socket) = socket.upgrade() else { return false };
+            match socket.find_pending_input(self.start_time.monotonic) {
                 None => false,
-                Some(PendingInput::Unprocessed) => true,
+                Some(PendingInput::Unprocessed) => {
+                    // A connection that awaits its handshake is not sampled.
+                    if age > MAX_CLIENT_WAIT && socket_table.lag.needs_report() {
+                        socket.check_unread_input();
+                    }
+                    true
+                }
                 Some(PendingInput::AwaitingClient(silence)) => {
                     // The lower bound charges a client that trickles its bytes.
                     *client_delay += interval.min(silence.max(50 * PASS_INTERVAL));

@@ -5,17 +5,19 @@ use std::io::{self, Read};
 use std::net::TcpStream;
 use std::os::fd::{AsFd, AsRawFd, BorrowedFd, RawFd};
 use std::pin::pin;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use parking_lot::{Mutex, MutexGuard};
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use tokio::time::timeout;
 use tokio_util::sync::CancellationToken;
-use zkpot_consensus::Timestamp;
+use zkpot_consensus::{MAX_CLIENT_WAIT, Timestamp};
 use zkpot_ledger::Notice;
 
+use super::LagMonitor;
 use super::activity::Activity;
+use super::detached_notices::{DetachedNotices, RecentDelays};
 use super::tcp_info::read_tcp_info;
 use crate::intake::inbox::Clock;
 
@@ -33,7 +35,10 @@ pub(crate) struct ClientSocket {
     pub moved_to_background: CancellationToken,
     pub(super) activity: Arc<Activity>,
     clock: Clock,
+    lag: LagMonitor,
     input: Mutex<InputState>,
+    /// Those of all streams of the client's key.
+    detached_notices: OnceLock<Arc<DetachedNotices>>,
 }
 
 #[derive(Default)]
@@ -50,14 +55,21 @@ struct InputState {
     stall_end_time: Option<Timestamp>,
     /// The total time for which the task was idle before the input that it has read arrived.
     client_delay: Duration,
+    recent_delays: RecentDelays,
     /// Whether reading pauses until the replica has taken the client's earlier requests.
     is_paused: bool,
 }
 
 impl InputState {
+    /// Returns the monotonic time of `arrival`, or the end of a later stall, which the client has caused.
+    fn find_ready_time(&self, arrival: Timestamp) -> Duration {
+        self.stall_end_time.map_or(arrival.monotonic, |time| time.monotonic.max(arrival.monotonic))
+    }
+
     /// Counts a `delay` of the client that ended at `arrival`. Any delay beyond the allowance
     /// postpones the notice, so a long upload that ends soon after the deadline is still on time.
     fn charge_notice(&mut self, delay: Duration, arrival: Timestamp) {
+        self.recent_delays.record_delay(delay, arrival.monotonic);
         let excess = delay.saturating_sub(self.notice_allowance);
         self.notice_allowance = self.notice_allowance.saturating_sub(delay);
         match &mut self.notice {
@@ -91,9 +103,15 @@ pub(super) enum PendingInput {
 }
 
 impl ClientSocket {
-    pub(super) fn new(stream: TcpStream, clock: Clock) -> Self {
-        let (moved_to_background, input) = Default::default();
-        Self { stream, moved_to_background, activity: Activity::new(), clock, input }
+    pub(super) fn new(stream: TcpStream, clock: Clock, lag: LagMonitor) -> Self {
+        let (moved_to_background, input, detached_notices) = Default::default();
+        let activity = Activity::new();
+        Self { stream, moved_to_background, activity, clock, lag, input, detached_notices }
+    }
+
+    /// Lets this stream's requests use the `notices` of the client's other streams, and the reverse.
+    pub fn share_notices(&self, notices: &Arc<DetachedNotices>) {
+        self.detached_notices.get_or_init(|| Arc::clone(notices));
     }
 
     /// Wraps `future`, which reads this socket. Every such future must be wrapped.
@@ -131,10 +149,15 @@ impl ClientSocket {
 
     /// Returns the client's total delay. That before unread input counts once the input is read.
     pub fn get_client_delay(&self) -> Duration {
-        let idle_start_time = *self.activity.idle_start_time.lock();
+        let idle_duration = self.get_idle_duration();
+        self.input.lock().client_delay + idle_duration
+    }
+
+    fn get_idle_duration(&self) -> Duration {
+        let is_paused = self.input.lock().is_paused;
+        let idle_start_time = self.activity.idle_start_time.lock().filter(|_| !is_paused);
         let idle_start_time = idle_start_time.filter(|_| !self.is_ready(PollFlags::IN));
-        self.input.lock().client_delay
-            + idle_start_time.map_or(Duration::ZERO, |time| time.elapsed())
+        idle_start_time.map_or(Duration::ZERO, |time| time.elapsed())
     }
 
     /// Charges the notice for the stalls so far, whenever their input arrived, and returns the locked state.
@@ -156,17 +179,49 @@ impl ClientSocket {
         input.notice_allowance = NOTICE_TIMEOUT;
     }
 
+    /// Makes the notice, if it came in a frame, apply to a request on any stream of the client.
+    pub fn detach_notice(&self, notice: Notice) {
+        let time =
+            self.charge_stalls().notice.filter(|(held, _)| *held == notice).map(|held| held.1);
+        if let Some(notices) = self.detached_notices.get().filter(|_| time.is_some()) {
+            notices.insert_notice(notice, time);
+        }
+    }
+
+    /// Ends the notices, once the request that has just been read is stamped. `notice` names that.
+    pub fn end_notices(&self, notice: Option<Notice>) {
+        self.set_notice(None);
+        // The quota has one reference, and each stream another.
+        if let Some((notices, notice)) = self.detached_notices.get().zip(notice)
+            && !notices.mark_used(notice)
+            && Arc::strong_count(notices) > 2
+        {
+            notices.insert_notice(notice, None);
+        }
+    }
+
     pub fn has_notice(&self) -> bool {
         self.input.lock().notice.is_some()
     }
 
-    /// Returns when the request that has just been read arrived: with its notice, if `is_named`
-    /// accepts that, and otherwise with its last byte.
-    pub fn get_arrival_time(&self, is_named: impl FnOnce(Notice) -> bool) -> Timestamp {
-        let input = self.charge_stalls();
-        let notice = input.notice.filter(|(notice, _)| is_named(*notice));
-        let times = notice.map(|(_, time)| time).into_iter().chain(input.last_read_time);
+    /// Returns when the request that has just been read arrived: with `notice`, which names it,
+    /// or else with its last byte.
+    pub fn get_arrival_time(&self, notice: Option<Notice>) -> Timestamp {
+        let (input, now) = (self.charge_stalls(), self.clock.get_timestamp().monotonic);
+        let own_time = input.notice.filter(|held| Some(held.0) == notice).map(|held| held.1);
+        let detached_time = (self.detached_notices.get().zip(notice))
+            .and_then(|(notices, notice)| notices.get_arrival_time(notice))
+            .filter(|time| {
+                time.monotonic >= input.recent_delays.find_lapse_time(Duration::ZERO, now)
+            });
+        let times = own_time.into_iter().chain(detached_time).chain(input.last_read_time);
         times.min_by_key(|time| time.monotonic).expect("a request has been read")
+    }
+
+    /// Returns the monotonic time since which the input that has just been read has waited for the validator.
+    pub fn get_ready_time(&self) -> Duration {
+        let input = self.charge_stalls();
+        input.find_ready_time(input.last_read_time.expect("a request has been read"))
     }
 
     /// Returns whether the kernel reports any of `flags`, an error or a hang-up.
@@ -188,7 +243,9 @@ impl ClientSocket {
             }
             None => self.get_newest_input_time(),
         };
-        input.last_read_time = Some(arrival);
+        if input.last_read_time.replace(arrival).is_none() {
+            input.recent_delays.record_delay(NOTICE_TIMEOUT, arrival.monotonic);
+        }
         if let Some(idle_start_time) = self.activity.idle_start_time.lock().take() {
             let idle_duration = idle_start_time.elapsed();
             let input_age = self.clock.get_timestamp().monotonic.saturating_sub(arrival.monotonic);
@@ -196,14 +253,40 @@ impl ClientSocket {
             input.client_delay += delay;
             input.charge_notice(delay, arrival);
         }
+        if length > 0 {
+            self.record_wait(&input, arrival);
+        }
         input.samples.pop_front_if(|(unread_length, _)| *unread_length == 0);
         Ok(length)
     }
 
-    /// Fixes the arrival time of the unread input that has none yet.
-    pub(super) fn sample_input(&self) {
+    /// Reports how long input that had `arrival` has waited.
+    fn record_wait(&self, input: &InputState, arrival: Timestamp) {
+        let now = self.clock.get_timestamp().monotonic;
+        let duration = now.saturating_sub(input.find_ready_time(arrival));
+        if duration > MAX_CLIENT_WAIT && !self.moved_to_background.is_cancelled() {
+            self.lag.record_overload();
+        }
+    }
+
+    /// Reports how long the unread input has waited, and returns whether there is any.
+    pub(super) fn check_unread_input(&self) -> bool {
+        let (task, input) = (*self.activity.state.lock(), self.input.lock());
+        let oldest_time = input.samples.front().map(|sample| sample.1).or_else(|| {
+            (rustix::io::ioctl_fionread(self).unwrap_or(0) > 0)
+                .then(|| self.get_newest_input_time())
+        });
+        let is_stalled = task.is_stalled() || self.activity.stalls.lock().is_some();
+        if let Some(time) = oldest_time.filter(|_| input.is_paused || !is_stalled) {
+            self.record_wait(&input, time);
+        }
+        oldest_time.is_some() && !self.moved_to_background.is_cancelled()
+    }
+
+    /// Fixes the arrival time of the unread input that has none yet. Returns whether that is all of it.
+    pub(super) fn sample_input(&self) -> bool {
         if self.moved_to_background.is_cancelled() {
-            return;
+            return false;
         }
         let samples = &mut self.input.lock().samples;
         let unread_length = rustix::io::ioctl_fionread(self).unwrap_or(0) as usize;
@@ -211,6 +294,7 @@ impl ClientSocket {
         if length > 0 && samples.len() < MAX_SAMPLE_COUNT {
             samples.push_back((length, self.get_newest_input_time()));
         }
+        length > 0 && samples.len() == 1
     }
 
     /// Returns why this socket can still yield a request with a stamp before the monotonic `time`.
@@ -218,9 +302,16 @@ impl ClientSocket {
         if self.moved_to_background.is_cancelled() {
             return None;
         }
+        let detached_notices = self.detached_notices.get();
+        let detached_notices = detached_notices.filter(|n| n.has_notice_in(Duration::ZERO..time));
+        let idle_duration = detached_notices.map(|_| self.get_idle_duration()).unwrap_or_default();
         // The lock keeps the task from starting a poll between the observations.
         let (task, input) = (self.activity.state.lock(), self.input.lock());
-        let has_notice = input.notice.is_some_and(|(_, arrival)| arrival.monotonic < time);
+        let has_notice = input.notice.is_some_and(|(_, arrival)| arrival.monotonic < time)
+            || detached_notices.is_some_and(|notices| {
+                let now = self.clock.get_timestamp().monotonic;
+                notices.has_notice_in(input.recent_delays.find_lapse_time(idle_duration, now)..time)
+            });
         let is_unprocessed = task.is_runnable()
             || input.is_paused
             || !task.awaited_flags.is_empty() && self.is_ready(task.awaited_flags);
