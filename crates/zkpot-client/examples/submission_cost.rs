@@ -1,42 +1,54 @@
-//! Measures the client's CPU time per submission, against 31 TLS servers on loopback that sign at
-//! once: on lasting connections, and on new ones.
+//! Measures the client's CPU time and bytes per submission, against TLS servers on loopback that sign at
+//! once.
 //!
 //! ```sh
-//! cargo run --release -p zkpot-client --example submission_cost -- CONCURRENCY
+//! cargo run --release -p zkpot-client --example submission_cost -- MODE VALIDATORS PROOF_BYTES RATE COUNT
 //! ```
+//!
+//! `MODE` is `connected` or `new` for a lone bank on lasting or new connections, or `processor`. `COUNT`
+//! submissions start at `RATE` a second.
 
 #[path = "../tests/client/stream_server.rs"]
 mod stream_server;
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 
+use bytes::Bytes;
 use rustix::time::{ClockId, clock_gettime};
 use tokio::net::TcpListener;
 use tokio::runtime::Builder;
 use tokio::task::JoinSet;
+use tokio::time::{Instant, sleep, sleep_until};
+use zkpot_api::ClientFrame;
 use zkpot_client::{
     ConnectionSet, LedgerReader, SubmitOptions, SubmitOutcome, Submitter, get_time_ms,
 };
 use zkpot_ledger::testing::TestConsortium;
-use zkpot_ledger::{Committee, Ed25519};
+use zkpot_ledger::{Committee, Ed25519, Transaction};
 
 use self::stream_server::StreamServer;
 
-const SUBMISSION_COUNT: usize = 600;
-const PROOF_LENGTH: usize = 12_500;
+const USAGE: &str = "expected connected|new|processor VALIDATORS PROOF_BYTES RATE COUNT";
 const WORKER_COUNT: usize = 3;
+const HANDSHAKE_TIME: Duration = Duration::from_millis(500);
 
 static CLIENT_CPU_NS: AtomicU64 = AtomicU64::new(0);
+static FRAME_COUNT: AtomicUsize = AtomicUsize::new(0);
+static FRAME_BYTES: AtomicUsize = AtomicUsize::new(0);
 
 fn main() {
-    let concurrency: usize = std::env::args().nth(1).map_or(1, |count| count.parse().unwrap());
+    let mut arguments = std::env::args().skip(1);
+    let mode = arguments.next().filter(|mode| ["connected", "new", "processor"].contains(&&**mode));
+    let mode = mode.expect(USAGE);
+    let [validator_count, proof_length, rate, count]: [usize; 4] =
+        std::array::from_fn(|_| arguments.next().and_then(|text| text.parse().ok()).expect(USAGE));
     let mut builder = Builder::new_multi_thread();
     builder.worker_threads(WORKER_COUNT).enable_all();
     let servers = builder.thread_name("server").build().unwrap();
 
-    let mut consortium = TestConsortium::new(1, 31, 1);
+    let mut consortium = TestConsortium::new(1, validator_count, count);
     consortium.settings.timing.start_time_ms = get_time_ms();
     let mut listeners = Vec::new();
     for validator in &mut consortium.settings.validators {
@@ -48,20 +60,22 @@ fn main() {
     for (listener, key) in listeners.into_iter().zip(&consortium.validator_keys) {
         servers.spawn(serve_validator(listener, StreamServer::new(&committee, key)));
     }
+    let proof = Bytes::from(vec![0; proof_length]);
+    let sign = |bank| consortium.sign_submission(bank, 1, 90, proof.clone());
+    let transactions = Vec::from_iter((0..count).map(sign));
 
     builder.thread_name("client").on_thread_stop(add_thread_cpu_time);
-    for (name, is_connected) in [("connected", true), ("new", false)] {
-        let count = SUBMISSION_COUNT / concurrency;
-        let submit = |_| submit_repeatedly(consortium.clone(), count, is_connected);
-        let mut durations = builder.build().unwrap().block_on(async {
-            (0..concurrency).map(submit).collect::<JoinSet<_>>().join_all().await.concat()
-        });
-        durations.sort();
-        let cpu_time =
-            Duration::from_nanos(CLIENT_CPU_NS.swap(0, Relaxed)) / durations.len() as u32;
-        let median = durations[durations.len() / 2];
-        println!("{name}: CPU time {cpu_time:.2?}, median receipt {median:.2?}");
-    }
+    let submissions = submit_all(&mode, &consortium, transactions, rate as u32);
+    let mut durations = builder.build().unwrap().block_on(submissions);
+    durations.sort();
+    println!(
+        "{mode}: CPU time {:.2?}, {:.1} frames of {} bytes, receipt p50 {:.2?}, p99 {:.2?}",
+        Duration::from_nanos(CLIENT_CPU_NS.load(Relaxed)) / count as u32,
+        FRAME_COUNT.load(Relaxed) as f64 / count as f64,
+        FRAME_BYTES.load(Relaxed) / count,
+        durations[count / 2],
+        durations[count * 99 / 100],
+    );
 }
 
 fn add_thread_cpu_time() {
@@ -69,29 +83,48 @@ fn add_thread_cpu_time() {
     CLIENT_CPU_NS.fetch_add(time.as_nanos() as u64, Relaxed);
 }
 
-async fn submit_repeatedly(
-    consortium: TestConsortium,
-    count: usize,
-    is_connected: bool,
+/// Returns the time until each receipt.
+async fn submit_all(
+    mode: &str,
+    consortium: &TestConsortium,
+    transactions: Vec<Transaction>,
+    rate: u32,
 ) -> Vec<Duration> {
-    let (genesis, key) = (consortium.build_genesis(), &consortium.bank_keys[0]);
-    let transaction = consortium.sign_submission(0, 1, 90, vec![0; PROOF_LENGTH].into());
-    let create_submitter =
-        || Submitter::new(LedgerReader::new(Arc::clone(&genesis), ConnectionSet::new(Some(key))));
-    let (connected_submitter, mut durations) = (is_connected.then(create_submitter), Vec::new());
-    for _ in 0..count {
-        let submitter = connected_submitter.clone().unwrap_or_else(create_submitter);
-        let report = submitter.submit(key, &transaction, &SubmitOptions::default()).await.unwrap();
-        assert!(matches!(report.outcome, SubmitOutcome::Saved(_)), "{report:?}");
-        submitter.wait_for_deliveries().await;
-        durations.push(report.end_time);
+    let genesis = consortium.build_genesis();
+    let create_reader =
+        |key| LedgerReader::new(Arc::clone(&genesis), ConnectionSet::new(Some(key)));
+    let shared_submitter = match mode {
+        "new" => None,
+        "connected" => Some(Submitter::new(create_reader(&consortium.bank_keys[0]))),
+        _ => Some(Submitter::for_processor(create_reader(&consortium.bank_keys[0]))),
+    };
+    shared_submitter.as_ref().inspect(|submitter| submitter.open_connections(1));
+    sleep(HANDSHAKE_TIME).await;
+    let (start_time, mut tasks) = (Instant::now(), JoinSet::new());
+    for ((index, transaction), key) in (0..).zip(transactions).zip(&consortium.bank_keys) {
+        sleep_until(start_time + Duration::from_secs(index) / rate).await;
+        let submitter =
+            shared_submitter.clone().unwrap_or_else(|| Submitter::new(create_reader(key)));
+        let key = key.clone();
+        tasks.spawn(async move {
+            let report =
+                submitter.submit(&key, &transaction, &SubmitOptions::default()).await.unwrap();
+            assert!(matches!(report.outcome, SubmitOutcome::Saved(_)), "{report:?}");
+            submitter.wait_for_deliveries().await;
+            report.end_time
+        });
     }
-    durations
+    tasks.join_all().await
 }
 
 async fn serve_validator(listener: TcpListener, server: StreamServer) {
+    let count_frame = |frame: &ClientFrame| {
+        FRAME_COUNT.fetch_add(1, Relaxed);
+        FRAME_BYTES.fetch_add(borsh::object_length(frame).unwrap(), Relaxed);
+        true
+    };
     while let Ok((socket, _)) = listener.accept().await {
         socket.set_nodelay(true).unwrap();
-        tokio::spawn(server.clone().serve_connection(socket, |_| true));
+        tokio::spawn(server.clone().serve_connection(socket, count_frame));
     }
 }

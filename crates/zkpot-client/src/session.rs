@@ -155,7 +155,7 @@ impl Session {
 
     /// Returns this session for a process that sends the transactions of many siblings.
     pub fn into_processor(self) -> Self {
-        Self { submitter: Submitter::new(self.get_reader().share_results()), ..self }
+        Self { submitter: Submitter::for_processor(self.get_reader().share_results()), ..self }
     }
 
     /// Makes the connections of this session and its siblings authenticate with this session's key.

@@ -6,16 +6,19 @@
 
 mod error;
 mod machine;
+mod member_counts;
 mod recipient;
 mod refusal;
 mod report;
+mod request_log;
 mod schedule;
 mod signatures;
+mod starvation;
 
 use std::time::Duration;
 
 use zkpot_api::ApiError;
-use zkpot_ledger::{DirectRequest, DirectResponse, Notice, PublicKey};
+use zkpot_ledger::{BatchRequest, DirectRequest, DirectResponse, MemberSet, Notice, PublicKey};
 
 pub use self::error::{RequestError, sanitize_text};
 pub use self::machine::SubmissionMachine;
@@ -23,7 +26,7 @@ pub use self::refusal::is_invalid;
 pub use self::report::{Answer, RequestRecord, SubmitOutcome};
 pub use self::schedule::{ON_TIME_MARGIN, REQUEST_TIMEOUT, SubmitOptions};
 
-/// What the driver of a [`SubmissionMachine`] does next. A submission has at most one connection to
+/// What the driver of a [`SubmissionMachine`] does next. A batch has at most one connection to
 /// each validator.
 #[derive(Clone, Debug, PartialEq, Eq)]
 #[allow(clippy::large_enum_variant, reason = "the large variant is the frequent one")]
@@ -50,12 +53,19 @@ pub enum Action {
         /// The other end.
         validator: PublicKey,
     },
-    /// Start waiting for the round's final record, for [`SubmissionMachine::handle_record`].
-    ReadRecord,
+    /// Start waiting for the round's final record, to pass these members' entries to
+    /// [`SubmissionMachine::handle_record`].
+    ReadRecord(MemberSet),
     /// Wait for an event, at most until this time.
     Wait(Duration),
-    /// Report the outcome, and continue with [`SubmissionMachine::poll_delivery`].
-    Finish(SubmitOutcome),
+    /// Report the outcome of one member. After the last one, continue with
+    /// [`SubmissionMachine::poll_delivery`].
+    Finish {
+        /// The member's index in the batch.
+        member_index: usize,
+        /// Its outcome.
+        outcome: SubmitOutcome,
+    },
 }
 
 /// What happened on the connection to one validator.
@@ -74,9 +84,9 @@ pub enum Event {
 /// The kinds of [`DirectRequest`] whose responses matter.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum RequestKind {
-    /// [`DirectRequest::Vote`].
+    /// [`DirectRequest::Vote`] or [`BatchRequest::Vote`].
     Vote,
-    /// [`DirectRequest::Admission`].
+    /// [`DirectRequest::Admission`] or [`BatchRequest::Admission`].
     Admission,
 }
 
@@ -84,9 +94,13 @@ impl RequestKind {
     /// Returns the kind of `request`, or `None` if its response is not reported.
     pub fn from_request(request: &DirectRequest) -> Option<Self> {
         match request {
-            DirectRequest::Vote(_) => Some(Self::Vote),
-            DirectRequest::Admission(_) => Some(Self::Admission),
-            DirectRequest::Intent(_) | DirectRequest::Batch(_) => None,
+            DirectRequest::Vote(_) | DirectRequest::Batch(BatchRequest::Vote(_)) => {
+                Some(Self::Vote)
+            }
+            DirectRequest::Admission(_) | DirectRequest::Batch(BatchRequest::Admission(_)) => {
+                Some(Self::Admission)
+            }
+            DirectRequest::Intent(_) | DirectRequest::Batch(BatchRequest::Intent(_)) => None,
         }
     }
 }

@@ -1,10 +1,12 @@
-//! A submission's exchange with one validator (rules B1 to B3).
+//! A batch's exchange with one validator (rules B1 to B3). Each member has its own phase, and each
+//! transition moves a set of members.
 
 use std::time::Duration;
 
 use zkpot_api::ErrorCode;
-use zkpot_ledger::{PublicKey, SignedIntent, ValidatorIndex};
+use zkpot_ledger::{MemberSet, PublicKey, Signature, ValidatorIndex};
 
+use self::Phase::*;
 use crate::refusal::is_transient;
 use crate::schedule::{MAX_CLOCK_SKEW, Retry, Schedule};
 use crate::{RequestError, RequestKind};
@@ -13,87 +15,100 @@ use crate::{RequestError, RequestKind};
 /// repetition would add to the backlog of that validator.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Phase {
-    /// The next request is due.
+    /// The next request is due once there is a connection.
     Ready,
-    Connecting,
-    /// The final response to a request is outstanding.
-    Awaiting(RequestKind),
-    /// It has returned a vote, and no request is outstanding.
+    /// The verified vote is outstanding.
+    AwaitingVote,
+    AwaitingAck,
+    /// The validator has returned a vote, and no request is outstanding.
     Voted,
     /// It has refused the vote request as late, and there are no witnesses yet.
     Late,
-    /// Its last request failed, and may be repeated.
-    Failed(Retry),
+    /// The last request failed, and may be repeated.
+    Failed,
     /// It has refused permanently, or sent a false signature.
     Excluded,
     Acked,
 }
 
-#[derive(Debug)]
-pub(crate) enum Input {
-    /// The machine asks for the next command.
-    Poll,
-    Connected,
-    Closed(RequestError),
-    /// The validator has returned the signature that a request of this kind asks for.
-    Signature(RequestKind),
-    /// It has returned an error, or an invalid response.
-    Error(RequestKind, RequestError),
-    FalseSignature,
-    /// The submission has obtained its admission certificate.
-    Certificate,
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Connection {
+    Closed,
+    Opening,
+    Open,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Command {
-    Connect,
-    Send(RequestKind),
+    Connect {
+        needs_notice: bool,
+    },
+    /// A vote request for some of these members is due, for [`Recipient::start_vote_request`].
+    RequestVote(MemberSet),
+    SendAdmission(MemberSet),
 }
 
-/// What the exchange with one validator depends on in the rest of the submission.
+/// What the exchange with one validator depends on in the rest of the batch.
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct Context {
     pub now: Duration,
     pub schedule: Schedule,
-    pub has_certificate: bool,
-    /// Whether f + 1 validators have voted, so that a request after the deadline can succeed.
-    pub has_enough_votes: bool,
-    pub has_witnesses: bool,
-    /// Whether a quorum has voted, so that only verdicts are missing.
-    pub has_vote_quorum: bool,
-    /// Whether a quorum may answer without any retry.
-    pub has_pending_quorum: bool,
+    /// Whether a repeated vote request can omit the proofs that the validator stores.
+    pub may_omit_proofs: bool,
+    pub undecided: MemberSet,
+    /// The members with a receipt, whose certificates the slower validators still get.
+    pub delivered: MemberSet,
+    pub certified: MemberSet,
+    pub witnessed: MemberSet,
+    /// The members with f + 1 votes, whose requests after the deadline can therefore succeed.
+    pub with_enough_votes: MemberSet,
+    /// The members with the votes of a quorum, which lack only verdicts.
+    pub with_vote_quorum: MemberSet,
+    /// The members for which a quorum may answer without any retry.
+    pub with_pending_quorum: MemberSet,
 }
 
-/// Whether a validator can still contribute the signature that the submission needs next.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) enum SigningFeasibility {
-    Possible,
-    NeedsWitnesses,
-    Impossible,
+/// The members for which a validator cannot simply contribute the signature that they need next.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Obstacles {
+    pub needing_witnesses: MemberSet,
+    pub impossible: MemberSet,
 }
 
 #[derive(Debug)]
 pub(crate) struct Recipient {
     pub key: PublicKey,
     pub index: ValidatorIndex,
-    pub phase: Phase,
-    pub is_connected: bool,
-    /// The index of its latest vote request in the submission's records.
-    pub request_index: Option<usize>,
-    /// Whether it may have recorded the arrival of a vote request, which makes a repetition on time
-    /// (rule A1).
-    pub may_have_arrival: bool,
-    /// Whether it has voted, and therefore stores the proof.
-    pub has_vote: bool,
-    has_verified_vote: bool,
-    /// Whether it has refused a vote request as late.
-    pub is_late: bool,
-    /// Whether it has been told that the round need not wait for its vote.
-    pub is_withdrawn: bool,
-    /// The renewal of its vote. Signing all renewals again could take a token longer than their interval.
-    pub renewal: Option<SignedIntent>,
-    /// When its vote is renewed next.
+    pub connection: Connection,
+    /// Indexed by [`Phase`]. Each member is in one set.
+    phases: [MemberSet; Acked as usize + 1],
+    /// The members of any vote request.
+    pub requested: MemberSet,
+    /// The members whose latest vote request lacks its final response, whatever their phase.
+    pub unanswered: MemberSet,
+    /// The members whose latest vote request it has refused.
+    pub refused: MemberSet,
+    /// The members that it has refused with a code that is neither transient nor `late`.
+    pub rejected: MemberSet,
+    /// The members that it has refused as late.
+    pub late: MemberSet,
+    /// The members for which it has answered `outcome_unknown`.
+    pub referred: MemberSet,
+    /// The members that it has voted for, and therefore stores.
+    pub stored: MemberSet,
+    pub verified: MemberSet,
+    /// The members whose arrival it may have recorded, which makes a repetition on time (rule A1).
+    arrived: MemberSet,
+    /// The members for which it has been told that the round need not wait.
+    pub withdrawn: MemberSet,
+    /// The number of its vote requests and admissions.
+    pub request_count: usize,
+    /// The signature of its vote requests.
+    pub request_signature: Option<Signature>,
+    /// The members and the signature of its last renewal. Signing all renewals again could take a token
+    /// longer than their interval.
+    pub renewal: Option<(MemberSet, Signature)>,
+    /// When its votes are renewed next.
     pub renewal_time: Duration,
     /// Why its last connection failed.
     pub connection_error: Option<RequestError>,
@@ -103,192 +118,266 @@ pub(crate) struct Recipient {
     pub silence_end_time: Duration,
     /// When its last handshake or request started.
     request_time: Duration,
+    /// When the members in [`Phase::Failed`] are requested again.
+    retry: Retry,
     failure_count: u32,
 }
 
 impl Recipient {
-    pub fn new(key: PublicKey, index: ValidatorIndex) -> Self {
-        Self {
+    pub fn new(key: PublicKey, index: ValidatorIndex, members: MemberSet) -> Self {
+        let mut recipient = Self {
             key,
             index,
-            phase: Phase::Ready,
-            is_connected: false,
-            request_index: None,
-            may_have_arrival: false,
-            has_vote: false,
-            has_verified_vote: false,
-            is_late: false,
-            is_withdrawn: false,
+            connection: Connection::Closed,
+            phases: Default::default(),
+            requested: MemberSet::EMPTY,
+            unanswered: MemberSet::EMPTY,
+            refused: MemberSet::EMPTY,
+            rejected: MemberSet::EMPTY,
+            late: MemberSet::EMPTY,
+            referred: MemberSet::EMPTY,
+            stored: MemberSet::EMPTY,
+            verified: MemberSet::EMPTY,
+            arrived: MemberSet::EMPTY,
+            withdrawn: MemberSet::EMPTY,
+            request_count: 0,
+            request_signature: None,
             renewal: None,
             renewal_time: Duration::ZERO,
             connection_error: None,
             silence_start_time: None,
             silence_end_time: Duration::ZERO,
             request_time: Duration::ZERO,
+            retry: Retry::default(),
             failure_count: 0,
+        };
+        recipient.set_phase(members, Ready);
+        recipient
+    }
+
+    /// Returns the members that are in any of `phases`.
+    pub fn select_members<const N: usize>(&self, phases: [Phase; N]) -> MemberSet {
+        phases.into_iter().fold(MemberSet::EMPTY, |set, phase| set | self.phases[phase as usize])
+    }
+
+    /// Returns the members for which it has signed, or may do so without a retry.
+    pub fn select_pending(&self) -> MemberSet {
+        self.select_members([Ready, AwaitingVote, AwaitingAck, Voted, Acked])
+    }
+
+    pub fn select_in_flight(&self) -> MemberSet {
+        self.select_members([Ready, AwaitingVote, AwaitingAck])
+    }
+
+    /// Returns the members with a receipt whose ack it still owes on its open connection.
+    pub fn select_deliveries(&self, context: &Context) -> MemberSet {
+        let members = self.select_in_flight() & context.delivered & self.requested;
+        if self.connection == Connection::Open { members } else { MemberSet::EMPTY }
+    }
+
+    /// Returns the next command, if one is due.
+    pub fn poll_command(&mut self, context: &Context) -> Option<Command> {
+        let due = self.select_due(context);
+        if due.is_empty() {
+            return None;
+        }
+        self.set_phase(due, Ready);
+        let command = match self.connection {
+            Connection::Opening => return None,
+            Connection::Closed => {
+                self.connection = Connection::Opening;
+                let needs_notice = !self.select_vote_candidates(due, context).is_empty();
+                Command::Connect { needs_notice }
+            }
+            Connection::Open => {
+                let candidates = self.select_vote_candidates(due, context);
+                self.set_phase(due - candidates - context.certified, Voted);
+                let admitted = due & context.certified;
+                if !candidates.is_empty() {
+                    Command::RequestVote(candidates)
+                } else if !admitted.is_empty() {
+                    self.set_phase(admitted, AwaitingAck);
+                    Command::SendAdmission(admitted)
+                } else {
+                    return None;
+                }
+            }
+        };
+        self.request_count += usize::from(self.connection == Connection::Open);
+        self.request_time = context.now;
+        if self.silence_start_time.is_none() {
+            self.silence_start_time = Some(context.now);
+            self.silence_end_time = context.now + context.schedule.request_timeout;
+        }
+        Some(command)
+    }
+
+    pub fn start_vote_request(&mut self, members: MemberSet, context: &Context) {
+        self.set_phase(members - context.certified, AwaitingVote);
+        self.requested |= members;
+        self.unanswered |= members;
+        self.refused -= members;
+        self.withdrawn -= members;
+    }
+
+    pub fn handle_connection(&mut self) {
+        if self.connection == Connection::Opening {
+            (self.connection, self.connection_error) = (Connection::Open, None);
         }
     }
 
-    pub fn handle_input(&mut self, input: Input, context: &Context) -> Option<Command> {
-        use Phase::*;
-        use RequestKind::{Admission, Vote};
-        let (now, schedule) = (context.now, &context.schedule);
-        let is_due = self.get_due_time(context).is_some_and(|time| now >= time);
-        let (phase, command) = match (self.phase, input) {
-            (Ready | Late | Voted | Failed(_), Input::Poll) if is_due => {
-                self.start_request(context)
-            }
-            (Connecting, Input::Connected) => {
-                (self.is_connected, self.connection_error) = (true, None);
-                (Ready, None)
-            }
-            (phase, Input::Closed(error)) => {
-                (self.is_connected, self.connection_error) = (false, Some(error));
-                self.may_have_arrival |= phase == Awaiting(Vote);
-                // A voter needs a connection for the renewal of its vote.
-                let is_needed = matches!(phase, Connecting | Awaiting(_) | Voted);
-                (if is_needed { self.record_failure(context) } else { phase }, None)
-            }
-            (Awaiting(Vote), Input::Signature(Vote)) => {
-                self.has_verified_vote = true;
-                (Voted, None)
-            }
-            (Awaiting(Admission), Input::Signature(Admission)) => (Acked, None),
-            (Awaiting(expected), Input::Error(kind, error)) if kind == expected => {
-                let code = error.get_code();
-                self.may_have_arrival |= !code.is_some_and(ErrorCode::is_refusal)
-                    || (code == Some(ErrorCode::Overloaded) && !schedule.deadline.is_zero());
-                match code {
-                    Some(ErrorCode::Late)
-                        if kind == Vote && !(self.is_late && context.has_witnesses) =>
-                    {
-                        self.is_late = true;
-                        (Late, None)
-                    }
-                    Some(code) if !is_transient(code) => (Excluded, None),
-                    _ => (self.record_failure(context), None),
-                }
-            }
-            (Awaiting(..) | Voted | Acked, Input::FalseSignature) => (Excluded, None),
-            // Even a validator that refused the vote request acknowledges a certificate (rule B3).
-            (Awaiting(Vote) | Voted | Late | Excluded, Input::Certificate) => (Ready, None),
-            (Failed(_), Input::Certificate) if self.is_connected => (Ready, None),
-            (phase, _) => (phase, None),
-        };
-        self.phase = phase;
-        if command.is_some() {
-            self.request_time = now;
-            if self.silence_start_time.is_none() {
-                self.silence_start_time = Some(now);
-                self.silence_end_time = now + schedule.request_timeout;
-            }
+    pub fn handle_closure(&mut self, error: RequestError, context: &Context) {
+        (self.connection, self.connection_error) = (Connection::Closed, Some(error));
+        self.arrived |= self.select_members([AwaitingVote]);
+        self.unanswered = MemberSet::EMPTY;
+        // A voter needs a connection for the renewal of its vote.
+        self.record_failure(self.select_in_flight() | self.select_members([Voted]), context);
+    }
+
+    pub fn handle_vote(&mut self, stored: MemberSet, verified: MemberSet) {
+        self.stored |= stored;
+        self.arrived |= stored;
+        self.verified |= verified;
+        self.unanswered -= verified;
+        self.set_phase(verified & self.select_members([AwaitingVote]), Voted);
+    }
+
+    pub fn handle_ack(&mut self, members: MemberSet) {
+        self.set_phase(members & self.select_members([AwaitingAck]), Acked);
+    }
+
+    /// Handles the `error` with which a request of this `kind` has failed for `members`.
+    pub fn handle_error(
+        &mut self,
+        kind: RequestKind,
+        members: MemberSet,
+        error: &RequestError,
+        context: &Context,
+    ) {
+        let is_vote = kind == RequestKind::Vote;
+        let members =
+            members & self.select_members([if is_vote { AwaitingVote } else { AwaitingAck }]);
+        let code = error.get_code();
+        if !code.is_some_and(ErrorCode::is_refusal)
+            || (code == Some(ErrorCode::Overloaded) && !context.schedule.deadline.is_zero())
+        {
+            self.arrived |= members;
         }
-        command
+        match code {
+            Some(ErrorCode::Late) if is_vote => {
+                self.set_phase(members, Late);
+                self.set_phase(members & self.late & context.witnessed, Excluded);
+                self.late |= members;
+            }
+            // It has lost its disk since its vote.
+            Some(ErrorCode::MissingProof) => {
+                self.stored -= members;
+                self.record_failure(members, context);
+            }
+            Some(code) if !is_transient(code) => self.set_phase(members, Excluded),
+            _ => self.record_failure(members, context),
+        }
+    }
+
+    pub fn handle_false_signature(&mut self) {
+        self.set_phase(self.select_members([AwaitingVote, AwaitingAck, Voted, Acked]), Excluded);
+    }
+
+    /// Even a validator that refused the vote request acknowledges a certificate (rule B3).
+    pub fn handle_certificate(&mut self, members: MemberSet) {
+        let mut waiting = self.select_members([AwaitingVote, Voted, Late, Excluded]);
+        if self.connection == Connection::Open {
+            waiting |= self.select_members([Failed]);
+        }
+        self.set_phase(members & waiting, Ready);
     }
 
     /// Forgets the signatures that it has given under another committee.
     pub fn discard_signatures(&mut self) {
-        (self.has_vote, self.has_verified_vote) = (false, false);
-        if let Phase::Voted | Phase::Acked | Phase::Awaiting(RequestKind::Admission) = self.phase {
-            self.phase = Phase::Ready;
-        }
+        (self.stored, self.verified) = Default::default();
+        self.set_phase(self.select_members([Voted, Acked, AwaitingAck]), Ready);
     }
 
     /// Forgets the connection to an address that the validator has left.
     pub fn abandon_connection(&mut self) {
-        self.may_have_arrival |= self.phase == Phase::Awaiting(RequestKind::Vote);
-        (self.is_connected, self.connection_error, self.silence_start_time) = (false, None, None);
-        if !matches!(self.phase, Phase::Late | Phase::Excluded) {
-            self.phase = Phase::Ready;
-        }
+        self.arrived |= self.select_members([AwaitingVote]);
+        (self.connection, self.connection_error, self.silence_start_time) =
+            (Connection::Closed, None, None);
+        self.set_phase(self.select_pending() | self.select_members([Failed]), Ready);
     }
 
     /// Rule B5: returns whether it has not answered, within the timeout, what was on time by any correct
     /// clock. If it is only slow, it keeps the round open itself (rule S2), so no renewal has to.
     /// Until `first_contact_end_time`, a delayed request can still arrive and need witnesses (rule A2).
     pub fn is_silent(&self, context: &Context) -> bool {
-        let Context { now, schedule, .. } = *context;
+        let Context { now, ref schedule, .. } = *context;
         now >= schedule.first_contact_end_time
             && self.silence_start_time.is_some_and(|time| {
                 schedule.is_on_time_at(time + MAX_CLOCK_SKEW) && now >= self.silence_end_time
             })
     }
 
-    /// Returns when a poll yields a command, unless another input comes first.
-    pub fn get_due_time(&self, context: &Context) -> Option<Duration> {
-        match self.phase {
-            Phase::Ready => Some(Duration::ZERO),
-            Phase::Late => context.has_witnesses.then_some(Duration::ZERO),
-            Phase::Voted => self.needs_vote_request(context).then_some(Duration::ZERO),
-            Phase::Failed(retry) => match self.get_signing_feasibility(context) {
-                SigningFeasibility::NeedsWitnesses if !context.has_enough_votes => None,
-                SigningFeasibility::Impossible => None,
-                _ if context.has_pending_quorum => Some(retry.postponed_time),
-                _ => Some(retry.time),
-            },
-            Phase::Connecting | Phase::Awaiting(_) | Phase::Excluded | Phase::Acked => None,
-        }
-    }
-
-    pub fn get_signing_feasibility(&self, context: &Context) -> SigningFeasibility {
-        let Context { now, schedule, .. } = *context;
-        match self.phase {
-            Phase::Excluded => SigningFeasibility::Impossible,
-            Phase::Late => SigningFeasibility::NeedsWitnesses,
-            Phase::Failed(_) if now >= schedule.retry_end_time => SigningFeasibility::Impossible,
-            Phase::Failed(_)
-                if now >= schedule.deadline
-                    && !self.may_have_arrival
-                    && !context.has_certificate =>
-            {
-                if self.request_index.is_some() || now < schedule.first_contact_end_time {
-                    SigningFeasibility::NeedsWitnesses
-                } else {
-                    SigningFeasibility::Impossible
-                }
+    pub fn find_obstacles(&self, context: &Context) -> Obstacles {
+        let (Context { now, ref schedule, .. }, failed) = (*context, self.select_members([Failed]));
+        let (mut impossible, mut needing_witnesses) =
+            (self.select_members([Excluded]), self.select_members([Late]));
+        if now >= schedule.retry_end_time {
+            impossible |= failed;
+        } else if now >= schedule.deadline {
+            let lapsed = failed - self.arrived - context.certified;
+            if now >= schedule.first_contact_end_time {
+                impossible |= lapsed - self.requested;
             }
-            _ => SigningFeasibility::Possible,
+            needing_witnesses |= lapsed - impossible;
         }
+        Obstacles { needing_witnesses, impossible }
     }
 
-    /// Returns whether it has signed, or may do so without a retry.
-    pub fn is_pending(&self) -> bool {
-        !matches!(self.phase, Phase::Late | Phase::Failed(_) | Phase::Excluded)
+    /// Returns the failed members that are worth a retry, and when that is due.
+    pub fn find_retry(&self, context: &Context) -> Option<(MemberSet, Duration)> {
+        let failed = Some(self.select_members([Failed]) & context.undecided);
+        let failed = failed.filter(|members| !members.is_empty())?;
+        let Obstacles { needing_witnesses, impossible } = self.find_obstacles(context);
+        let members = failed - impossible - (needing_witnesses - context.with_enough_votes);
+        let is_postponed = context.with_pending_quorum.contains_all(members);
+        let time = if is_postponed { self.retry.postponed_time } else { self.retry.time };
+        (!members.is_empty()).then_some((members, time))
     }
 
-    pub fn is_in_flight(&self) -> bool {
-        matches!(self.phase, Phase::Ready | Phase::Connecting | Phase::Awaiting(_))
+    fn select_due(&self, context: &Context) -> MemberSet {
+        let retry = self.find_retry(context).filter(|(_, time)| context.now >= *time);
+        let ready = self.select_members([Ready]);
+        let due = ready
+            | self.select_members([Late]) & context.witnessed
+            | (self.select_members([Voted]) - self.verified) & context.with_vote_quorum
+            | retry.map_or(MemberSet::EMPTY, |(members, _)| members);
+        due & context.undecided | ready & self.select_deliveries(context)
     }
 
-    /// Returns whether its next request is a vote request. With a certificate, one still precedes the
-    /// admission once, because the validator must verify the proof before it reports the round.
-    pub fn needs_transaction(&self, context: &Context) -> bool {
-        !context.has_certificate || self.request_index.is_none()
-    }
-
-    /// A voter is asked again only if the certificate waits for nothing but verdicts.
-    fn needs_vote_request(&self, context: &Context) -> bool {
-        !self.has_vote || !self.has_verified_vote && context.has_vote_quorum
-    }
-
-    fn start_request(&self, context: &Context) -> (Phase, Option<Command>) {
-        let (phase, command) = if !self.is_connected {
-            (Phase::Connecting, Command::Connect)
-        } else if !context.has_certificate && !self.needs_vote_request(context) {
-            return (Phase::Voted, None);
-        } else if !context.has_certificate {
-            (Phase::Awaiting(RequestKind::Vote), Command::Send(RequestKind::Vote))
-        } else if self.needs_transaction(context) {
-            (Phase::Ready, Command::Send(RequestKind::Vote))
-        } else {
-            (Phase::Awaiting(RequestKind::Admission), Command::Send(RequestKind::Admission))
+    /// Returns those of `members` whose next request is a vote request. A voter is asked again, in case
+    /// it has restarted, unless that would repeat a proof and more than verdicts is missing. With a
+    /// certificate, one request still precedes the admission, because the validator must verify the proof
+    /// before it reports the round.
+    fn select_vote_candidates(&self, members: MemberSet, context: &Context) -> MemberSet {
+        let answered = match context.may_omit_proofs {
+            true => MemberSet::EMPTY,
+            false => self.stored - (context.with_vote_quorum - self.verified),
         };
-        (phase, Some(command))
+        members - (answered - context.certified) - (self.requested & context.certified)
     }
 
-    fn record_failure(&mut self, context: &Context) -> Phase {
-        self.failure_count += 1;
-        let latency = context.now - self.request_time;
-        Phase::Failed(context.schedule.plan_retry(self.failure_count, latency, context.now))
+    fn set_phase(&mut self, members: MemberSet, phase: Phase) {
+        self.phases.iter_mut().for_each(|set| *set -= members);
+        self.phases[phase as usize] |= members;
+    }
+
+    /// Members that fail while a retry is planned join that retry.
+    fn record_failure(&mut self, members: MemberSet, context: &Context) {
+        self.set_phase(members, Failed);
+        if !members.is_empty() && self.retry.time <= context.now {
+            self.failure_count += 1;
+            let latency = context.now - self.request_time;
+            self.retry = context.schedule.plan_retry(self.failure_count, latency, context.now);
+        }
     }
 }

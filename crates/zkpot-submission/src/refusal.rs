@@ -40,9 +40,15 @@ pub(crate) fn is_transient(code: ErrorCode) -> bool {
             | RoundNotOpen
             | WrongGateway
             | BenchmarkUnavailable
+            | MissingProof
             | OutcomeUnknown
             | Internal
     )
+}
+
+/// Returns whether neither a retry nor witnesses can change the answer `code`.
+pub(crate) fn is_permanent(code: ErrorCode) -> bool {
+    !is_transient(code) && code != ErrorCode::Late
 }
 
 /// Returns a refusal whose code `is_relevant` accepts, and is the last such one of f + 1 validators.

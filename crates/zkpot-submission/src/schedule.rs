@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use zkpot_ledger::{Committee, Transaction};
+use zkpot_ledger::Committee;
 
 /// A submission that starts this long before the deadline is on time.
 pub const ON_TIME_MARGIN: Duration = Duration::from_millis(400);
@@ -31,7 +31,7 @@ pub struct SubmitOptions {
 }
 
 /// When a failed handshake or request is repeated.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub(crate) struct Retry {
     pub time: Duration,
     /// Replaces `time` while a quorum of the other validators may still answer.
@@ -52,13 +52,13 @@ pub(crate) struct Schedule {
     pub retry_end_time: Duration,
     /// When the submission ends, whatever is in flight.
     pub end_time: Duration,
-    /// [`REQUEST_TIMEOUT`], plus the time to upload the proof to all validators at 1 MB/s.
+    /// [`REQUEST_TIMEOUT`], plus the time to upload the proofs to all validators at 1 MB/s.
     pub request_timeout: Duration,
 }
 
 impl Schedule {
     pub fn new(
-        transaction: &Transaction,
+        proof_length: usize,
         committee: &Committee,
         options: &SubmitOptions,
         wall_time_ms: u64,
@@ -76,7 +76,7 @@ impl Schedule {
                 (options.retry_timeout.unwrap_or(Duration::MAX), next_deadline)
             };
         let (deadline, skew_ms) = (get_time(round, 0), MAX_CLOCK_SKEW.as_millis() as u64);
-        let upload_length = transaction.proof.len() * committee.get_validator_count();
+        let upload_length = proof_length * committee.get_validator_count();
         Self {
             deadline,
             first_contact_end_time: get_time(round, skew_ms),

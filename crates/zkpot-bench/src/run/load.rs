@@ -252,11 +252,9 @@ async fn send_transaction(
 /// A crashing bank stops at its first vote, and a withholding one when it has the certificate.
 fn has_bank_stopped(purpose: Purpose, machine: &SubmissionMachine) -> bool {
     match purpose {
-        Purpose::Extra(TrafficKind::CrashedBank | TrafficKind::RestartedBank) => {
-            machine.get_requests().iter().any(|request| request.vote_time.is_some())
-        }
+        Purpose::Extra(TrafficKind::CrashedBank | TrafficKind::RestartedBank) => machine.has_vote(),
         Purpose::Extra(TrafficKind::WithheldCertificate) => {
-            machine.get_certificate_time().is_some()
+            machine.get_certificate_time(0).is_some()
         }
         _ => false,
     }

@@ -10,7 +10,7 @@ use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep_until, timeout};
 use zkpot_api::{ApiError, ErrorCode};
 use zkpot_ledger::{
-    ConfigurationHash, DirectRequest, DirectResponse, InclusionProof, Notice, Progress, PublicKey,
+    ConfigurationHash, DirectResponse, InclusionProof, MemberSet, Notice, Progress, PublicKey,
     Round, Signer, Threshold, TransactionId,
 };
 use zkpot_submission::{
@@ -18,7 +18,7 @@ use zkpot_submission::{
 };
 
 use crate::connection::{Attachment, Link, Message, Repetitions};
-use crate::{Endpoint, LedgerReader, SubmitOutcome, SubmitReport};
+use crate::{Endpoint, LedgerReader, SubmitOptions, SubmitOutcome, SubmitReport};
 
 /// The uploads of a longer proof could delay the last validators' notices, so all notices go first.
 const MAX_SHORT_PROOF_LENGTH: usize = 16 << 10;
@@ -32,19 +32,19 @@ const RECORD_RETRY_DELAY: Duration = Duration::from_millis(500);
 enum Completion {
     /// A message whose configuration has been fetched, if its validator served that.
     Message(Box<Message>),
-    Record(Option<Box<InclusionProof>>),
+    /// A member's index, and its entry in the final record.
+    Record(usize, Option<Box<InclusionProof>>),
 }
 
-/// The submission's connection to one validator.
+/// The batch's connection to one validator.
 struct OpenLink {
     link: Link,
     endpoint: Arc<Endpoint>,
     link_number: u64,
-    has_answered_admission: bool,
     has_intent: bool,
 }
 
-/// One submission. Dropping it sends nothing more.
+/// One batch. Dropping it sends nothing more.
 pub(super) struct Driver {
     reader: LedgerReader,
     machine: SubmissionMachine,
@@ -60,52 +60,64 @@ pub(super) struct Driver {
     message_sender: mpsc::UnboundedSender<Box<Message>>,
     messages: mpsc::UnboundedReceiver<Box<Message>>,
     tasks: JoinSet<Completion>,
-    is_settled_by_record: bool,
+    /// The members whose outcome the final record has decided.
+    settled_members: MemberSet,
+    vote_request_count: usize,
 }
 
 impl Driver {
     pub(super) fn new(
         reader: LedgerReader,
         machine: SubmissionMachine,
-        proof_length: usize,
-        retry_timeout: Option<Duration>,
+        options: &SubmitOptions,
     ) -> Self {
         let (message_sender, messages) = mpsc::unbounded_channel();
         Self {
             repetitions: Repetitions::new(machine.get_committee().get_validator_count()).into(),
             newest_configuration_hash: machine.get_committee().get_configuration_hash(),
+            is_proof_long: machine.get_proof_length() > MAX_SHORT_PROOF_LENGTH,
             reader,
             machine,
-            is_proof_long: proof_length > MAX_SHORT_PROOF_LENGTH,
             start_time: Instant::now(),
-            retry_end_time: retry_timeout.unwrap_or(Duration::MAX),
+            retry_end_time: options.retry_timeout.unwrap_or(Duration::MAX),
             links: HashMap::new(),
             link_count: 0,
             message_sender,
             messages,
             tasks: JoinSet::new(),
-            is_settled_by_record: false,
+            settled_members: MemberSet::EMPTY,
+            vote_request_count: 0,
         }
     }
 
-    /// Runs the machine until it has an outcome, or returns `None` as soon as `should_stop` holds.
-    pub(super) async fn obtain_outcome(
+    /// Runs the machine until a member has its outcome, and returns that member's index and report. It
+    /// returns `None` as soon as `should_stop` holds, and is safe to cancel.
+    pub(super) async fn obtain_report(
         &mut self,
         sender: &dyn Signer,
         should_stop: impl Fn(&SubmissionMachine) -> bool,
-    ) -> Option<SubmitOutcome> {
+    ) -> Option<(usize, SubmitReport)> {
         self.repetitions.set_end_time(self.start_time.checked_add(self.retry_end_time));
         while !should_stop(&self.machine) {
             self.extend_timeouts_for_trials();
             match self.poll_action(sender) {
-                Action::Finish(outcome) => {
-                    self.release_finished_links();
-                    return Some(self.apply_late_repetitions(outcome));
+                Action::Finish { member_index, outcome } => {
+                    let outcome = self.apply_late_repetitions(outcome);
+                    return Some((member_index, self.build_report(member_index, outcome)));
                 }
                 action => self.perform_action(action).await,
             }
         }
         None
+    }
+
+    /// Returns whether each member's report has been obtained.
+    pub(super) fn is_finished(&self) -> bool {
+        self.machine.is_finished()
+    }
+
+    pub(super) fn abandon_member(&mut self, member_index: usize) {
+        self.machine.abandon_member(member_index, self.start_time.elapsed());
     }
 
     /// The machine does not see the refusals of repetitions. If f + 1 validators have refused one as late,
@@ -133,10 +145,11 @@ impl Driver {
     fn poll_action(&mut self, sender: &dyn Signer) -> Action {
         let now = self.start_time.elapsed();
         let action = self.machine.poll_action(sender, now);
-        if matches!(action, Action::Send { request: DirectRequest::Vote(_), .. })
-            && self.machine.get_requests().len()
-                <= self.machine.get_committee().get_validator_count()
+        if let Action::Send { request, .. } = &action
+            && RequestKind::from_request(request) == Some(RequestKind::Vote)
+            && self.vote_request_count < self.machine.get_committee().get_validator_count()
         {
+            self.vote_request_count += 1;
             self.extend_timeouts((self.start_time.elapsed() - now) * SIGNATURES_PER_VALIDATOR);
         }
         action
@@ -162,26 +175,21 @@ impl Driver {
     pub(super) async fn finish_deliveries(mut self) {
         while let Some(action) = self.machine.poll_delivery(self.start_time.elapsed()) {
             self.perform_action(action).await;
-            self.release_finished_links();
         }
         self.links.retain(|_, link| link.has_intent);
         let flushes = self.links.values().map(|link| link.link.flush_requests());
         let _ = timeout(FLUSH_TIMEOUT, join_all(flushes)).await;
     }
 
-    pub(super) fn build_report(&self, outcome: SubmitOutcome) -> SubmitReport {
+    pub(super) fn build_report(&self, member_index: usize, outcome: SubmitOutcome) -> SubmitReport {
         SubmitReport {
             outcome,
-            is_settled_by_record: self.is_settled_by_record,
+            is_settled_by_record: self.settled_members.contains(member_index),
             start_time: self.start_time.into_std(),
-            certificate_time: self.machine.get_certificate_time(),
+            certificate_time: self.machine.get_certificate_time(member_index),
             end_time: self.start_time.elapsed(),
-            requests: self.machine.get_requests().to_vec(),
+            requests: self.machine.list_requests(member_index),
         }
-    }
-
-    fn release_finished_links(&mut self) {
-        self.links.retain(|_, link| !link.has_answered_admission);
     }
 
     async fn perform_action(&mut self, action: Action) {
@@ -189,25 +197,23 @@ impl Driver {
             Action::Connect { validator, notice } => self.open_link(validator, notice),
             Action::Send { validator, request } => {
                 if let Some(link) = self.links.get_mut(&validator) {
-                    link.has_intent = matches!(request, DirectRequest::Intent(_));
-                    link.has_answered_admission = false;
+                    link.has_intent = RequestKind::from_request(&request).is_none();
                     link.link.send_request(request);
                 }
             }
             Action::Disconnect { validator } => drop(self.links.remove(&validator)),
-            Action::ReadRecord => {
-                let (reader, round, id) = (
-                    self.reader.clone(),
-                    self.get_round(),
-                    self.machine.get_attempt().transaction_id,
-                );
-                self.tasks.spawn(async move {
-                    Completion::Record(wait_for_entry(&reader, round, id).await)
-                });
-            }
+            Action::ReadRecord(members) => members.iter().for_each(|index| self.read_entry(index)),
             Action::Wait(time) => self.wait_for_input(time).await,
-            Action::Finish(_) => {}
+            Action::Finish { .. } => {}
         }
+    }
+
+    fn read_entry(&mut self, member_index: usize) {
+        let (reader, round) = (self.reader.clone(), self.get_round());
+        let id = self.machine.get_attempt().get_batch().get_member_ids()[member_index];
+        self.tasks.spawn(async move {
+            Completion::Record(member_index, wait_for_entry(&reader, round, id).await)
+        });
     }
 
     fn open_link(&mut self, validator: PublicKey, notice: Option<Notice>) {
@@ -226,30 +232,31 @@ impl Driver {
             deadline: self.start_time + self.machine.get_deadline(),
             repetitions: Arc::clone(&self.repetitions),
         });
-        let link = OpenLink {
-            link,
-            endpoint,
-            link_number: self.link_count,
-            has_answered_admission: false,
-            has_intent: false,
-        };
+        let link = OpenLink { link, endpoint, link_number: self.link_count, has_intent: false };
         self.links.insert(validator, link);
     }
 
+    /// Handles all input that has arrived, so that the machine acts on no timer before it has read that.
     async fn wait_for_input(&mut self, time: Duration) {
         tokio::select! {
             biased;
             Some(result) = self.tasks.join_next() => match result {
                 Ok(Completion::Message(message)) => self.handle_message(*message),
-                Ok(Completion::Record(entry)) => {
-                    self.is_settled_by_record = true;
-                    self.machine.handle_record(entry.map(|entry| *entry), self.start_time.elapsed());
+                Ok(Completion::Record(index, entry)) => {
+                    self.settled_members.insert(index);
+                    let (entry, now) = (entry.map(|entry| *entry), self.start_time.elapsed());
+                    self.machine.handle_record(index, entry, now);
                 }
                 Err(error) if error.is_panic() => std::panic::resume_unwind(error.into_panic()),
                 Err(_) => {}
             },
             Some(message) = self.messages.recv() => self.receive_message(message),
             () = sleep_until(self.start_time + time) => {}
+        }
+        // Later messages wait, so that a flood cannot keep the machine from acting.
+        for _ in 0..self.messages.len() {
+            let Ok(message) = self.messages.try_recv() else { break };
+            self.receive_message(message);
         }
     }
 
@@ -258,9 +265,9 @@ impl Driver {
     fn receive_message(&mut self, message: Box<Message>) {
         let hash = match &message.event {
             Event::Response(_, Ok(response)) => find_signed_configuration(response),
-            _ => message.newest_hash,
+            _ => None,
         };
-        let unknown_hash = hash.filter(|hash| {
+        let unknown_hash = hash.or(message.newest_hash).filter(|hash| {
             *hash != self.newest_configuration_hash
                 && !self.reader.configurations.is_known_configuration(*hash)
         });
@@ -280,11 +287,16 @@ impl Driver {
 
     fn handle_message(&mut self, message: Message) {
         let Message { validator, link_number, mut event, newest_hash } = message;
-        let link = self.links.get_mut(&validator).filter(|link| link.link_number == link_number);
-        let Some(link) = link else { return };
+        if self.links.get(&validator).is_none_or(|link| link.link_number != link_number) {
+            return;
+        }
         match &mut event {
             Event::Closed(_) => drop(self.links.remove(&validator)),
-            Event::Response(RequestKind::Admission, Ok(_)) => link.has_answered_admission = true,
+            Event::Response(_, Ok(DirectResponse::Batch(response))) => {
+                for refusal in &mut response.refusals {
+                    self.translate_refusal(&mut refusal.error, newest_hash);
+                }
+            }
             Event::Response(_, Err(error)) => self.translate_refusal(error, newest_hash),
             _ => {}
         }

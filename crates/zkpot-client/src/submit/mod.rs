@@ -1,12 +1,17 @@
 //! Submission over the network. [`zkpot_submission`] has the rules.
 
+mod batcher;
 mod driver;
 mod report;
+
+use std::sync::Arc;
+use std::time::{Duration, Instant};
 
 use rand::RngExt;
 use tokio::sync::watch;
 use zkpot_ledger::{ACTIVATION_DELAY, ChainError, Header, Round, Signer, Transaction};
 
+use self::batcher::Batcher;
 use self::driver::Driver;
 pub use self::report::SubmitReport;
 use crate::read_error::check_answer;
@@ -15,19 +20,32 @@ use crate::{
     get_time_ms,
 };
 
-/// Sends transactions on the connections of a [`LedgerReader`]. It has no key, so any number of senders
-/// can share one. Clones share the deliveries that are in progress.
+/// Sends transactions on the connections of a [`LedgerReader`]. It has no member's key, so any number of senders
+/// can share one. Clones share the batches and the deliveries that are in progress.
 #[derive(Clone, Debug)]
 pub struct Submitter {
     reader: LedgerReader,
     /// Has one receiver for each submission that still informs validators of its outcome.
     deliveries: watch::Sender<()>,
+    batcher: Option<Arc<Batcher>>,
 }
 
 impl Submitter {
     /// Creates a submitter that takes the committees and the final records from `reader`.
     pub fn new(reader: LedgerReader) -> Self {
-        Self { reader, deliveries: watch::Sender::default() }
+        Self { reader, deliveries: watch::Sender::default(), batcher: None }
+    }
+
+    /// Like [`Submitter::new`], for a process that sends the transactions of many banks. Under rules
+    /// version 4, concurrent calls of [`Submitter::submit`] share their requests, votes and acks. Each
+    /// sender then signs once, to authorize a key that this submitter draws.
+    pub fn for_processor(reader: LedgerReader) -> Self {
+        reader.get_connections().share_channels();
+        let submitter = Self::new(reader.clone());
+        Self {
+            batcher: Some(Batcher::new(reader, submitter.deliveries.clone()).into()),
+            ..submitter
+        }
     }
 
     /// Returns the reader.
@@ -39,18 +57,36 @@ impl Submitter {
     /// the requests, so it holds the key that signed the transaction.
     ///
     /// The outcome covers this call's requests alone. A program that exits afterwards calls
-    /// [`Submitter::wait_for_deliveries`] first.
+    /// [`Submitter::wait_for_deliveries`] first. Dropping the call leaves its outcome unknown, and affects no
+    /// other call.
     pub async fn submit(
         &self,
         sender: &dyn Signer,
         transaction: &Transaction,
         options: &SubmitOptions,
     ) -> Result<SubmitReport, ChainError> {
-        self.submit_until(sender, transaction, options, |_| false).await
+        let header = transaction.get_header();
+        let committee = self.reader.get_chain().get_committee(header.round)?;
+        let batcher =
+            self.batcher.as_ref().filter(|_| Batcher::is_batchable(transaction, &committee));
+        let Some(batcher) = batcher else {
+            return self.submit_until(sender, transaction, options, |_| false).await;
+        };
+        let start_time = Instant::now();
+        let report = batcher.submit(sender, transaction, committee, options).await;
+        let report = report.unwrap_or_else(|| SubmitReport {
+            outcome: SubmitOutcome::Unknown { refusal: None },
+            is_settled_by_record: false,
+            start_time,
+            certificate_time: None,
+            end_time: Duration::ZERO,
+            requests: Vec::new(),
+        });
+        Ok(SubmitReport { outcome: self.complete_outcome(header, report.outcome).await, ..report })
     }
 
-    /// Submits like [`Submitter::submit`], but sends nothing more once `should_stop` holds, as after a crash.
-    /// The outcome is then unknown.
+    /// Submits like [`Submitter::submit`], but never in a batch, and sends nothing more once `should_stop`
+    /// holds, as after a crash. The outcome is then unknown.
     pub async fn submit_until(
         &self,
         sender: &dyn Signer,
@@ -62,16 +98,21 @@ impl Submitter {
         let committee = self.reader.get_chain().get_committee(header.round)?;
         let machine =
             SubmissionMachine::new(transaction.clone(), committee, options, get_time_ms(), seed);
-        let mut driver = Driver::new(
-            self.reader.clone(),
-            machine,
-            transaction.proof.len(),
-            options.retry_timeout,
-        );
-        let Some(outcome) = driver.obtain_outcome(sender, should_stop).await else {
-            return Ok(driver.build_report(SubmitOutcome::Unknown { refusal: None }));
+        let mut driver = Driver::new(self.reader.clone(), machine, options);
+        let Some((_, report)) = driver.obtain_report(sender, should_stop).await else {
+            return Ok(driver.build_report(0, SubmitOutcome::Unknown { refusal: None }));
         };
-        let outcome = match outcome {
+        let delivery = self.deliveries.subscribe();
+        tokio::spawn(async move {
+            driver.finish_deliveries().await;
+            drop(delivery);
+        });
+        Ok(SubmitReport { outcome: self.complete_outcome(header, report.outcome).await, ..report })
+    }
+
+    /// Adds to the machine's `outcome` what only the reader and the connections know.
+    async fn complete_outcome(&self, header: &Header, outcome: SubmitOutcome) -> SubmitOutcome {
+        match outcome {
             SubmitOutcome::Saved(_) if self.check_retired_admission(header).await.is_err() => {
                 SubmitOutcome::Unknown { refusal: None }
             }
@@ -81,13 +122,7 @@ impl Submitter {
                 SubmitOutcome::Unreachable(connections.name_proxy(&configuration.validators, error))
             }
             outcome => outcome,
-        };
-        let (report, delivery) = (driver.build_report(outcome), self.deliveries.subscribe());
-        tokio::spawn(async move {
-            driver.finish_deliveries().await;
-            drop(delivery);
-        });
-        Ok(report)
+        }
     }
 
     /// Waits until the validators that were slower than the quorum have the certificates of all saved

@@ -20,3 +20,18 @@ pub struct SubmitReport {
     /// Every vote request, in the order of sending.
     pub requests: Vec<RequestRecord>,
 }
+
+impl SubmitReport {
+    /// Makes all times offsets from `start_time`, which precedes the report's.
+    pub(super) fn move_start(mut self, start_time: Instant) -> Self {
+        let offset = std::mem::replace(&mut self.start_time, start_time) - start_time;
+        let request_times = self.requests.iter_mut().flat_map(|request| {
+            let RequestRecord { end_time, vote_time, verified_vote_time, ack_time, .. } = request;
+            let times = [end_time, vote_time, verified_vote_time, ack_time];
+            times.into_iter().flatten().chain([&mut request.start_time])
+        });
+        let times = request_times.chain(&mut self.certificate_time).chain([&mut self.end_time]);
+        times.for_each(|time| *time += offset);
+        self
+    }
+}

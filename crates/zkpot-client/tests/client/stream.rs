@@ -1,5 +1,6 @@
 //! The lasting connections to four validators, in memory and in virtual time.
 
+mod batches;
 mod overload;
 
 use std::io;

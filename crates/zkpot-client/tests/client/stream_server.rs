@@ -9,7 +9,10 @@ use tokio_rustls::TlsAcceptor;
 use zkpot_api::{ApiError, ClientFrame, STREAM_PROTOCOL, ServerFrame};
 use zkpot_client::ByteStream;
 use zkpot_ledger::claims::{Ack, UnverifiedVote};
-use zkpot_ledger::{Committee, DirectRequest, DirectResponse, Progress, SecretKey};
+use zkpot_ledger::{
+    BatchAck, BatchRequest, BatchResponse, BatchVote, Committee, DirectRequest, DirectResponse,
+    Progress, SecretKey,
+};
 use zkpot_tls::{ClientPolicy, Identity, create_server_config};
 
 #[derive(Clone, Debug)]
@@ -60,6 +63,10 @@ impl StreamServer {
                     };
                     ServerFrame::Response(number, Ok(DirectResponse::Progress(progress)))
                 }
+                Some(ClientFrame::Request(number, DirectRequest::Batch(request))) => {
+                    let response = sign_batch_request(committee, key, &request);
+                    ServerFrame::Response(number, Ok(DirectResponse::Batch(response.into())))
+                }
                 Some(ClientFrame::Request(number, request)) => {
                     let progress = sign_request(committee, key, &request);
                     ServerFrame::Response(number, Ok(DirectResponse::Progress(progress)))
@@ -74,6 +81,28 @@ impl StreamServer {
                 .await?;
         }
     }
+}
+
+fn sign_batch_request(
+    committee: &Committee,
+    key: &SecretKey,
+    request: &BatchRequest,
+) -> BatchResponse {
+    let (batch, mut response) = (request.get_batch(), BatchResponse::default());
+    response.configuration_hash = Some(committee.get_configuration_hash());
+    match request {
+        BatchRequest::Vote(request) => {
+            let members = request.check_indices().unwrap();
+            response.vote = BatchVote::sign(key, committee, batch, members, members);
+        }
+        BatchRequest::Admission(request) => {
+            let ids = request.admissions.iter().flat_map(|admission| admission.compute_ids());
+            let members = ids.map(|id| batch.find_member(&id).unwrap()).collect();
+            response.ack = BatchAck::sign(key, committee, batch, members);
+        }
+        BatchRequest::Intent(_) => {}
+    }
+    response
 }
 
 fn sign_request(committee: &Committee, key: &SecretKey, request: &DirectRequest) -> Progress {

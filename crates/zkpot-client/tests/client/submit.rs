@@ -105,7 +105,7 @@ async fn a_submission_that_stops_at_the_certificate_sends_it_to_nobody() {
     let cluster = MockCluster::start(1).await;
     let (key, transaction) = (&cluster.get_consortium().bank_keys[0], create_submission(&cluster));
     let (submitter, options) = (Submitter::new(cluster.create_reader()), SubmitOptions::default());
-    let has_certificate = |machine: &SubmissionMachine| machine.get_certificate_time().is_some();
+    let has_certificate = |machine: &SubmissionMachine| machine.get_certificate_time(0).is_some();
     let report =
         submitter.submit_until(key, &transaction, &options, has_certificate).await.unwrap();
     submitter.wait_for_deliveries().await;

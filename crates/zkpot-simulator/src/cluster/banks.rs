@@ -166,8 +166,10 @@ impl Cluster {
                 Some(Action::Disconnect { validator }) => {
                     self.close_connection(index, find_host(validator))
                 }
-                Some(Action::ReadRecord) => self.schedule_bank_task(0, BankTask::ReadRecord(index)),
-                Some(Action::Finish(outcome)) => {
+                Some(Action::ReadRecord(_)) => {
+                    self.schedule_bank_task(0, BankTask::ReadRecord(index))
+                }
+                Some(Action::Finish { outcome, .. }) => {
                     self.write_trace(format_args!("bank process {index} reports {outcome:?}"));
                     self.check_outcome(index, &outcome)?;
                     self.banks[index].outcome = Some((outcome, now_ms));
@@ -335,7 +337,7 @@ impl Cluster {
         let (now_ms, bank) = (self.queue.get_time_ms(), &mut self.banks[index]);
         if let Some(machine) = &mut bank.machine {
             let proof = record.prove_inclusion(bank.transaction.get_header().compute_id());
-            machine.handle_record(proof, Duration::from_millis(now_ms - bank.started_at_ms));
+            machine.handle_record(0, proof, Duration::from_millis(now_ms - bank.started_at_ms));
         }
         self.advance_bank_process(index)
     }

@@ -86,7 +86,7 @@ impl Cluster {
             return Ok(());
         }
         let machine = bank.machine.as_ref().expect("only a running process has an outcome");
-        self.monitor.observe_refusal(header.round, machine.get_attempt().compute_claim())
+        self.monitor.observe_refusal(header.round, machine.get_attempt().get_batch().get_claim(0))
     }
 
     fn is_proof_valid(&self, header: &Header, proof: &AdmissionProof) -> bool {
@@ -128,7 +128,7 @@ impl Cluster {
     fn is_late_at_healthy_quorum(&self, bank: &BankProcess) -> bool {
         let deadline_ms = bank.submission.round * self.setup.round_duration_ms;
         // Rule B4: with witnesses from another process's on-time requests, only the record can refuse it.
-        let mut requests = bank.machine.iter().flat_map(|machine| machine.get_requests());
+        let mut requests = bank.machine.iter().flat_map(|machine| machine.list_requests(0));
         let is_record_delayed = !self.is_only_sender(bank)
             && requests.any(|request| request.has_witnesses)
             && self.get_backlog_end_ms() >= self.get_time_ms();

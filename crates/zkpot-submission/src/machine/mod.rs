@@ -1,53 +1,87 @@
-//! The state of one submission, and its requests. `responses` checks what comes back, and `outcome`
-//! decides when to stop.
+//! The state of one batch. `requests` builds what it sends, `responses` checks what comes back,
+//! `certificates` assembles and discloses signatures, and `outcome` decides when a member ends.
 
+mod certificates;
+mod intents;
 mod outcome;
+mod requests;
 mod responses;
 
 use std::collections::VecDeque;
+use std::sync::Arc;
 use std::time::Duration;
 
 use rand::rngs::StdRng;
 use rand::seq::SliceRandom;
 use rand::{RngExt, SeedableRng};
 use zkpot_ledger::{
-    Admission, AdmissionCertificate, Attempt, Committee, DirectRequest, Intent, Nonce, PublicKey,
-    SignedIntent, Signer, Threshold, Transaction, ValidatorSignature, VoteRequest, VoteSignature,
+    Attempt, BatchAck, BatchAdmission, BatchAttempt, BatchCertificate, BatchError, BatchMember,
+    BatchVote, Committee, MemberSet, Nonce, PublicKey, Signature, Signer, Threshold, Transaction,
 };
 
-use self::outcome::Feasibility;
-use crate::recipient::{Command, Context, Input, Phase, Recipient, SigningFeasibility};
-use crate::schedule::{RENEWAL_INTERVAL, Schedule};
+use self::certificates::Disclosure;
+use self::requests::SharedList;
+use crate::member_counts::MemberCounts;
+use crate::recipient::{Context, Recipient};
+use crate::request_log::RequestLog;
+use crate::schedule::Schedule;
 use crate::signatures::SignatureCollector;
-use crate::{Action, Answer, RequestKind, RequestRecord, SubmitOptions};
+use crate::starvation::StarvationMonitor;
+use crate::{Action, RequestRecord, SubmitOptions};
 
-/// Obtains the receipt of one transaction, or its refusal, whatever f validators do.
+/// Obtains the receipt or the refusal of each member of one batch, whatever f validators do. A lone
+/// sender's transaction is a batch whose only member has index 0.
 #[derive(Debug)]
 pub struct SubmissionMachine {
-    transaction: Transaction,
-    attempt: Attempt,
+    attempt: BatchAttempt,
+    members: Vec<BatchMember>,
     committee: Committee,
     schedule: Schedule,
+    starvation: StarvationMonitor,
     rng: StdRng,
-    /// The members of `committee`, in random order, so that no validator is always last.
+    /// The validators of `committee`, in random order, so that none is always last.
     recipients: Vec<Recipient>,
-    requests: Vec<RequestRecord>,
-    votes: SignatureCollector<VoteSignature>,
-    acks: SignatureCollector<ValidatorSignature>,
-    /// Empty, or f + 1 valid votes.
-    witnesses: Vec<VoteSignature>,
-    certificate: Option<AdmissionCertificate>,
-    /// When the first certificate was obtained, under any committee.
-    certificate_time: Option<Duration>,
-    is_reading_record: bool,
-    /// `Some` once the outcome is decided: until when slower validators get the certificate.
-    delivery_end_time: Option<Duration>,
+    requests: RequestLog,
+    /// By the members of a vote request, and those of them whose proofs it omits.
+    shared_members: SharedList<(MemberSet, MemberSet), BatchMember>,
+    shared_admissions: SharedList<MemberSet, BatchAdmission>,
+    votes: SignatureCollector<BatchVote>,
+    /// When the last vote arrived that included a further member.
+    vote_time: Option<Duration>,
+    acks: SignatureCollector<BatchAck>,
+    /// Disjoint sets of members, each with f + 1 valid votes.
+    witnesses: Vec<(MemberSet, Vec<BatchVote>)>,
+    /// Disjoint sets of members, each with its certificate.
+    certificates: Vec<(MemberSet, Arc<BatchCertificate>)>,
+    /// When each member's first certificate was obtained, under any committee.
+    certificate_times: Vec<Option<Duration>>,
+    /// From when a certificate is assembled that leaves members uncertified.
+    partial_certificate_time: Duration,
+    disclosure: Disclosure,
+    /// The members that f + 1 validators have refused with one permanent code.
+    rejected: MemberSet,
+    /// The members for which that code rules out a certificate.
+    invalid: MemberSet,
+    undecided: MemberSet,
+    /// The members whose [`Action::Finish`] has not been polled.
+    unreported: MemberSet,
+    /// The members that f + 1 validators have referred to the record. Only a lone request gets its entry as
+    /// the response.
+    referred: MemberSet,
+    /// The members that are looked up in the record.
+    awaiting_record: MemberSet,
+    /// The members with a certificate and a receipt.
+    delivered: MemberSet,
+    /// Until when slower validators get those certificates.
+    delivery_end_time: Duration,
     /// The actions that have been decided and not polled.
     actions: VecDeque<Action>,
+    /// The pass over the recipients that is in progress: its context, and the next index. An event ends it.
+    scan: Option<(Context, usize)>,
 }
 
 impl SubmissionMachine {
-    /// Starts to submit `transaction` to the `committee` of its round, at the Unix time
+    /// Starts to submit `transaction` alone to the `committee` of its round, at the Unix time
     /// `wall_time_ms`. The nonce follows from `seed`, which must be secret and used once.
     pub fn new(
         transaction: Transaction,
@@ -58,20 +92,69 @@ impl SubmissionMachine {
     ) -> Self {
         let (mut rng, header) = (StdRng::from_seed(seed), transaction.get_header());
         let (transaction_id, nonce) = (header.compute_id(), Nonce(rng.random()));
+        let attempt = Attempt { transaction_id, sender: header.sender, nonce }.into();
+        let members = vec![BatchMember::new(0, transaction, None)];
+        Self::from_attempt(attempt, members, committee, options, wall_time_ms, rng)
+    }
+
+    /// Like [`Self::new`], for a batch under rules version 4. Each of `members` is a transaction of the
+    /// committee's round, with its sender's authorization of the key `submitter`. Their lengths must sum
+    /// to at most [`MAX_BATCH_LENGTH`](zkpot_ledger::MAX_BATCH_LENGTH).
+    pub fn for_batch(
+        submitter: PublicKey,
+        members: Vec<(Transaction, Signature)>,
+        committee: Committee,
+        options: &SubmitOptions,
+        wall_time_ms: u64,
+        seed: [u8; 32],
+    ) -> Result<Self, BatchError> {
+        let mut rng = StdRng::from_seed(seed);
+        let ids = members.iter().map(|(transaction, _)| transaction.get_header().compute_id());
+        let attempt = BatchAttempt::new(submitter, Nonce(rng.random()), ids.collect())?;
+        let members = (members.into_iter().enumerate())
+            .map(|(index, (transaction, signature))| {
+                BatchMember::new(index, transaction, Some(signature))
+            })
+            .collect();
+        Ok(Self::from_attempt(attempt, members, committee, options, wall_time_ms, rng))
+    }
+
+    fn from_attempt(
+        attempt: BatchAttempt,
+        members: Vec<BatchMember>,
+        committee: Committee,
+        options: &SubmitOptions,
+        wall_time_ms: u64,
+        rng: StdRng,
+    ) -> Self {
+        let all_members = attempt.get_batch().get_members();
         let mut machine = Self {
-            attempt: Attempt { transaction_id, sender: header.sender, nonce },
-            schedule: Schedule::new(&transaction, &committee, options, wall_time_ms),
+            schedule: Schedule::new(measure_proofs(&members), &committee, options, wall_time_ms),
+            starvation: StarvationMonitor::default(),
             recipients: Vec::new(),
-            requests: Vec::new(),
-            votes: SignatureCollector::default(),
-            acks: SignatureCollector::default(),
+            requests: RequestLog::default(),
+            shared_members: SharedList::default(),
+            shared_admissions: SharedList::default(),
+            votes: SignatureCollector::new(&committee),
+            vote_time: None,
+            acks: SignatureCollector::new(&committee),
             witnesses: Vec::new(),
-            certificate: None,
-            certificate_time: None,
-            is_reading_record: false,
-            delivery_end_time: None,
+            certificates: Vec::new(),
+            certificate_times: vec![None; members.len()],
+            partial_certificate_time: Duration::ZERO,
+            disclosure: Disclosure::default(),
+            rejected: MemberSet::EMPTY,
+            invalid: MemberSet::EMPTY,
+            undecided: all_members,
+            unreported: all_members,
+            referred: MemberSet::EMPTY,
+            awaiting_record: MemberSet::EMPTY,
+            delivered: MemberSet::EMPTY,
+            delivery_end_time: Duration::ZERO,
             actions: VecDeque::new(),
-            transaction,
+            scan: None,
+            attempt,
+            members,
             committee,
             rng,
         };
@@ -79,62 +162,60 @@ impl SubmissionMachine {
         machine
     }
 
-    /// Returns the next action. The driver calls it after every action and event, until it returns
-    /// `Finish`. `sender` holds the key that signed the transaction.
-    pub fn poll_action(&mut self, sender: &dyn Signer, now: Duration) -> Action {
-        let context = self.build_context(now);
-        let feasibility = self.check_failure(&context);
-        self.send_intent(sender, feasibility, now);
-        if let Some(action) = self.actions.pop_front() {
+    /// Returns the next action. The driver calls it after every action, and after the events that have
+    /// arrived, until [`Self::is_finished`]. `submitter` holds the key of the attempt.
+    pub fn poll_action(&mut self, submitter: &dyn Signer, now: Duration) -> Action {
+        self.starvation.observe_poll(&mut self.schedule, now);
+        if let Some(action) = self.pop_action().or_else(|| self.continue_scan(Some(submitter), now))
+        {
             return action;
         }
-        for recipient_index in 0..self.recipients.len() {
-            let recipient = &mut self.recipients[recipient_index];
-            let Some(command) = recipient.handle_input(Input::Poll, &context) else { continue };
-            let validator = recipient.key;
-            return match command {
-                Command::Connect => {
-                    let needs_notice = recipient.needs_transaction(&context);
-                    let notice = needs_notice.then(|| self.attempt.compute_notice(validator));
-                    Action::Connect { validator, notice }
-                }
-                Command::Send(RequestKind::Vote) => {
-                    self.send_vote_request(recipient_index, sender, now)
-                }
-                Command::Send(RequestKind::Admission) => self.send_admission(validator),
-            };
+        self.assemble_certificates(now);
+        let mut context = self.build_context(now);
+        let prospects = self.check_failures(&context);
+        context.undecided = self.undecided;
+        self.send_intents(submitter, prospects, &context);
+        self.scan = Some((context, 0));
+        if let Some(action) = self.pop_action().or_else(|| self.continue_scan(Some(submitter), now))
+        {
+            return action;
         }
-        let times = (self.recipients.iter().filter_map(|r| r.get_due_time(&context)))
+        let retry_times = self.recipients.iter().filter_map(|r| Some(r.find_retry(&context)?.1));
+        let time = (retry_times.chain(self.list_renewal_times(&context)))
             .chain(self.schedule.list_times())
-            .chain(self.list_renewal_times());
-        Action::Wait(times.filter(|time| *time > now).fold(self.schedule.end_time, Duration::min))
+            .chain(self.find_certificate_time())
+            .filter(|time| *time > now)
+            .fold(self.schedule.end_time, Duration::min);
+        self.starvation.observe_wait(time);
+        Action::Wait(time)
     }
 
-    /// Returns the next action after `Finish`, or `None` once there is nothing left to do.
+    /// Returns whether each member's [`Action::Finish`] has been polled.
+    pub fn is_finished(&self) -> bool {
+        self.unreported.is_empty()
+    }
+
+    /// Returns the next action once the machine is finished, or `None` if there is nothing left to do.
     ///
     /// These are the withdrawals (rule B5), or the admissions for the validators that were slower than
     /// the quorum and the wait for their acks (rule B3).
     pub fn poll_delivery(&mut self, now: Duration) -> Option<Action> {
-        if let Some(action) = self.actions.pop_front() {
+        if let Some(action) = self.pop_action() {
             return Some(action);
         }
-        let end_time = self.delivery_end_time.filter(|time| now < *time)?;
+        let end_time = Some(self.delivery_end_time).filter(|time| now < *time)?;
         let context = self.build_context(now);
-        let is_served = |r: &Recipient| r.is_connected && !r.needs_transaction(&context);
-        let mut recipients = self.recipients.iter_mut();
-        if let Some(recipient) = recipients.find(|r| is_served(r) && r.phase == Phase::Ready) {
-            recipient.handle_input(Input::Poll, &context);
-            let validator = recipient.key;
-            return Some(self.send_admission(validator));
-        }
-        let is_awaited = self.recipients.iter().any(|r| is_served(r) && r.is_in_flight());
-        is_awaited.then_some(Action::Wait(end_time))
+        self.scan = Some((context, 0));
+        self.continue_scan(None, now).or_else(|| {
+            let is_awaited = |r: &Recipient| !r.select_deliveries(&context).is_empty();
+            self.recipients.iter().any(is_awaited).then_some(Action::Wait(end_time))
+        })
     }
 
-    /// Continues with the round's actual committee, if the sender's was outdated.
+    /// Continues with the round's actual committee, if the submitter's was outdated.
     pub fn set_committee(&mut self, committee: Committee) {
         if committee.get_configuration_hash() == self.committee.get_configuration_hash()
-            || self.delivery_end_time.is_some()
+            || self.undecided.is_empty()
         {
             return;
         }
@@ -147,13 +228,17 @@ impl SubmissionMachine {
                 self.actions.push_back(Action::Disconnect { validator: recipient.key });
             }
         }
-        self.committee = committee;
-        (self.votes, self.acks, self.witnesses, self.certificate) = Default::default();
+        (self.votes, self.acks) =
+            (SignatureCollector::new(&committee), SignatureCollector::new(&committee));
+        (self.witnesses, self.certificates, self.delivered, self.scan) = Default::default();
+        (self.shared_admissions, self.committee) = (SharedList::default(), committee);
         self.select_recipients();
+        (self.rejected, self.invalid) = Default::default();
+        self.find_agreed_refusals(self.undecided);
     }
 
     /// Adds `duration` to both limits of the [`SubmitOptions`], and to the time that validators may be
-    /// silent. The driver calls it for time that the sender itself has lost.
+    /// silent. The driver calls it for time that the submitter itself has lost.
     pub fn extend_timeouts(&mut self, duration: Duration) {
         let Schedule { retry_end_time, end_time, .. } = &mut self.schedule;
         *end_time = end_time.saturating_add(duration);
@@ -171,8 +256,13 @@ impl SubmissionMachine {
     }
 
     /// Returns the attempt that validators vote on.
-    pub fn get_attempt(&self) -> &Attempt {
+    pub fn get_attempt(&self) -> &BatchAttempt {
         &self.attempt
+    }
+
+    /// Returns the length of all members' proofs, in bytes.
+    pub fn get_proof_length(&self) -> usize {
+        measure_proofs(&self.members)
     }
 
     /// Returns the round's deadline by the local clock, or zero if it had passed at the start.
@@ -180,25 +270,51 @@ impl SubmissionMachine {
         self.schedule.deadline
     }
 
-    /// Returns every vote request, in the order of sending.
-    pub fn get_requests(&self) -> &[RequestRecord] {
-        &self.requests
+    /// Returns every vote request for the member at `member_index`, in the order of sending.
+    pub fn list_requests(&self, member_index: usize) -> Vec<RequestRecord> {
+        self.requests.list_requests(member_index)
     }
 
-    /// Returns when the sender obtained an admission certificate.
-    pub fn get_certificate_time(&self) -> Option<Duration> {
-        self.certificate_time
+    /// Returns whether any validator has voted.
+    pub fn has_vote(&self) -> bool {
+        self.vote_time.is_some()
     }
 
-    /// Sets `recipients` to the members. Those that were recipients keep their connections and their
-    /// vote requests in flight, but are asked again for what they have signed.
+    /// Returns when the member at `member_index` obtained an admission certificate.
+    pub fn get_certificate_time(&self, member_index: usize) -> Option<Duration> {
+        self.certificate_times[member_index]
+    }
+
+    fn pop_action(&mut self) -> Option<Action> {
+        let action = self.actions.pop_front()?;
+        if let Action::Finish { member_index, .. } = action {
+            self.unreported.remove(member_index);
+        }
+        Some(action)
+    }
+
+    /// Returns the action of the next recipient that has one. So a request to all validators takes one
+    /// pass, and each is sent before the next one is signed.
+    fn continue_scan(&mut self, submitter: Option<&dyn Signer>, now: Duration) -> Option<Action> {
+        let (mut context, start_index) = self.scan.take()?;
+        (context.now, context.schedule) = (now, self.schedule);
+        let mut recipients = self.recipients.iter_mut().enumerate().skip(start_index);
+        let (index, command) =
+            recipients.find_map(|(index, r)| Some((index, r.poll_command(&context)?)))?;
+        self.scan = Some((context, index));
+        Some(self.execute_command(index, command, submitter, &context))
+    }
+
+    /// Sets `recipients` to the committee's validators. Those that were recipients keep their connections
+    /// and their vote requests in flight, but are asked again for what they have signed.
     fn select_recipients(&mut self) {
         let mut previous = std::mem::take(&mut self.recipients);
+        let members = self.attempt.get_batch().get_members();
         for (index, validator) in (0..).zip(&self.committee.get_configuration().validators) {
             let key = validator.public_key;
             let recipient_index = previous.iter().position(|recipient| recipient.key == key);
             let mut recipient = recipient_index.map_or_else(
-                || Recipient::new(key, index),
+                || Recipient::new(key, index, members),
                 |recipient_index| previous.swap_remove(recipient_index),
             );
             recipient.index = index;
@@ -212,91 +328,37 @@ impl SubmissionMachine {
         Context {
             now,
             schedule: self.schedule,
-            has_certificate: self.certificate.is_some(),
-            has_enough_votes: self.votes.has_reached(&self.committee, Threshold::OneCorrect),
-            has_witnesses: !self.witnesses.is_empty(),
-            has_vote_quorum: self.votes.has_reached(&self.committee, Threshold::Quorum),
-            has_pending_quorum: self.have_recipients(Threshold::Quorum, Recipient::is_pending),
+            may_omit_proofs: self.committee.get_configuration().has_version_4_rules(),
+            undecided: self.undecided,
+            delivered: self.delivered,
+            certified: unite_groups(&self.certificates),
+            witnessed: unite_groups(&self.witnesses),
+            with_enough_votes: self.votes.select_included(&self.committee, Threshold::OneCorrect),
+            with_vote_quorum: self.votes.select_included(&self.committee, Threshold::Quorum),
+            with_pending_quorum: self.select_members(Threshold::Quorum, Recipient::select_pending),
         }
     }
 
-    /// Returns whether the recipients that `is_counted` accepts reach `threshold`.
-    fn have_recipients(
+    /// Returns the members that `select` returns for `threshold` recipients.
+    fn select_members(
         &self,
         threshold: Threshold,
-        is_counted: impl Fn(&Recipient) -> bool,
-    ) -> bool {
-        let count = self.recipients.iter().filter(|recipient| is_counted(recipient)).count();
-        self.committee.has_reached(threshold, count)
+        select: impl Fn(&Recipient) -> MemberSet,
+    ) -> MemberSet {
+        MemberCounts::from_iter(self.recipients.iter().map(select))
+            .select_members(&self.committee, threshold)
     }
 
-    fn send_admission(&self, validator: PublicKey) -> Action {
-        let header = self.transaction.get_header().clone();
-        let certificate = self.certificate.clone().expect("only a certificate enables the command");
-        Action::Send {
-            validator,
-            request: DirectRequest::Admission(Admission { header, certificate }),
-        }
+    /// Returns the members that `select` returns for any recipient.
+    fn unite_members(&self, select: impl Fn(&Recipient) -> MemberSet) -> MemberSet {
+        self.recipients.iter().map(select).fold(MemberSet::EMPTY, |union, set| union | set)
     }
+}
 
-    fn send_vote_request(
-        &mut self,
-        recipient_index: usize,
-        sender: &dyn Signer,
-        now: Duration,
-    ) -> Action {
-        let recipient = &mut self.recipients[recipient_index];
-        let witnesses = if recipient.is_late { self.witnesses.clone() } else { Vec::new() };
-        (recipient.request_index, recipient.is_withdrawn) = (Some(self.requests.len()), false);
-        self.requests.push(RequestRecord::new(recipient.key, !witnesses.is_empty(), now));
-        let (transaction, nonce) = (self.transaction.clone(), self.attempt.nonce);
-        let request = VoteRequest::sign(sender, transaction, nonce, recipient.key);
-        Action::Send {
-            validator: recipient.key,
-            request: DirectRequest::Vote(VoteRequest { witnesses, ..request }),
-        }
-    }
+fn unite_groups<T>(groups: &[(MemberSet, T)]) -> MemberSet {
+    groups.iter().fold(MemberSet::EMPTY, |union, (members, _)| union | *members)
+}
 
-    fn list_renewal_times(&self) -> impl Iterator<Item = Duration> {
-        let voters = self.recipients.iter().filter(|r| r.has_vote && self.certificate.is_none());
-        voters.map(|recipient| recipient.renewal_time)
-    }
-
-    /// Rule B5: renews the votes while they are expected to become a certificate, and otherwise withdraws
-    /// them, so that the round does not wait.
-    fn send_intent(&mut self, sender: &dyn Signer, feasibility: Feasibility, now: Duration) {
-        let context = self.build_context(now);
-        let is_awaited = |r: &Recipient| {
-            r.get_signing_feasibility(&context) != SigningFeasibility::Impossible
-                && !r.is_silent(&context)
-        };
-        let intent = match feasibility {
-            _ if self.certificate.is_some() => return,
-            Feasibility::Feasible if !self.have_recipients(Threshold::Quorum, is_awaited) => return,
-            Feasibility::Feasible => Intent::Renew,
-            Feasibility::Unlikely | Feasibility::Infeasible => Intent::Withdraw,
-        };
-        for recipient in self.recipients.iter_mut().filter(|recipient| recipient.is_connected) {
-            let is_addressed = match recipient.request_index.map(|i| &self.requests[i].answer) {
-                _ if intent == Intent::Withdraw && recipient.is_withdrawn => false,
-                _ if intent == Intent::Renew && now < recipient.renewal_time => false,
-                _ if recipient.has_vote => true,
-                Some(Answer::Pending) => feasibility == Feasibility::Infeasible,
-                _ => false,
-            };
-            if is_addressed {
-                recipient.is_withdrawn = intent == Intent::Withdraw;
-                recipient.renewal_time = now + RENEWAL_INTERVAL;
-                let round = self.committee.get_round();
-                let sign =
-                    || SignedIntent::sign(sender, round, self.attempt, recipient.key, intent);
-                let signed = match intent {
-                    Intent::Renew => *recipient.renewal.get_or_insert_with(sign),
-                    Intent::Withdraw => sign(),
-                };
-                let request = DirectRequest::Intent(signed);
-                self.actions.push_back(Action::Send { validator: recipient.key, request });
-            }
-        }
-    }
+fn measure_proofs(members: &[BatchMember]) -> usize {
+    members.iter().flat_map(|member| &member.proof).map(|proof| proof.len()).sum()
 }

@@ -3,253 +3,270 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use zkpot_api::AdmissionProof;
-use zkpot_ledger::claims::Ack;
+use zkpot_api::{AdmissionProof, ErrorCode};
 use zkpot_ledger::{
-    AdmissionCertificate, Certificate, ConfigurationChain, ConfigurationHash, DirectResponse,
-    InclusionProof, Progress, PublicKey, Receipt, Signature, Signed, Threshold, ValidatorSignature,
-    VoteSignature,
+    BatchAck, BatchCertificate, BatchResponse, BatchVote, ConfigurationChain, InclusionProof,
+    MemberRefusal, MemberSet, PublicKey, Threshold,
 };
 
 use super::SubmissionMachine;
-use crate::recipient::{Input, Phase};
+use crate::recipient::Phase;
+use crate::refusal::{is_invalid, is_permanent};
 use crate::schedule::RENEWAL_INTERVAL;
-use crate::{Answer, Event, RequestError, RequestKind, RequestRecord, SubmitOutcome};
+use crate::{Answer, Event, RequestError, RequestKind, SubmitOutcome};
+
+/// A correct validator's signatures in answer to one request are cumulative, unless the driver has
+/// repeated the request across the validator's restart.
+const MAX_SIGNATURES_PER_REQUEST: usize = 2;
 
 impl SubmissionMachine {
     /// Handles an event of the connection to `validator`.
     pub fn handle_event(&mut self, validator: PublicKey, event: Event, now: Duration) {
+        self.scan = None;
         let Some(recipient_index) = self.recipients.iter().position(|r| r.key == validator) else {
             return self.handle_retired_event(validator, event, now);
         };
+        let recipient = &mut self.recipients[recipient_index];
         // A new connection does not answer an earlier request.
-        if event != Event::Connected || self.recipients[recipient_index].request_index.is_none() {
-            self.recipients[recipient_index].silence_start_time = None;
+        if event != Event::Connected || recipient.requested.is_empty() {
+            recipient.silence_start_time = None;
         }
-        let input = match event {
-            Event::Connected => Some(Input::Connected),
-            Event::Closed(error) => Some(Input::Closed(error)),
-            Event::Response(kind, result) => (result.map_err(RequestError::Api))
-                .and_then(|response| self.accept_response(recipient_index, kind, response, now))
-                .unwrap_or_else(|error| {
-                    if kind == RequestKind::Vote {
-                        self.record_answer(recipient_index, error.clone().into(), now);
-                    }
-                    Some(Input::Error(kind, error))
-                }),
-        };
-        let context = self.build_context(now);
-        input.map(|input| self.recipients[recipient_index].handle_input(input, &context));
-        self.record_closure(recipient_index, now);
-        self.select_witnesses();
-        for signer in self.votes.false_signers.drain(..).chain(self.acks.false_signers.drain(..)) {
-            let recipient = self.recipients.iter_mut().find(|r| r.index == signer);
-            recipient.map(|recipient| recipient.handle_input(Input::FalseSignature, &context));
+        match event {
+            Event::Connected => recipient.handle_connection(),
+            Event::Closed(error) => {
+                let members = recipient.unanswered - recipient.stored;
+                self.record_answer(recipient_index, members, Answer::Unknown(error.clone()), now);
+                let context = self.build_context(now);
+                self.recipients[recipient_index].handle_closure(error, &context);
+            }
+            Event::Response(kind, result) => {
+                let result = result.map_err(RequestError::Api).and_then(|response| {
+                    self.accept_response(recipient_index, kind, response.into(), now)
+                });
+                if let Err(error) = result {
+                    let members = self.attempt.get_batch().get_members();
+                    self.handle_error(recipient_index, kind, members, error, now);
+                }
+                self.exclude_false_signers();
+                self.assemble_certificates(now);
+                self.select_witnesses();
+                self.assemble_receipts(now);
+            }
         }
     }
 
     /// Records the refusal of a validator that [`Self::set_committee`] has removed.
     fn handle_retired_event(&mut self, validator: PublicKey, event: Event, now: Duration) {
-        let request = self.requests.iter_mut().rfind(|request| request.validator == validator);
-        if let (Some(request), Event::Response(RequestKind::Vote, Err(error))) = (request, event) {
-            (request.answer, request.end_time) = (RequestError::Api(error).into(), Some(now));
+        if let Event::Response(RequestKind::Vote, Err(error)) = event {
+            let answer = Answer::from(RequestError::Api(error));
+            self.requests.update_records(&validator, self.undecided, |record| {
+                (record.answer, record.end_time) = (answer.clone(), Some(now));
+            });
         }
     }
 
-    /// Returns what a valid `response` means for the exchange with its validator.
+    /// Applies each part of `response`, until one is invalid.
     fn accept_response(
         &mut self,
         recipient_index: usize,
         kind: RequestKind,
-        response: DirectResponse,
+        response: BatchResponse,
         now: Duration,
-    ) -> Result<Option<Input>, RequestError> {
-        use DirectResponse::Included;
-        use RequestKind::{Admission, Vote};
-        let proof = match (kind, response) {
-            (
-                Vote,
-                DirectResponse::Progress(Progress::UnverifiedVote { configuration_hash, vote }),
-            ) => {
-                self.accept_vote(recipient_index, configuration_hash, true, vote.signature, now)?;
-                return Ok(None);
-            }
-            (Vote, DirectResponse::Progress(Progress::Vote { configuration_hash, vote })) => {
-                self.accept_vote(recipient_index, configuration_hash, false, vote.signature, now)?;
-                None
-            }
-            (Vote, DirectResponse::Progress(Progress::Admitted(certificate))) => {
-                self.accept_certificate(certificate, now)?;
-                self.record_answer(recipient_index, Answer::Accepted, now);
-                None
-            }
-            (Admission, DirectResponse::Progress(Progress::Ack { configuration_hash, ack })) => {
-                self.accept_ack(recipient_index, configuration_hash, ack.signature, now)?
-            }
-            (_, DirectResponse::Progress(_) | DirectResponse::Batch(_)) => {
-                return Err(RequestError::from_invalid("the answer to another kind of request"));
-            }
-            (_, Included(_)) if self.delivery_end_time.is_some() => None,
-            (_, Included(proof)) => {
-                let proof = self.verify_inclusion(*proof)?;
-                self.record_answer(recipient_index, Answer::Saved, now);
-                Some(proof)
-            }
+    ) -> Result<(), RequestError> {
+        let BatchResponse {
+            configuration_hash, vote, ack, certificates, inclusion, refusals, ..
+        } = response;
+        let has_votes = vote.is_some() || !certificates.is_empty();
+        let (has_expected, has_other) = match kind {
+            RequestKind::Vote => (has_votes, ack.is_some()),
+            RequestKind::Admission => (ack.is_some(), has_votes),
         };
-        if let Some(proof) = proof {
-            self.set_outcome(SubmitOutcome::Saved(proof), now);
+        let is_answer = !has_other && (has_expected || inclusion.is_some() || !refusals.is_empty());
+        check_answer(is_answer, "the answer to another kind of request")?;
+        if vote.is_some() || ack.is_some() {
+            let is_expected = configuration_hash == Some(self.committee.get_configuration_hash());
+            check_answer(is_expected, "signed under another configuration")?;
         }
-        Ok(Some(Input::Signature(kind)))
+        vote.map(|vote| self.accept_vote(recipient_index, vote, now)).transpose()?;
+        ack.map(|ack| self.accept_ack(recipient_index, ack, now)).transpose()?;
+        for certificate in certificates {
+            self.accept_certificate(recipient_index, certificate, now)?;
+        }
+        inclusion.map(|proof| self.accept_inclusion(recipient_index, *proof, now)).transpose()?;
+        for MemberRefusal { members, error } in refusals {
+            self.handle_error(recipient_index, kind, members, error.into(), now);
+        }
+        Ok(())
     }
 
     fn accept_vote(
         &mut self,
         recipient_index: usize,
-        configuration_hash: ConfigurationHash,
-        is_unverified: bool,
-        signature: Signature,
+        vote: BatchVote,
         now: Duration,
     ) -> Result<(), RequestError> {
-        self.check_configuration(configuration_hash)?;
-        self.record_answer(recipient_index, Answer::Accepted, now);
-        if let Some(request) = self.find_request(recipient_index) {
-            request.vote_time.get_or_insert(now);
-            request.verified_vote_time = (!is_unverified).then_some(now);
-        }
-        let recipient = &mut self.recipients[recipient_index];
-        (recipient.has_vote, recipient.may_have_arrival) = (true, true);
-        recipient.renewal_time = now + RENEWAL_INTERVAL;
+        let (uncertified, recipient) =
+            (self.select_uncertified(), &mut self.recipients[recipient_index]);
         // The connection names the signer, so a validator cannot occupy another's index.
-        let (signer, committee) = (recipient.index, &self.committee);
-        let is_news =
-            self.votes.find_value(signer).is_none_or(|v| v.is_unverified && !is_unverified);
-        if is_news
-            && recipient.phase != Phase::Excluded
-            && self.certificate.is_none()
-            && self.delivery_end_time.is_none()
+        let vote = BatchVote { signer: recipient.index as u8, ..vote };
+        let signed = vote.extract_signature(&self.committee, self.attempt.get_batch());
+        let signed = signed.map_err(RequestError::from_invalid)?;
+        let max_count = MAX_SIGNATURES_PER_REQUEST * recipient.request_count;
+        self.votes.add_signature(vote, signed, uncertified, max_count);
+
+        if !recipient.stored.contains_all(vote.stored) {
+            self.vote_time = Some(now);
+        }
+        if (recipient.stored & uncertified).is_empty() {
+            recipient.renewal_time = now + RENEWAL_INTERVAL;
+        }
+        let answered = vote.stored & recipient.unanswered;
+        recipient.handle_vote(vote.stored, vote.verified);
+        for (members, time) in
+            [(answered - vote.verified, None), (answered & vote.verified, Some(now))]
         {
-            let (vote, claim) = (
-                VoteSignature::new(signer, is_unverified, signature),
-                self.attempt.compute_claim(),
-            );
-            let signed = vote.extract_signature(claim, committee).expect("signer is a member");
-            self.votes.add_signature(signer, vote, signed);
-            let assemble = |votes| AdmissionCertificate::assemble(committee, claim, votes);
-            if let Some(certificate) =
-                self.votes.assemble_valid(committee, Threshold::Quorum, assemble)
-            {
-                self.set_certificate(certificate, now);
-            }
+            self.requests.update_records(&recipient.key, members, |record| {
+                (record.answer, record.end_time) = (Answer::Accepted, Some(now));
+                record.vote_time.get_or_insert(now);
+                record.verified_vote_time = time;
+            });
         }
         Ok(())
     }
 
-    fn accept_certificate(
-        &mut self,
-        certificate: AdmissionCertificate,
-        now: Duration,
-    ) -> Result<(), RequestError> {
-        if self.certificate.is_none() && self.delivery_end_time.is_none() {
-            let is_own = certificate.claim.transaction_id == self.attempt.transaction_id;
-            check_answer(is_own, "the certificate of another transaction")?;
-            let certificate = certificate.verify(&self.committee, self.committee.get_scheme());
-            self.set_certificate(
-                certificate.map_err(RequestError::from_invalid)?.into_inner(),
-                now,
-            );
-        }
-        Ok(())
-    }
-
-    /// Returns the receipt, if this is its last ack.
     fn accept_ack(
         &mut self,
         recipient_index: usize,
-        configuration_hash: ConfigurationHash,
-        signature: Signature,
+        ack: BatchAck,
         now: Duration,
-    ) -> Result<Option<AdmissionProof>, RequestError> {
-        self.check_configuration(configuration_hash)?;
-        if let Some(request) = self.find_request(recipient_index) {
-            request.ack_time = Some(now);
+    ) -> Result<(), RequestError> {
+        let recipient = &mut self.recipients[recipient_index];
+        let ack = BatchAck { signer: recipient.index as u8, ..ack };
+        let signed = ack.extract_signature(&self.committee, self.attempt.get_batch());
+        let signed = signed.map_err(RequestError::from_invalid)?;
+        let max_count = MAX_SIGNATURES_PER_REQUEST * recipient.request_count;
+        self.acks.add_signature(ack, signed, self.undecided, max_count);
+        let members = (ack.members & self.undecided) - recipient.select_members([Phase::Acked]);
+        self.requests.update_records(&recipient.key, members, |record| record.ack_time = Some(now));
+        recipient.handle_ack(ack.members);
+        Ok(())
+    }
+
+    /// Rule A6: takes `certificate`, which may be another batch's, for the members that lack one.
+    fn accept_certificate(
+        &mut self,
+        recipient_index: usize,
+        certificate: Arc<BatchCertificate>,
+        now: Duration,
+    ) -> Result<(), RequestError> {
+        let (batch, ids) = (self.attempt.get_batch(), certificate.batch.get_member_ids());
+        let find_members = |indices: MemberSet| -> MemberSet {
+            indices.iter().filter_map(|index| batch.find_member(&ids[index])).collect()
+        };
+        let mut members = find_members(certificate.batch.get_members());
+        check_answer(!members.is_empty(), "the certificate of another transaction")?;
+        let uncertified = self.select_uncertified();
+        if !(members & uncertified).is_empty() {
+            let signer = self.recipients[recipient_index].index;
+            check_answer(!self.votes.is_faulty(signer), "it has sent a false signature")?;
+            let (signatures, certified) = certificate
+                .extract_signatures(&self.committee)
+                .map_err(RequestError::from_invalid)?;
+            members = find_members(certified);
+            if !(members & uncertified).is_empty() {
+                if !self.committee.get_scheme().are_all_valid(&signatures) {
+                    self.votes.discard_signer(signer);
+                    return Err(RequestError::from_invalid("a certificate with a false signature"));
+                }
+                self.add_certificate(certificate, members & uncertified, now);
+            }
         }
-        if self.delivery_end_time.is_some() {
-            return Ok(None);
+        self.record_answer(recipient_index, members, Answer::Accepted, now);
+        Ok(())
+    }
+
+    fn accept_inclusion(
+        &mut self,
+        recipient_index: usize,
+        proof: InclusionProof,
+        now: Duration,
+    ) -> Result<(), RequestError> {
+        let index = self.attempt.get_batch().find_member(&proof.entry.header.compute_id());
+        let index = index.filter(|_| proof.final_header.header.round == self.committee.get_round());
+        let describe_other =
+            || RequestError::from_invalid("the entry of another transaction or round");
+        let index = index.ok_or_else(describe_other)?;
+        let members = MemberSet::from_index(index);
+        if self.undecided.contains(index) {
+            let configuration = Arc::clone(self.committee.get_configuration());
+            let chain = ConfigurationChain::new(configuration, self.committee.get_scheme());
+            let proof = chain.verify_inclusion(proof).map_err(RequestError::from_invalid)?;
+            self.requests.update_records(
+                &self.recipients[recipient_index].key,
+                members,
+                |record| {
+                    (record.answer, record.end_time) = (Answer::Saved, Some(now));
+                },
+            );
+            let proof = AdmissionProof::Inclusion(proof.into_inner().into());
+            self.set_outcome(index, SubmitOutcome::Saved(proof), now);
         }
-        let (signer, committee) = (self.recipients[recipient_index].index, &self.committee);
-        let (round, claim) = (committee.get_round(), self.get_ack());
-        let signed = committee.extract_signature(&Signed { round, claim, signer, signature });
-        let ack = ValidatorSignature { signer, signature };
-        self.acks.add_signature(signer, ack, signed.expect("signer is a member"));
-        let signatures = self.acks.assemble_valid(committee, Threshold::Quorum, Some);
-        Ok(signatures.map(|signatures| {
-            self.build_receipt(Certificate { round, configuration_hash, claim, signatures })
-        }))
+        let recipient = &mut self.recipients[recipient_index];
+        recipient.unanswered -= members;
+        recipient.handle_ack(members);
+        Ok(())
     }
 
-    fn verify_inclusion(&self, proof: InclusionProof) -> Result<AdmissionProof, RequestError> {
-        let is_own = proof.entry.header == *self.transaction.get_header()
-            && proof.final_header.header.round == self.committee.get_round();
-        check_answer(is_own, "the entry of another transaction or round")?;
-        let configuration = Arc::clone(self.committee.get_configuration());
-        let chain = ConfigurationChain::new(configuration, self.committee.get_scheme());
-        let proof = chain.verify_inclusion(proof).map_err(RequestError::from_invalid)?;
-        Ok(AdmissionProof::Inclusion(proof.into_inner().into()))
-    }
-
-    /// Rule B2: selects f + 1 votes once the late validators would complete a quorum with them.
-    fn select_witnesses(&mut self) {
-        // Rule B2 [M]: short of a quorum, disclosed votes could only make the outcome unknown.
-        if self.witnesses.is_empty() && self.certificate.is_none() && self.has_answered_quorum() {
-            let votes = self.votes.assemble_valid(&self.committee, Threshold::OneCorrect, Some);
-            self.witnesses = votes.unwrap_or_default();
-            self.witnesses.truncate(self.committee.get_required_count(Threshold::OneCorrect));
-        }
-    }
-
-    fn set_certificate(&mut self, certificate: AdmissionCertificate, now: Duration) {
-        self.certificate = Some(certificate);
-        self.certificate_time.get_or_insert(now);
-        let context = self.build_context(now);
-        for recipient in &mut self.recipients {
-            recipient.handle_input(Input::Certificate, &context);
-        }
-    }
-
-    fn check_configuration(&self, actual: ConfigurationHash) -> Result<(), RequestError> {
-        let is_expected = actual == self.committee.get_configuration_hash();
-        check_answer(is_expected, "signed under another configuration")
-    }
-
-    fn get_ack(&self) -> Ack {
-        Ack { transaction_id: self.attempt.transaction_id }
-    }
-
-    fn build_receipt(&self, certificate: Certificate<Ack>) -> AdmissionProof {
-        let header = self.transaction.get_header().clone();
-        AdmissionProof::Receipt(Receipt { header, certificate }.into())
-    }
-
-    /// Ends the record of a pending vote request, if its connection has failed.
-    fn record_closure(&mut self, recipient_index: usize, now: Duration) {
-        if let Some(error) = self.recipients[recipient_index].connection_error.clone()
-            && self
-                .find_request(recipient_index)
-                .is_some_and(|request| request.answer == Answer::Pending)
+    /// Handles the `error` of a request of this `kind`, for those of `members` that await its response.
+    fn handle_error(
+        &mut self,
+        recipient_index: usize,
+        kind: RequestKind,
+        members: MemberSet,
+        error: RequestError,
+        now: Duration,
+    ) {
+        let (context, recipient) = (self.build_context(now), &mut self.recipients[recipient_index]);
+        recipient.handle_error(kind, members, &error, &context);
+        if error.get_code() == Some(ErrorCode::OutcomeUnknown)
+            && !self.attempt.get_batch().is_single()
         {
-            self.record_answer(recipient_index, Answer::Unknown(error), now);
+            recipient.referred |= members & recipient.requested;
+            // Another batch may have put them in the record, so only the record can refuse them.
+            self.referred |= self.select_members(Threshold::OneCorrect, |r| r.referred);
+            self.disclosure.exposed |= self.referred;
+        }
+        if kind != RequestKind::Vote {
+            return;
+        }
+        let (members, code) =
+            (members & self.recipients[recipient_index].unanswered, error.get_code());
+        self.record_answer(recipient_index, members, error.into(), now);
+        if let Some(code) = code.filter(|code| is_permanent(*code)) {
+            self.recipients[recipient_index].rejected |= members;
+            let known = if is_invalid(code) { self.invalid } else { self.rejected };
+            let candidates = self.select_members(Threshold::OneCorrect, |r| r.rejected);
+            self.find_agreed_refusals((candidates & members & self.undecided) - known);
         }
     }
 
-    fn record_answer(&mut self, recipient_index: usize, answer: Answer, now: Duration) {
-        if let Some(request) = self.find_request(recipient_index) {
-            (request.answer, request.end_time) = (answer, Some(now));
+    /// Ends the vote request for those of `members` that await its final response.
+    fn record_answer(
+        &mut self,
+        recipient_index: usize,
+        members: MemberSet,
+        answer: Answer,
+        now: Duration,
+    ) {
+        let recipient = &mut self.recipients[recipient_index];
+        let members = members & recipient.unanswered;
+        recipient.unanswered -= members;
+        if matches!(answer, Answer::Refused(_)) {
+            recipient.refused |= members;
         }
-    }
-
-    /// Returns the record of the latest vote request to a recipient.
-    fn find_request(&mut self, recipient_index: usize) -> Option<&mut RequestRecord> {
-        self.requests.get_mut(self.recipients[recipient_index].request_index?)
+        self.requests.update_records(&recipient.key, members, |record| {
+            (record.answer, record.end_time) = (answer.clone(), Some(now));
+        });
     }
 }
 

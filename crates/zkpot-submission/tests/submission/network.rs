@@ -7,8 +7,8 @@ use zkpot_api::{ApiError, ErrorCode};
 use zkpot_ledger::claims::{Ack, UnverifiedVote};
 use zkpot_ledger::testing::TestConsortium;
 use zkpot_ledger::{
-    Committee, DirectRequest, DirectResponse, Ed25519, Progress, Threshold, Transaction,
-    VoteSignature,
+    Committee, DirectRequest, DirectResponse, Ed25519, MemberSet, Progress, Signer, Threshold,
+    Transaction, VoteSignature,
 };
 use zkpot_submission::{
     Action, Event, RequestError, RequestKind, SubmissionMachine, SubmitOptions, SubmitOutcome,
@@ -144,22 +144,29 @@ pub struct Network {
 
 /// A finished submission.
 pub struct Run {
+    /// The outcome of the member at index 0.
     pub outcome: SubmitOutcome,
     pub outcome_time: Duration,
+    /// Each member's outcome, and when it was reported.
+    pub outcomes: Vec<(SubmitOutcome, Duration)>,
     pub exit_time: Duration,
     /// The time, the validator's index and the content of each request.
     pub requests: Vec<(Duration, usize, DirectRequest)>,
 }
 
+/// Returns `outcome` as the command line names it, or the code of its refusal.
+pub fn get_outcome_name(outcome: &SubmitOutcome) -> &'static str {
+    match outcome {
+        SubmitOutcome::Saved(_) => "saved",
+        SubmitOutcome::Refused(error) => error.code.into(),
+        SubmitOutcome::Unreachable(_) => "unreachable",
+        SubmitOutcome::Unknown { .. } => "unknown",
+    }
+}
+
 impl Run {
-    /// Returns the outcome as the command line names it, or the code of its refusal.
     pub fn get_outcome_name(&self) -> &'static str {
-        match &self.outcome {
-            SubmitOutcome::Saved(_) => "saved",
-            SubmitOutcome::Refused(error) => error.code.into(),
-            SubmitOutcome::Unreachable(_) => "unreachable",
-            SubmitOutcome::Unknown { .. } => "unknown",
-        }
+        get_outcome_name(&self.outcome)
     }
 
     pub fn count_requests(&self, predicate: impl Fn(&DirectRequest) -> bool) -> usize {
@@ -182,17 +189,32 @@ impl Network {
         }
     }
 
-    /// Runs a submission. The events of one instant arrive in the order of the validators' indexes.
-    pub fn run_submission(&self, mut answer: impl FnMut(&Call) -> Events) -> Run {
+    /// Returns the Unix time at which a submission starts.
+    pub fn get_start_time_ms(&self) -> u64 {
+        (DEADLINE_MS - self.remaining_ms) as u64
+    }
+
+    pub fn run_submission(&self, answer: impl FnMut(&Call) -> Events) -> Run {
         let committee = self.stale_committee.as_ref().unwrap_or(&self.committee).clone();
-        let (transaction, start_ms) = (self.transaction.clone(), DEADLINE_MS - self.remaining_ms);
-        let mut machine =
-            SubmissionMachine::new(transaction, committee, &self.options, start_ms as u64, [1; 32]);
-        let (mut now, mut finish, mut record_time) = (Duration::ZERO, None, None);
+        let (transaction, start_ms) = (self.transaction.clone(), self.get_start_time_ms());
+        let machine =
+            SubmissionMachine::new(transaction, committee, &self.options, start_ms, [1; 32]);
+        self.run_machine(machine, &self.consortium.bank_keys[0], answer)
+    }
+
+    /// Runs `machine`. The events of one instant arrive in the order of the validators' indexes.
+    pub fn run_machine(
+        &self,
+        mut machine: SubmissionMachine,
+        submitter: &dyn Signer,
+        mut answer: impl FnMut(&Call) -> Events,
+    ) -> Run {
+        let (mut now, mut outcomes, mut record_time) = (Duration::ZERO, BTreeMap::new(), None);
+        let mut awaiting_record = MemberSet::EMPTY;
         let (mut events, mut requests) = (BTreeMap::<(Duration, _, _), _>::new(), Vec::new());
-        while let Some(action) = match finish {
-            None => Some(machine.poll_action(&self.consortium.bank_keys[0], now)),
-            Some(_) => machine.poll_delivery(now),
+        while let Some(action) = match machine.is_finished() {
+            false => Some(machine.poll_action(submitter, now)),
+            true => machine.poll_delivery(now),
         } {
             let (validator, request) = match action {
                 Action::Connect { validator, .. } => (validator, None),
@@ -201,12 +223,13 @@ impl Network {
                     events.retain(|_, (key, _)| *key != validator);
                     continue;
                 }
-                Action::ReadRecord => {
+                Action::ReadRecord(members) => {
+                    awaiting_record |= members;
                     record_time = self.absence_time.map(|time| time.max(now));
                     continue;
                 }
-                Action::Finish(outcome) => {
-                    finish = Some((outcome, now));
+                Action::Finish { member_index, outcome } => {
+                    assert_eq!(outcomes.insert(member_index, (outcome, now)), None);
                     continue;
                 }
                 Action::Wait(time) => {
@@ -220,7 +243,9 @@ impl Network {
                         }
                         machine.handle_event(validator, event, now);
                     } else if record_time.take_if(|time| *time == now).is_some() {
-                        machine.handle_record(None, now);
+                        awaiting_record
+                            .iter()
+                            .for_each(|index| machine.handle_record(index, None, now));
                     }
                     continue;
                 }
@@ -231,12 +256,16 @@ impl Network {
             // A new connection takes one round trip for TCP and one for TLS.
             let arrival_time = now + ROUND_TRIP * if request.is_some() { 1 } else { 2 };
             let call = Call { network: self, index, request: request.as_ref(), time: now };
-            for (delay, event) in answer(&call) {
-                events.insert((arrival_time + delay, index, requests.len()), (validator, event));
+            for (position, (delay, event)) in answer(&call).into_iter().enumerate() {
+                events.insert(
+                    (arrival_time + delay, index, (requests.len(), position)),
+                    (validator, event),
+                );
             }
             requests.extend(request.map(|request| (now, index, request)));
         }
-        let (outcome, outcome_time) = finish.unwrap();
-        Run { outcome, outcome_time, exit_time: now, requests }
+        let outcomes = Vec::from_iter(outcomes.into_values());
+        let (outcome, outcome_time) = outcomes[0].clone();
+        Run { outcome, outcome_time, outcomes, exit_time: now, requests }
     }
 }

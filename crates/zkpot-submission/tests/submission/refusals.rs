@@ -192,17 +192,27 @@ fn votes_are_not_renewed_for_validators_that_have_been_silent_since_before_the_d
     }
 }
 
-/// A known issue: until their answer, the bank cannot tell these validators from those of the test above.
+/// Under rules version 3 this is a known issue: until their answer, the bank cannot tell these validators
+/// from those of the test above, and each renewal delays the record.
 #[test]
 #[should_panic(expected = "the votes have expired")]
+fn rules_version_3_renews_votes_until_slow_validators_answer_a_first_contact_after_the_deadline() {
+    check_renewals_for_slow_validators(3);
+}
+
+#[test]
 fn votes_are_renewed_until_slow_validators_answer_a_first_contact_after_the_deadline() {
+    check_renewals_for_slow_validators(4);
+}
+
+fn check_renewals_for_slow_validators(rules_version: u32) {
     let slow: Behaviour = |call| match call.request {
         // The handshake, which started 30 s before the deadline, ends 8 s after it.
         None => delay_events(Duration::from_secs(38) - call.time, call.require_witnesses()),
         Some(_) => call.require_witnesses(),
     };
-    let run =
-        Network::new(3).run_submission(combine_behaviours(11, slow, |c| c.answer_correctly()));
+    let run = Network::new(rules_version)
+        .run_submission(combine_behaviours(11, slow, |c| c.answer_correctly()));
     let times = run.requests.iter().filter(|(_, index, _)| *index == 11).map(|(time, ..)| *time);
     let times = Vec::from_iter(times);
     assert_eq!(run.get_outcome_name(), "saved");
@@ -225,7 +235,26 @@ fn time_that_the_sender_has_lost_does_not_count_toward_its_timeout() {
     list_actions(&mut machine, Duration::ZERO);
     machine.extend_timeouts(REQUEST_TIMEOUT);
     assert_eq!(list_actions(&mut machine, REQUEST_TIMEOUT), []);
-    assert!(matches!(list_actions(&mut machine, 2 * REQUEST_TIMEOUT)[..], [Action::Finish(_)]));
+    assert!(matches!(list_actions(&mut machine, 2 * REQUEST_TIMEOUT)[..], [Action::Finish { .. }]));
+}
+
+#[test]
+fn a_starved_sender_reads_its_input_before_it_times_out() {
+    let Network { consortium, committee, transaction, .. } = Network::new(3);
+    let options = SubmitOptions { retry_timeout: None, timeout: Some(REQUEST_TIMEOUT) };
+    let mut machine = SubmissionMachine::new(transaction, committee, &options, 0, [1; 32]);
+    let mut poll = |now| machine.poll_action(&consortium.bank_keys[0], now);
+    while !matches!(poll(Duration::ZERO), Action::Wait(_)) {}
+    // Each poll is 5 s late.
+    let (delay, mut action, mut wait_count) =
+        (Duration::from_secs(5), Action::Wait(REQUEST_TIMEOUT), 0);
+    while let Action::Wait(time) = action {
+        (action, wait_count) = (poll(time + delay), wait_count + 1);
+    }
+    assert!(
+        matches!(action, Action::Finish { .. }) && (2..=4).contains(&wait_count),
+        "{wait_count}"
+    );
 }
 
 /// Expected to fail in its second case: see `journal/bug-renewals-without-quorum.md`.

@@ -15,20 +15,20 @@ use zkpot_ledger::{Committee, Configuration, Ed25519, Receipt, Round};
 
 use crate::cluster::{AUDITOR, Cluster, Process, Workspace, select_bank, wait_until};
 
-struct Explorer {
+pub struct Explorer {
     url: String,
     _process: Process,
 }
 
 impl Explorer {
-    fn start(cluster: &Cluster, config_option: &str) -> Self {
+    pub fn start(cluster: &Cluster, config_option: &str) -> Self {
         let process = cluster.spawn_command(format!("explorer {config_option} --port 0"));
         wait_until("the explorer prints its URL", || !process.read_lines().is_empty());
         Self { url: process.read_lines()[0]["url"].as_str().unwrap().to_owned(), _process: process }
     }
 
     /// Returns the JSON of a successful response, or the text of another.
-    fn send_request(&self, method: &str, path: &str, body: &[u8]) -> Result<Value, String> {
+    pub fn send_request(&self, method: &str, path: &str, body: &[u8]) -> Result<Value, String> {
         let (address, prefix) = self.url.strip_prefix("http://").unwrap().split_once('/').unwrap();
         let head = format!(
             "{method} /{prefix}api/{path} HTTP/1.0\r\nHost: {address}\r\nContent-Length: {}\r\n\r\n",

@@ -1,0 +1,252 @@
+//! Collects a processor's concurrent calls into batches, and runs each batch in a task of its own.
+
+use std::future::poll_fn;
+use std::sync::{Arc, Mutex};
+use std::task::Poll;
+use std::time::Duration;
+
+use rand::RngExt;
+use tokio::sync::{mpsc, oneshot, watch};
+use tokio::time::{Instant, timeout_at};
+use zkpot_ledger::{
+    BatchMember, Committee, MAX_BATCH_LENGTH, MAX_MEMBER_COUNT, Round, SecretKey, Signature,
+    SignedHeader, Signer, Transaction, TransactionId,
+};
+
+use super::driver::Driver;
+use crate::{
+    LedgerReader, ON_TIME_MARGIN, SubmissionMachine, SubmitOptions, SubmitReport, get_time_ms,
+};
+
+/// How long a batch collects members after its first. See `journal/batching-submitter.md`.
+const BATCH_WINDOW: Duration = Duration::from_millis(25);
+/// Within [`ON_TIME_MARGIN`], the interval between two batches is the remaining time divided by this.
+const LATE_WINDOW_DIVISOR: u32 = 16;
+/// Calls share a batch, and its first call's limits, if their own limits differ by at most this.
+const TIMEOUT_TOLERANCE: Duration = Duration::from_millis(250);
+
+/// One call of [`Batcher::submit`].
+struct Call {
+    transaction: Transaction,
+    authorization: Signature,
+    report: oneshot::Sender<SubmitReport>,
+}
+
+/// A batch that may still take members. Dropping it ends its window.
+#[derive(Debug)]
+struct OpenBatch {
+    round: Round,
+    options: SubmitOptions,
+    member_ids: Vec<TransactionId>,
+    /// The sum of the members' lengths, in bytes.
+    length: usize,
+    calls: mpsc::UnboundedSender<Call>,
+}
+
+#[derive(Debug, Default)]
+struct State {
+    open_batches: Vec<OpenBatch>,
+    /// The end of the newest batch's window.
+    last_end_time: Option<Instant>,
+}
+
+#[derive(Debug)]
+pub(super) struct Batcher {
+    /// The submitter key. It is no bank's key, and is never stored, so no other process can collect votes
+    /// on this one's batches (rule B4).
+    key: Arc<SecretKey>,
+    reader: LedgerReader,
+    deliveries: watch::Sender<()>,
+    state: Mutex<State>,
+}
+
+impl Batcher {
+    pub fn new(reader: LedgerReader, deliveries: watch::Sender<()>) -> Self {
+        Self { key: SecretKey::generate().into(), reader, deliveries, state: Mutex::default() }
+    }
+
+    /// Returns whether `transaction` can be a member. One that validators cannot decode would fail the
+    /// request of its whole batch.
+    pub fn is_batchable(transaction: &Transaction, committee: &Committee) -> bool {
+        let decode_header = |bytes: Vec<u8>| borsh::from_slice::<SignedHeader>(&bytes);
+        committee.check_batches_admitted().is_ok()
+            && borsh::to_vec(&transaction.signed_header).and_then(decode_header).is_ok()
+            && BatchMember::measure_length(transaction) <= MAX_BATCH_LENGTH
+    }
+
+    /// Adds `transaction` to a batch, and returns its report, or `None` if the batch's runtime has ended.
+    pub async fn submit(
+        &self,
+        sender: &dyn Signer,
+        transaction: &Transaction,
+        committee: Committee,
+        options: &SubmitOptions,
+    ) -> Option<SubmitReport> {
+        let (start_time, id) = (Instant::now(), transaction.get_header().compute_id());
+        let authorization = BatchMember::sign_authorization(sender, id, self.key.get_public_key());
+        let (report, receiver) = oneshot::channel();
+        let call = Call { transaction: transaction.clone(), authorization, report };
+        self.add_call(call, id, committee, options);
+        Some(receiver.await.ok()?.move_start(start_time.into_std()))
+    }
+
+    fn add_call(
+        &self,
+        mut call: Call,
+        id: TransactionId,
+        committee: Committee,
+        options: &SubmitOptions,
+    ) {
+        let (round, length) =
+            (committee.get_round(), BatchMember::measure_length(&call.transaction));
+        let state = &mut *self.state.lock().expect("the lock is never held across a panic");
+        let now = Instant::now();
+        // The task of an expired batch may not have run yet. Under load, that makes batches larger.
+        state.open_batches.retain(|batch| !batch.calls.is_closed());
+        loop {
+            let is_suitable = |batch: &OpenBatch| {
+                batch.round == round
+                    && are_limits_alike(&batch.options, options)
+                    && !batch.member_ids.contains(&id)
+            };
+            let index = state.open_batches.iter().position(is_suitable).unwrap_or_else(|| {
+                let end_time = plan_window(&committee, state.last_end_time, now);
+                state.last_end_time = Some(end_time);
+                state.open_batches.push(self.open_batch(committee.clone(), options, end_time));
+                state.open_batches.len() - 1
+            });
+            let batch = &mut state.open_batches[index];
+            if batch.length + length <= MAX_BATCH_LENGTH {
+                let is_new = batch.member_ids.is_empty();
+                match batch.calls.send(call) {
+                    // Only the end of the runtime closes a batch before its first member.
+                    Err(_) if is_new => return,
+                    Err(error) => call = error.0,
+                    Ok(()) => {
+                        batch.member_ids.push(id);
+                        batch.length += length;
+                        state
+                            .open_batches
+                            .retain(|batch| batch.member_ids.len() < MAX_MEMBER_COUNT);
+                        return;
+                    }
+                }
+            }
+            state.open_batches.remove(index);
+        }
+    }
+
+    fn open_batch(
+        &self,
+        committee: Committee,
+        options: &SubmitOptions,
+        end_time: Instant,
+    ) -> OpenBatch {
+        let (round, (calls, receiver)) = (committee.get_round(), mpsc::unbounded_channel());
+        let task = BatchTask {
+            key: Arc::clone(&self.key),
+            reader: self.reader.clone(),
+            deliveries: self.deliveries.clone(),
+            committee,
+            options: options.clone(),
+        };
+        tokio::spawn(
+            async move { task.submit_batch(collect_calls(receiver, end_time).await).await },
+        );
+        OpenBatch { round, options: options.clone(), member_ids: Vec::new(), length: 0, calls }
+    }
+}
+
+/// Returns when a batch that opens at `now` is sent. The wait makes nothing late that starts
+/// [`ON_TIME_MARGIN`] before the deadline. After that a batch waits only if it closely follows another.
+fn plan_window(committee: &Committee, last_end_time: Option<Instant>, now: Instant) -> Instant {
+    let deadline_ms = committee.get_configuration().timing.get_deadline_ms(committee.get_round());
+    let Some(remaining) = deadline_ms.checked_sub(get_time_ms()).map(Duration::from_millis) else {
+        return now + BATCH_WINDOW;
+    };
+    match remaining.checked_sub(ON_TIME_MARGIN) {
+        Some(slack) => now + slack.min(BATCH_WINDOW),
+        None => {
+            let interval = remaining / LATE_WINDOW_DIVISOR;
+            last_end_time.map_or(now, |time| (time + interval).clamp(now, now + interval))
+        }
+    }
+}
+
+fn are_limits_alike(first: &SubmitOptions, second: &SubmitOptions) -> bool {
+    let is_alike = |limits| match limits {
+        (Some(first), Some(second)) => {
+            Duration::abs_diff(first, second) <= TIMEOUT_TOLERANCE.min(first.min(second) / 8)
+        }
+        (first, second) => first == second,
+    };
+    is_alike((first.timeout, second.timeout))
+        && is_alike((first.retry_timeout, second.retry_timeout))
+}
+
+/// Returns the calls that arrive until `end_time` or the end of the channel, and have not been dropped.
+async fn collect_calls(
+    mut receiver: mpsc::UnboundedReceiver<Call>,
+    end_time: Instant,
+) -> Vec<Call> {
+    let mut calls = Vec::from_iter(receiver.recv().await);
+    if end_time > Instant::now() {
+        let receive_all =
+            async { while receiver.recv_many(&mut calls, MAX_MEMBER_COUNT).await > 0 {} };
+        let _ = timeout_at(end_time, receive_all).await;
+    }
+    receiver.close();
+    while receiver.recv_many(&mut calls, MAX_MEMBER_COUNT).await > 0 {}
+    calls.retain(|call| !call.report.is_closed());
+    calls
+}
+
+/// What the task of one batch needs.
+struct BatchTask {
+    key: Arc<SecretKey>,
+    reader: LedgerReader,
+    deliveries: watch::Sender<()>,
+    committee: Committee,
+    options: SubmitOptions,
+}
+
+impl BatchTask {
+    async fn submit_batch(self, calls: Vec<Call>) {
+        if calls.is_empty() {
+            return;
+        }
+        let Self { key, reader, deliveries, committee, options } = self;
+        let split_call = |call: Call| ((call.transaction, call.authorization), Some(call.report));
+        let (members, mut reports): (_, Vec<_>) = calls.into_iter().map(split_call).unzip();
+        let (submitter, time_ms, seed) =
+            (key.get_public_key(), get_time_ms(), rand::rng().random());
+        let machine =
+            SubmissionMachine::for_batch(submitter, members, committee, &options, time_ms, seed);
+        let machine = machine.expect("a batch has 1 to MAX_MEMBER_COUNT distinct members");
+        let (mut driver, mut delivery) = (Driver::new(reader, machine, &options), None);
+        while !driver.is_finished() {
+            tokio::select! {
+                biased;
+                Some((index, report)) = driver.obtain_report(&*key, |_| false) => {
+                    // The last caller may wait for the deliveries as soon as it has its report.
+                    delivery = driver.is_finished().then(|| deliveries.subscribe());
+                    reports[index].take().map(|sender| sender.send(report));
+                }
+                index = wait_for_dropped_call(&mut reports) => driver.abandon_member(index),
+            }
+        }
+        driver.finish_deliveries().await;
+        drop(delivery);
+    }
+}
+
+/// Removes the sender of a call that has been dropped, and returns its index.
+async fn wait_for_dropped_call(reports: &mut [Option<oneshot::Sender<SubmitReport>>]) -> usize {
+    poll_fn(|context| {
+        let index = reports.iter_mut().position(|report| {
+            report.take_if(|sender| sender.poll_closed(context).is_ready()).is_some()
+        });
+        index.map_or(Poll::Pending, Poll::Ready)
+    })
+    .await
+}

@@ -1,0 +1,122 @@
+//! Rule B5: renews the votes for members that expect a certificate, and withdraws the others, so that
+//! the round does not wait for them.
+
+use std::time::Duration;
+
+use zkpot_ledger::{
+    BatchRequest, Intent, MemberSet, SignedBatchIntent, Signer, Threshold, VOTE_TIMEOUT,
+    ValidatorSet,
+};
+
+use super::SubmissionMachine;
+use super::outcome::Prospects;
+use crate::Action;
+use crate::recipient::{Connection, Context, Phase, Recipient};
+use crate::schedule::RENEWAL_INTERVAL;
+
+impl SubmissionMachine {
+    pub(super) fn send_intents(
+        &mut self,
+        submitter: &dyn Signer,
+        prospects: Prospects,
+        context: &Context,
+    ) {
+        let uncertified = self.attempt.get_batch().get_members() - context.certified;
+        let ended = uncertified - (context.undecided - prospects.infeasible);
+        let abandoned = ended | uncertified & prospects.unlikely;
+        if !abandoned.is_empty() {
+            self.send_withdrawals(submitter, abandoned, ended);
+        }
+        self.send_renewals(submitter, uncertified - abandoned, context);
+    }
+
+    pub(super) fn list_renewal_times(&self, context: &Context) -> impl Iterator<Item = Duration> {
+        let members = context.undecided - context.certified;
+        let voters = self.recipients.iter().filter(move |r| !(r.stored & members).is_empty());
+        voters.map(|recipient| recipient.renewal_time)
+    }
+
+    /// Withdraws the votes for `members`, and for those that have `ended` also the votes that may follow.
+    fn send_withdrawals(&mut self, submitter: &dyn Signer, members: MemberSet, ended: MemberSet) {
+        for recipient in &mut self.recipients {
+            let members = (select_open_votes(recipient) & members | recipient.unanswered & ended)
+                - recipient.withdrawn;
+            if recipient.connection == Connection::Open && !members.is_empty() {
+                recipient.withdrawn |= members;
+                let (round, attempt, validator) =
+                    (self.committee.get_round(), self.attempt.clone(), recipient.key);
+                let intent = Intent::Withdraw;
+                let signed =
+                    SignedBatchIntent::sign(submitter, round, attempt, members, validator, intent);
+                let request = BatchRequest::Intent(signed).into();
+                self.actions.push_back(Action::Send { validator, request });
+            }
+        }
+    }
+
+    fn send_renewals(&mut self, submitter: &dyn Signer, members: MemberSet, context: &Context) {
+        let is_due = |recipient: &Recipient, members| {
+            !(select_open_votes(recipient) & members).is_empty()
+                && recipient.connection == Connection::Open
+                && context.now >= recipient.renewal_time
+        };
+        if !self.recipients.iter().any(|recipient| is_due(recipient, members)) {
+            return;
+        }
+        let (members, answered) = self.select_renewal(members, context);
+        for recipient in self.recipients.iter_mut().filter(|r| is_due(r, members)) {
+            let (round, attempt, validator) =
+                (self.committee.get_round(), self.attempt.clone(), recipient.key);
+            let (members, intent) = (select_open_votes(recipient) & members, Intent::Renew);
+            let signed = match recipient.renewal.filter(|(signed, _)| *signed == members) {
+                Some((_, signature)) => SignedBatchIntent {
+                    round,
+                    attempt,
+                    members,
+                    validator,
+                    intent,
+                    signature,
+                    answered,
+                },
+                None => SignedBatchIntent {
+                    answered,
+                    ..SignedBatchIntent::sign(submitter, round, attempt, members, validator, intent)
+                },
+            };
+            recipient.renewal = Some((members, signed.signature));
+            recipient.renewal_time = context.now + RENEWAL_INTERVAL;
+            recipient.withdrawn -= members;
+            let request = BatchRequest::Intent(signed).into();
+            self.actions.push_back(Action::Send { validator, request });
+        }
+    }
+
+    /// Returns those of `members` that are renewed, and the validators that the renewal names as having
+    /// answered. With those, a validator can tell that the members wait for a suspected peer (rule S7).
+    fn select_renewal(
+        &self,
+        members: MemberSet,
+        context: &Context,
+    ) -> (MemberSet, Option<ValidatorSet>) {
+        let is_starved = self.starvation.is_starved(context.now);
+        let awaited = self.select_members(Threshold::Quorum, |recipient| {
+            match recipient.is_silent(context) && !is_starved {
+                true => MemberSet::EMPTY,
+                false => members - recipient.find_obstacles(context).impossible,
+            }
+        });
+        if !self.committee.get_configuration().has_version_4_rules() {
+            return (awaited, None);
+        }
+        let is_progressing = self.vote_time.is_some_and(|time| context.now < time + VOTE_TIMEOUT)
+            || !awaited.is_empty() && !is_starved;
+        let has_answered =
+            |r: &&Recipient| is_progressing && !((r.stored | r.late) & members).is_empty();
+        (members, Some(self.recipients.iter().filter(has_answered).map(|r| r.index).collect()))
+    }
+}
+
+/// Returns the members for which `recipient` may keep the round open.
+fn select_open_votes(recipient: &Recipient) -> MemberSet {
+    recipient.stored - recipient.select_members([Phase::Excluded])
+}
