@@ -122,6 +122,7 @@ impl RoundChecker {
     /// Checks all of `request` except the proofs and the time of its arrival (rule A3 [M]). The signatures
     /// of a single batch have been verified.
     fn check_vote_request(&self, request: BatchVoteRequest) -> Result<CheckedVoteRequest, Refusal> {
+        self.check_addressee(request.validator)?;
         request.check_indices()?;
         let batch = request.attempt.get_batch().clone();
         let mut signatures: Vec<_> =
@@ -129,7 +130,6 @@ impl RoundChecker {
         if !batch.is_single() {
             self.verify_members(request.extract_signature(), &mut signatures)?;
         }
-        self.check_addressee(request.validator)?;
         let witnessed = self.check_witnesses(&request)?;
         let mut checked = CheckedVoteRequest {
             members: Vec::with_capacity(signatures.len()),

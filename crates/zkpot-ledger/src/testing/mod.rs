@@ -2,6 +2,7 @@
 //!
 //! Whoever knows the seed knows every secret key.
 
+pub mod batches;
 pub mod signatures;
 
 use std::sync::Arc;
@@ -13,8 +14,8 @@ use crate::claims::Finalize;
 use crate::{
     Bank, BenchmarkDigest, Body, Certificate, ChainId, Claim, Commitment, Committee, Configuration,
     Digest, Domain, Evaluation, FinalRecord, ModelLimit, NEWEST_RULES_VERSION, QuorumCollector,
-    Record, RewardRule, Round, ScheduledBenchmark, SecretKey, Settings, Signer, Submission, Timing,
-    Transaction, Validator, compute_hash,
+    Record, Registration, RewardRule, Round, ScheduledBenchmark, SecretKey, Settings, Signer,
+    Submission, Timing, Transaction, Validator, compute_hash,
 };
 
 /// The secret keys and genesis settings of a consortium. Tests edit `settings` as they need.
@@ -115,6 +116,14 @@ impl TestConsortium {
             cutoff_record_hash: None,
         });
         Transaction::sign(&self.bank_keys[bank_index], self.settings.chain_id, round, body, proof)
+    }
+
+    /// Returns a bank's first registration in `round`.
+    pub fn sign_registration(&self, bank_index: usize, round: Round) -> Transaction {
+        let key = &self.bank_keys[bank_index];
+        let commitment = Commitment(key.get_public_key().0);
+        let body = Body::Registration(Registration { sequence_number: 0, commitment });
+        Transaction::sign(key, self.settings.chain_id, round, body, Bytes::new())
     }
 
     /// Returns the certificate of the first quorum of `validator_keys` on `claim`.

@@ -106,10 +106,6 @@ impl Api {
                     "read a vote request"
                 );
             }
-            client
-                .quota
-                .charge_vote_request()
-                .inspect_err(|error| self.count_outcome(error.code.into(), 1))?;
         }
         let (quota, is_background) =
             (Arc::clone(&client.quota), client.socket.moved_to_background.is_cancelled());
@@ -122,6 +118,13 @@ impl Api {
             ]
         };
         let _permits = client.socket.pause_reading(acquire_permits).await;
+        // The slots bound the requests that have passed this check and are not charged yet.
+        if attempt.is_some() {
+            quota
+                .check_vote_rate()
+                .inspect_err(|error| self.count_outcome(error.code.into(), 1))?;
+        }
+        let member_quotas = attempt.as_ref().map(|_| Arc::clone(&self.member_quotas));
         // Until here, an eviction of the connection frees the request.
         drop(reservation);
         let (stream_id, number) = origin.unzip();
@@ -135,7 +138,8 @@ impl Api {
         };
         let event = Event::Request { request_id: arrival.request_id, request, stream_id };
         let received_at = (!is_background).then(|| client.socket.get_ready_time());
-        let request = ClientRequest { arrival, received_at, label, sender, quota, _permits };
+        let request =
+            ClientRequest { arrival, received_at, label, sender, quota, member_quotas, _permits };
         if is_background {
             self.workers.queue_background_request(event, request);
         } else {

@@ -25,7 +25,8 @@ use crate::intake::requests::{RequestLabel, ResponseSender};
 
 /// A request follows the frame's variant and its number.
 const MAX_FRAME_LENGTH: usize = 1 + size_of::<u32>() + DirectRequest::MAX_ENCODED_LENGTH;
-/// The most requests of one stream that await their last response.
+/// The most requests of one stream that await their last response. Each bank that sponsors its client
+/// adds two: one for a vote, and one for an ack.
 const MAX_OPEN_REQUEST_COUNT: usize = 64;
 /// The request number in the response to a frame that cannot be decoded.
 const UNKNOWN_REQUEST_NUMBER: u32 = 0;
@@ -158,9 +159,9 @@ impl Session<'_> {
 
     async fn submit_request(&self, request: ReceivedRequest) -> Result<(), ApiError> {
         self.api.check_member(self.client, ErrorCode::Unauthorized)?;
-        if self.open_request_count > MAX_OPEN_REQUEST_COUNT {
-            let message =
-                format!("{MAX_OPEN_REQUEST_COUNT} requests of this stream await a response");
+        let max_count = MAX_OPEN_REQUEST_COUNT + 2 * self.client.quota.count_sponsors();
+        if self.open_request_count > max_count {
+            let message = format!("{max_count} requests of this stream await a response");
             return Err(ApiError::new(ErrorCode::Overloaded, message));
         }
         self.api.submit_request(self.client, request, self.response_sender.clone()).await

@@ -10,7 +10,7 @@ use tokio::sync::{OwnedSemaphorePermit, mpsc};
 use zkpot_consensus::{RequestId, ResponseDraft, Timestamp};
 use zkpot_ledger::TransactionId;
 
-use crate::intake::quota::Quota;
+use crate::intake::quota::{MemberQuotas, Quota};
 
 /// The requests that have arrived but have not reached the replica. The replica does not close a
 /// round while one of them precedes its deadline.
@@ -74,6 +74,8 @@ pub(crate) struct ClientRequest {
     pub label: RequestLabel,
     pub sender: ResponseSender,
     pub quota: Arc<Quota>,
+    /// The quotas that its members are charged to, if it asks for a vote.
+    pub member_quotas: Option<Arc<MemberQuotas>>,
     /// Its client's slot in the queue, and its bytes there.
     pub _permits: [OwnedSemaphorePermit; 2],
 }

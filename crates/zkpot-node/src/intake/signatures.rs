@@ -9,12 +9,14 @@ use std::time::{Duration, Instant};
 use parking_lot::Mutex;
 use tokio::sync::mpsc::{self, UnboundedReceiver, UnboundedSender};
 use zkpot_consensus::{Checker, Event};
+use zkpot_ledger::{BatchRequest, DirectRequest};
 
 use crate::NodeError;
 use crate::intake::inbox::Inbox;
 use crate::intake::requests::ClientRequest;
 use crate::process::supervisor::Supervisor;
 
+/// A batch is full at this many transactions to vote for, or other requests.
 const MAX_BATCH_SIZE: usize = 64;
 /// The least time between the starts of two batches that are not full. A request to an idle validator
 /// does not wait, and a busy one wakes its other threads and writes its log less often.
@@ -66,10 +68,26 @@ impl BatchCollector {
         if self.requests.len() < MAX_BATCH_SIZE {
             std::thread::sleep(self.next_batch_time.saturating_duration_since(Instant::now()));
         }
-        let mut batch = Vec::new();
-        self.requests.blocking_recv_many(&mut batch, MAX_BATCH_SIZE);
-        self.next_batch_time = Instant::now() + BATCH_INTERVAL;
-        (!batch.is_empty()).then_some(batch)
+        let mut batch = vec![self.requests.blocking_recv()?];
+        let mut size = count_members(&batch[0]);
+        while size < MAX_BATCH_SIZE
+            && let Ok(request) = self.requests.try_recv()
+        {
+            size += count_members(&request);
+            batch.push(request);
+        }
+        let interval = if size < MAX_BATCH_SIZE { BATCH_INTERVAL } else { Duration::ZERO };
+        self.next_batch_time = Instant::now() + interval;
+        Some(batch)
+    }
+}
+
+fn count_members((event, _): &Request) -> usize {
+    match event {
+        Event::Request { request: DirectRequest::Batch(BatchRequest::Vote(request)), .. } => {
+            request.members.len().max(1)
+        }
+        _ => 1,
     }
 }
 
@@ -80,6 +98,9 @@ pub(crate) fn check_requests(checker: &Checker, requests: Vec<Request>, inbox: &
     inbox.send_requests(checked_requests.inspect(|(event, request)| {
         if event.is_invalid() {
             request.quota.record_invalid_signature();
+        }
+        if let Some(quotas) = &request.member_quotas {
+            quotas.charge_members(&request.quota, event.get_member_senders());
         }
     }));
 }

@@ -37,7 +37,7 @@ impl TestCluster {
         self.send_direct_as(0, index, request)
     }
 
-    fn send_direct_as(
+    pub fn send_direct_as(
         &self,
         bank: usize,
         index: usize,

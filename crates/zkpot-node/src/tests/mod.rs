@@ -9,6 +9,7 @@ mod aged_history;
 mod aged_ledger;
 mod archive;
 mod archive_power_loss;
+mod batches;
 mod cluster;
 mod connections;
 mod direct;

@@ -164,7 +164,7 @@ impl ArchiveReader {
             Some(shared) => shared,
             None => {
                 let slot = quota.acquire_restore_slot().await;
-                self.start_task(round, blob_id, slot, quota.is_member)?
+                self.start_task(round, blob_id, slot, quota.member_key.is_some())?
             }
         };
         shared.await.map(|(value, _)| value).map_err(|_| {

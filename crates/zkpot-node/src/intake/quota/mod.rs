@@ -4,6 +4,8 @@
 //! its refusal would, and an audit must be able to read fast. A client past its rate of requests is
 //! therefore still served, but by a thread of low priority. See `journal/flooding.md`.
 
+mod hosting;
+
 use std::collections::HashMap;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -14,6 +16,7 @@ use zkpot_api::{ApiError, ErrorCode};
 use zkpot_consensus::TokenBucket;
 use zkpot_ledger::PublicKey;
 
+use self::hosting::Hosting;
 use crate::intake::arrival::DetachedNotices;
 
 /// A connection without a request is closed after this time.
@@ -50,8 +53,10 @@ impl Rate {
 #[derive(Debug)]
 pub(crate) struct Quota {
     origin: Instant,
-    pub is_member: bool,
     pub detached_notices: Arc<DetachedNotices>,
+    /// `None` for a connection without a member's key.
+    pub member_key: Option<PublicKey>,
+    hosting: Hosting,
     vote_requests: Mutex<TokenBucket>,
     connections: Mutex<TokenBucket>,
     requests: Mutex<TokenBucket>,
@@ -70,8 +75,9 @@ impl Default for Quota {
     fn default() -> Self {
         Self {
             origin: Instant::now(),
-            is_member: false,
             detached_notices: Arc::default(),
+            member_key: None,
+            hosting: Hosting::default(),
             vote_requests: Mutex::default(),
             connections: Mutex::default(),
             requests: Mutex::default(),
@@ -89,7 +95,7 @@ impl Default for Quota {
 impl Quota {
     /// Counts a request of any kind, and returns whether it keeps its priority.
     pub fn charge_request(&self) -> bool {
-        self.try_charge(&self.requests, REQUEST_RATE)
+        (self.try_charge(&self.requests, REQUEST_RATE) || self.charge_sponsor())
             && self.last_invalid_signature.lock().is_none_or(|time| time.elapsed() > IDLE_TIMEOUT)
     }
 
@@ -115,13 +121,15 @@ impl Quota {
         self.reads.lock().get_deficit(self.origin.elapsed()) < REQUEST_RATE.get_capacity()
     }
 
-    /// Refuses a vote request that is past the rate.
-    pub fn charge_vote_request(&self) -> Result<(), ApiError> {
-        if !self.try_charge(&self.vote_requests, VOTE_REQUEST_RATE) {
+    /// Refuses a vote request that is past the rate. [`MemberQuotas::charge_members`] charges it once its
+    /// members are known.
+    pub fn check_vote_rate(&self) -> Result<(), ApiError> {
+        let deficit = self.vote_requests.lock().get_deficit(self.origin.elapsed());
+        if deficit + VOTE_REQUEST_RATE.get_cost() > VOTE_REQUEST_RATE.get_capacity() {
             let Rate { per_second, burst } = VOTE_REQUEST_RATE;
             let message = format!(
-                "this client exceeds the limit of {per_second} vote requests a second, in bursts \
-                 of {burst}"
+                "this client exceeds the limit of {per_second} own or unauthorized transactions a \
+                 second, in bursts of {burst}"
             );
             return Err(ApiError::new(ErrorCode::Overloaded, message));
         }
@@ -130,8 +138,11 @@ impl Quota {
 
     /// Waits until this client may queue another request for the replica.
     pub async fn acquire_queue_slot(&self) -> OwnedSemaphorePermit {
-        let slot = Arc::clone(&self.queue_slots).acquire_owned().await;
-        slot.expect("the semaphore is never closed")
+        let slots = Arc::clone(&self.queue_slots);
+        match Arc::clone(&slots).try_acquire_owned().ok().or_else(|| self.borrow_queue_slot()) {
+            Some(slot) => slot,
+            None => slots.acquire_owned().await.expect("the semaphore is never closed"),
+        }
     }
 
     /// Waits until this client may have another pruned round or holdout restored.
@@ -151,7 +162,7 @@ pub struct MemberQuotas(Mutex<HashMap<PublicKey, Arc<Quota>>>);
 
 impl MemberQuotas {
     pub fn get_quota(&self, key: PublicKey) -> Arc<Quota> {
-        let create_quota = || Arc::new(Quota { is_member: true, ..Quota::default() });
+        let create_quota = || Arc::new(Quota { member_key: Some(key), ..Quota::default() });
         Arc::clone(self.0.lock().entry(key).or_insert_with(create_quota))
     }
 }
