@@ -84,16 +84,34 @@ class HistoryCheck:
         return len(failed)
 
     def verify_certificate(self, certificate: Any, number: int, domain: int, claim: bytes) -> bool:
+        signed_claims = [(item, claim) for item in certificate["signatures"]]
+        return self.verify_quorum(signed_claims, number, domain)
+
+    def verify_batch_receipt(self, receipt: Any, header: Any) -> bool:
+        batch_id = encoding.compute_batch_id(receipt)
+        if batch_id is None or receipt["header"] != header:
+            return False
+        signed_claims = [
+            (ack, bytes.fromhex(batch_id + ack["members"]))
+            for ack in receipt["acks"]
+            if int.from_bytes(bytes.fromhex(ack["members"]), "little") >> receipt["member_index"]
+            & 1
+        ]
+        return self.verify_quorum(signed_claims, header["round"], encoding.MEMBER_ACKS)
+
+    def verify_quorum(
+        self, signed_claims: list[tuple[Any, bytes]], number: int, domain: int
+    ) -> bool:
         context = encoding.encode_hex(self.headers[number], "configuration_hash")
-        digest = encoding.compute_hash(domain, context + struct.pack("<Q", number) + claim)
         keys = self.get_member_keys("validators", number)
         try:
-            for item in certificate["signatures"]:
+            for item, claim in signed_claims:
+                digest = encoding.compute_hash(domain, context + struct.pack("<Q", number) + claim)
                 key = VerifyKey(bytes.fromhex(keys[item["signer"]]))
                 key.verify(bytes.fromhex(digest), bytes.fromhex(item["signature"]))
         except BadSignatureError:
             return False
-        return len({item["signer"] for item in certificate["signatures"]}) >= self.quorum_size
+        return len({item["signer"] for item, _ in signed_claims}) >= self.quorum_size
 
     def check_reads(self) -> None:
         first_shown_us: dict[int, dict[int, int]] = defaultdict(dict)
@@ -267,6 +285,9 @@ class HistoryCheck:
                 certificate = receipt["certificate"]
                 is_valid = self.verify_certificate(certificate, number, encoding.ACK, claim)
                 self.require_condition("receipt", is_valid, transaction_id)
+            elif receipt := call["outcome"]["saved"].get("batch_receipt"):
+                is_valid = self.verify_batch_receipt(receipt, call["header"])
+                self.require_condition("batch_receipt", is_valid, transaction_id)
         elif call["outcome"] == "absent" or (call["outcome"] == "refused" and call_count == 1):
             self.require_condition("refused_is_absent", not is_recorded, self.describe_call(call))
 
@@ -344,6 +365,10 @@ def check_mutations(text: str) -> None:
     print(f"{len(baseline.case_counts)} planted violations were detected")
 
 
+def find_receipt(calls: list[Any], kind: str) -> Any:
+    return next(filter(None, (call["outcome"]["saved"].get(kind) for call in calls)))
+
+
 def plant_violation(history: Any, check: str, baseline: HistoryCheck) -> None:
     calls = [call for call in history["submissions"] if "saved" in call["outcome"]]
     call = next(call for call in calls if call["start_us"])
@@ -379,8 +404,10 @@ def plant_violation(history: Any, check: str, baseline: HistoryCheck) -> None:
         case "forgery_is_absent":
             call["is_authentic"] = False
         case "receipt":
-            signatures = call["outcome"]["saved"]["receipt"]["certificate"]["signatures"]
+            signatures = find_receipt(calls, check)["certificate"]["signatures"]
             signatures[baseline.quorum_size - 1 :] = signatures[:1]
+        case "batch_receipt":
+            find_receipt(calls, check)["member_index"] ^= 1
         case "saved_is_recorded" | "on_time_is_recorded":
             call["header"]["chain_id"] = "00" * 32
         case "refused_is_absent" | "on_time_is_not_late":

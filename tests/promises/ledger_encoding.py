@@ -5,6 +5,7 @@ import struct
 from typing import Any
 
 HEADER, RECORD, LEAF, NODE, BALANCES, ACK, FINALIZE = 2, 5, 6, 7, 8, 33, 38
+MEMBER_ACKS, BATCH = 50, 52
 SCORE_FIELDS = ("true_positives", "true_negatives", "false_positives", "false_negatives")
 FOREST_FIELDS = ("feature_count", "tree_count", "leaf_count", "slot_count", "depth")
 INPUT_OPTION_BITS = {"has_missing_flags": 1 << 13, "has_logarithms": 1 << 14, "is_wide": 1 << 15}
@@ -110,6 +111,23 @@ def compute_entries_root(entries: list[Any]) -> str:
     split = 1 << ((len(entries) - 1).bit_length() - 1)
     children = compute_entries_root(entries[:split]) + compute_entries_root(entries[split:])
     return compute_hash(NODE, bytes.fromhex(children))
+
+
+def compute_batch_id(receipt: Any) -> str | None:
+    """Returns the id of the batch that has the receipt's header at its index, if the path fits."""
+    node, siblings = compute_id(receipt["header"]), list(receipt["path"])
+    index, width = receipt["member_index"], receipt["member_count"]
+    if index >= width:
+        return None
+    while width > 1:
+        if index ^ 1 < width:
+            if not siblings:
+                return None
+            pair = siblings.pop(0) + node if index % 2 else node + siblings.pop(0)
+            node = compute_hash(NODE, bytes.fromhex(pair))
+        index, width = index // 2, (width + 1) // 2
+    content = encode_hex(receipt, "attempt_id") + bytes([receipt["member_count"]])
+    return None if siblings else compute_hash(BATCH, content + bytes.fromhex(node))
 
 
 def encode_benchmark(benchmark: Any) -> bytes:

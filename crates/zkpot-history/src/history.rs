@@ -38,7 +38,7 @@ impl TimeRange {
     }
 }
 
-/// One call of a client's submit function.
+/// One call of a client's submit function. That of a hosted bank shows only its own member of a batch.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct SubmissionEvent {
     /// The transaction's header.
@@ -57,7 +57,8 @@ pub struct SubmissionEvent {
     pub notice_us: Option<u64>,
     /// When the client first held an admission certificate.
     pub certificate_us: Option<u64>,
-    /// Whether the client showed votes to a validator, which can then complete the certificate.
+    /// Whether the client showed f + 1 votes that include the transaction to a validator, which can then
+    /// complete the certificate.
     pub has_disclosed_votes: bool,
     /// Whether the bank stopped during the call, and sent nothing more.
     pub has_crashed: bool,

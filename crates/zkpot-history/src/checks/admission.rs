@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use zkpot_api::AdmissionProof;
-use zkpot_ledger::{Committee, ConfigurationChain, Ed25519, Header};
+use zkpot_ledger::{Committee, ConfigurationChain, Ed25519, Header, ValidatorIndex};
 
 use super::refusals::INVALIDITY_CODES;
 use super::{TransactionFacts, Violations, has_quorum};
@@ -38,6 +38,14 @@ fn count_validators<'a>(attempts: impl Iterator<Item = &'a AttemptEvent>) -> usi
     attempts.map(|attempt| attempt.validator).collect::<BTreeSet<_>>().len()
 }
 
+/// Returns the signers of `proof`, without those whose acks cover only other members of its batch.
+fn list_signers(proof: &AdmissionProof) -> Vec<ValidatorIndex> {
+    let AdmissionProof::BatchReceipt(receipt) = proof else { return proof.list_signers() };
+    let bit = 1_u64.checked_shl(receipt.member_index.into()).unwrap_or(0);
+    let acks = receipt.acks.iter().filter(|ack| ack.members.0 & bit != 0);
+    acks.map(|ack| ack.signer.into()).collect()
+}
+
 fn can_move_deadline(effect: FaultEffect) -> bool {
     matches!(effect, FaultEffect::Byzantine | FaultEffect::ClockSkew)
 }
@@ -65,10 +73,12 @@ pub(super) fn has_too_many_faulty_clocks(
 impl TransactionFacts<'_> {
     fn check_outcome(&self, call: &SubmissionEvent, violations: &mut Violations) {
         let finding = match &call.outcome {
+            SubmissionOutcome::Saved(proof)
+                if !has_quorum(&self.committee, list_signers(proof)) =>
+            {
+                "is reported as saved with too few signers".to_owned()
+            }
             SubmissionOutcome::Saved(proof) => match self.verify_proof(proof) {
-                Ok(_) if !has_quorum(&self.committee, proof.list_signers()) => {
-                    "is reported as saved with too few signers".to_owned()
-                }
                 Ok(header) if header == call.header => return,
                 Ok(_) => "is reported as saved with another transaction's evidence".to_owned(),
                 Err(error) => format!("is reported as saved, but: {error}"),

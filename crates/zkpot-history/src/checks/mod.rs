@@ -10,6 +10,7 @@ mod refusals;
 mod rewards;
 mod timeliness;
 mod transaction_facts;
+mod weights;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;

@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 
 use zkpot_ledger::{Committee, Header, TransactionId};
 
+use super::weights::compute_weight;
 use super::{Ledger, Transactions, Violations};
 use crate::{AttemptEvent, FaultEffect, History, Promise, SubmissionEvent};
 
@@ -30,7 +31,7 @@ pub(super) fn collect_facts<'a>(
     let mut sender_weights = BTreeMap::new();
     for calls in transactions.values() {
         *sender_weights.entry(get_limit_key(&calls[0].header)).or_insert(0) +=
-            calls[0].header.compute_weight();
+            compute_weight(&calls[0].header);
     }
     let facts = transactions.iter().map(|(&id, calls)| TransactionFacts {
         history,

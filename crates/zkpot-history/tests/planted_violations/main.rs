@@ -1,5 +1,6 @@
 //! Each test plants one violation in a correct history, and expects the checker to name its promise.
 
+mod batches;
 mod direct_admission;
 mod fixture;
 mod rolling;
