@@ -11,6 +11,7 @@ use zkpot_ledger::{
     Progress, PublicKey, SecretKey, Signed, ValidatorSignature, VoteSignature,
 };
 
+use super::false_batch_responses::{BATCH_LIE_COUNT, BatchForger};
 use crate::workload::ClientBehavior;
 
 const FALSE_ERROR_CODES: [ErrorCode; 7] = [
@@ -51,6 +52,10 @@ impl ResponseForger {
         has_verdict: bool,
     ) -> Option<DirectResponse> {
         let committee = self.get_committee(request);
+        if let DirectRequest::Batch(request) = request {
+            let forger = BatchForger { key: &self.key, committee: &committee, request };
+            return Some(DirectResponse::Batch(forger.sign_unchecked(has_verdict)?.into()));
+        }
         let configuration_hash = committee.get_configuration_hash();
         let claim = build_vote(request);
         Some(DirectResponse::Progress(match request {
@@ -72,8 +77,16 @@ impl ResponseForger {
 
     /// Returns a random false response or error. None of them counts toward a quorum.
     pub fn draw_lie(&self, request: &DirectRequest) -> Result<DirectResponse, ApiError> {
-        let code = *FALSE_ERROR_CODES.choose(&mut rand::rng()).expect("there are codes");
-        self.forge_response(request).ok_or(ApiError::new(code, "forged"))
+        let response = match request {
+            DirectRequest::Batch(batch_request) if rand::random_bool(0.8) => {
+                let committee = &self.get_committee(request);
+                let forger = BatchForger { key: &self.key, committee, request: batch_request };
+                let response = forger.forge_response(rand::random_range(0..BATCH_LIE_COUNT));
+                response.map(|response| DirectResponse::Batch(response.into()))
+            }
+            _ => self.forge_response(request),
+        };
+        response.ok_or_else(draw_false_error)
     }
 
     fn get_committee(&self, request: &DirectRequest) -> Committee {
@@ -158,6 +171,10 @@ impl ResponseForger {
     fn sign_claim<C: Claim>(&self, committee: &Committee, claim: C) -> Option<Signed<C>> {
         Some(committee.sign_claim(&self.key, claim)?.into_inner())
     }
+}
+
+pub fn draw_false_error() -> ApiError {
+    ApiError::new(*FALSE_ERROR_CODES.choose(&mut rand::rng()).expect("there are codes"), "forged")
 }
 
 fn build_vote(request: &DirectRequest) -> Vote {

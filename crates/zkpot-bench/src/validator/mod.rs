@@ -5,6 +5,7 @@
 
 mod byzantine;
 mod client_streams;
+mod false_batch_responses;
 mod false_responses;
 
 use std::collections::BTreeMap;
