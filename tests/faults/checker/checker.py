@@ -17,13 +17,14 @@ from formats import (
     decode_value,
     hash_value,
     is_valid_signature,
+    list_siblings,
 )
 from ledger import LedgerCheck
 
 STATUS_CODES = {
     403: "unauthorized unknown_bank unknown_operator",
     404: "not_found not_final",
-    409: "late round_not_open benchmark_unavailable release_too_early stale_configuration wrong_gateway",
+    409: "late round_not_open benchmark_unavailable release_too_early stale_configuration wrong_gateway missing_proof",
     422: "invalid_proof invalid_signature wrong_chain unregistered_commitment wrong_benchmark",
     429: "submission_limit",
     500: "internal",
@@ -92,6 +93,7 @@ class HistoryCheck(LedgerCheck):
             self.sent_ids[self.get_quota_key(event["header"])].add(transaction_id)
         self.check_reads()
         self.check_direct_answers()
+        self.check_members()
         self.check_reports()
         self.check_commands()
         self.check_agents()
@@ -164,8 +166,7 @@ class HistoryCheck(LedgerCheck):
         if transaction_id not in self.ids[number]:
             return False
         index = self.ids[number].index(transaction_id)
-        siblings = ((level, index >> depth ^ 1) for depth, level in enumerate(self.trees[number]))
-        path = [level[sibling] for level, sibling in siblings if sibling < len(level)]
+        path = list_siblings(self.trees[number], index)
         return (proof["entry"], proof["entry_index"], proof["path"]) == (
             self.entries[transaction_id],
             index,
@@ -366,6 +367,20 @@ class HistoryCheck(LedgerCheck):
             is_proven = kind == "absent" and hash_value(22, "bytes", evidence) == result["header"]["ranked_banks_hash"]
         self.require("RD-10,AU-9 bank_results", is_proven, number, case)
 
+    def is_answer_signed(self, event):
+        """Returns whether the vote or ack in `event` is its validator's, on the requested claim."""
+        answer, content = event["answer"], event["content"]
+        if "batch_id" in event:
+            is_signed = self.is_signed("MemberAcks" if answer == "ack" else "MemberVotes", content, content)
+            claim = {**content["claim"], "batch_id": event["batch_id"]}
+        else:
+            signature = {**content, "is_unverified": answer == "unverified_vote"}
+            is_signed = self.is_signed("Ack" if answer == "ack" else "Vote", content, signature)
+            claim = {"transaction_id": event["id"]} | ({} if answer == "ack" else {"attempt_id": event["attempt_id"]})
+        keys = self.list_validator_keys(event["round"])
+        expected = claim, event["round"], event["validator"]
+        return is_signed and (content["claim"], content["round"], keys[content["signer"]]) == expected
+
     def check_direct_answers(self):
         acks, voted_ids, first_times, ack_times = defaultdict(set), defaultdict(set), {}, {}
         events = [event for event in self.events["direct"] if event["round"] <= self.last_round]
@@ -386,21 +401,11 @@ class HistoryCheck(LedgerCheck):
                 "lead": deadline - event["start"],
             }
             if answer in ("vote", "unverified_vote", "ack"):
-                signature = {**content, "is_unverified": answer == "unverified_vote"}
-                claim = {"transaction_id": transaction_id} | (
-                    {} if answer == "ack" else {"attempt_id": event["attempt_id"]}
-                )
-                is_valid = self.is_signed("Ack" if answer == "ack" else "Vote", content, signature)
-                is_valid = is_valid and (
-                    content["claim"],
-                    content["round"],
-                    keys[content["signer"]],
-                ) == (claim, number, key)
-                self.require("AD-10 direct_signatures", is_valid, case)
+                self.require("AD-10 direct_signatures", self.is_answer_signed(event), case)
                 blocking = errors - ({"invalid_proof"} if answer == "unverified_vote" else set())
                 self.require(
                     "AD-12,BR-10 no_invalid_vote",
-                    not blocking and event["label"] != "misaddressed",
+                    not blocking and (answer == "ack" or event["label"] not in ("misaddressed", "unauthorized")),
                     errors,
                     case,
                 )
@@ -435,8 +440,12 @@ class HistoryCheck(LedgerCheck):
                 if len(acks[transaction_id]) == compute_quorum_size(len(keys)):
                     self.require("BR-2,AD-3,AG-1 saved_is_recorded", transaction_id in self.ids[number], case)
             elif answer == "admitted":
-                is_valid = content["claim"]["transaction_id"] == transaction_id and not errors
-                self.require("AD-10 direct_signatures", is_valid and self.is_certified("Vote", content), case)
+                if "batch" in content:
+                    is_valid = self.is_member_certified(content, transaction_id)
+                else:
+                    is_valid = content["claim"]["transaction_id"] == transaction_id
+                    is_valid = is_valid and self.is_certified("Vote", content)
+                self.require("AD-10 direct_signatures", is_valid and not errors, case)
             elif answer == "included":
                 self.check_inclusion(content, transaction_id, case)
             elif answer == "error":
@@ -480,7 +489,12 @@ class HistoryCheck(LedgerCheck):
             self.require("BR-6 explicit_errors", code or not is_quorum_up, case)
         if status := event["content"].get("status"):
             self.require("RD-5 error_format", code in STATUS_CODES.get(status, "").split(), case)
-        self.check_error_code(code, event["id"], event["time"], case)
+        # A batch's connection has one member's identity, and an authorization is no part of the transaction.
+        is_client_retired = code == "unauthorized" and self.is_key_retired(event["client"], event["time"])
+        if not is_client_retired and (event["label"], code) != ("unauthorized", "invalid_signature"):
+            self.check_error_code(code, event["id"], event["time"], case)
+        if code == "missing_proof":
+            self.require("AD-7,AD-12 true_error_codes", event["label"] == "headers_first", case)
         min_offset, max_offset = self.get_offset_range(key, event["start"], event["time"])
         if code == "late":
             # By rule S4, a quorum of faster clocks can finalize the round without this validator.
@@ -512,6 +526,23 @@ class HistoryCheck(LedgerCheck):
         is_local = code == "invalid_signature" and "configured key" in str(case)
         self.require("AD-7,AD-12 true_error_codes", is_true or is_local, case)
 
+    def check_members(self):
+        """Requires a receipt for each valid, on-time member, whatever else its batch contains."""
+        for event in self.events["member"]:
+            header = self.transactions[event["id"]]["header"]
+            number, start = header["round"], event["start"]
+            if (
+                number <= self.end_round
+                and event["label"] in ("plain", "headers_first")
+                and self.get_deadline(number - 1) + self.clock_error + CLOCK_TOLERANCE_SECONDS < start
+                and self.get_deadline(number) - start > LEAD_SECONDS + self.clock_error + 8 * self.latency_seconds
+                and not self.is_key_retired(event["client"], event["time"])
+                and not self.list_errors(event["id"])
+                and self.sum_sender_weights(header) <= 8
+                and self.is_round_available(number, start)
+            ):
+                self.require("AD-1,AD-2 members_are_saved", event["is_saved"], event)
+
     def check_reports(self):
         receipt_ids, reports = set(), defaultdict(list)
         for event in self.events["receipt"]:
@@ -519,18 +550,20 @@ class HistoryCheck(LedgerCheck):
             receipt_ids.add(transaction_id)
             if kind == "included":
                 self.check_inclusion(receipt, transaction_id, transaction_id)
-            elif receipt["round"] <= self.last_round:
-                is_valid = compute_id(receipt["header"]) == receipt["claim"]["transaction_id"] == transaction_id
-                self.require(
-                    "BR-1,AD-3 valid_receipts",
-                    is_valid and self.is_certified("Ack", receipt),
-                    transaction_id,
-                )
-                self.require(
-                    "BR-2,AD-3,AG-1 saved_is_recorded",
-                    transaction_id in self.ids[receipt["round"]],
-                    transaction_id,
-                )
+            elif (number := receipt["header"]["round"]) <= self.last_round:
+                is_valid = compute_id(receipt["header"]) == transaction_id
+                if kind == "batch":
+                    is_valid = is_valid and self.is_batch_receipt_valid(receipt)
+                    self.require("BR-1,AD-3 valid_batch_receipts", is_valid, transaction_id)
+                else:
+                    is_valid = is_valid and (receipt["claim"]["transaction_id"], receipt["round"]) == (
+                        transaction_id,
+                        number,
+                    )
+                    self.require(
+                        "BR-1,AD-3 valid_receipts", is_valid and self.is_certified("Ack", receipt), transaction_id
+                    )
+                self.require("BR-2,AD-3,AG-1 saved_is_recorded", transaction_id in self.ids[number], transaction_id)
         for event in self.events["command"] + self.events["line"]:
             report = event["report"]
             case = {**event, "report": {**report, "receipt": None}}

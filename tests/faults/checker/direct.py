@@ -19,6 +19,7 @@ from formats import (
 
 ANSWER_TIMEOUT_SECONDS = 12
 NOTICE_TIMEOUT_SECONDS = 2
+MAX_FRAME_COUNT = 16
 
 
 class Attempt:
@@ -59,7 +60,7 @@ class Attempt:
                     if self.notice_delay > NOTICE_TIMEOUT_SECONDS:
                         times["start"] = time.time()
                 writer.write(struct.pack("<IBI", len(body) + 5, 1, 7) + body)
-                for _ in range(8):
+                for _ in range(MAX_FRAME_COUNT):
                     (length,) = struct.unpack("<I", await reader.readexactly(4))
                     kind, frame = decode_value("ServerFrame", await reader.readexactly(length))
                     if kind == "configuration":
@@ -68,7 +69,8 @@ class Attempt:
                     if kind == "error":
                         result = ["error", {**result, "code": ERROR_CODES[result["code"]]}]
                     yield result
-                    if result[0] != "progress" or result[1][0] != "unverified_vote":
+                    is_unverified = result[0] == "progress" and result[1][0] == "unverified_vote"
+                    if not (is_unverified or result[0] == "batch" and result[1]["pending"]):
                         return
         except (OSError, asyncio.IncompleteReadError) as error:
             yield ["error", {"code": None, "message": repr(error)}]
@@ -81,16 +83,18 @@ class Attempt:
         has_notice = self.notice_delay and request[0] == "vote" and not request[1]["witnesses"]
         async for answer in self.iterate_answers(validator, body, times, has_notice):
             kind, content = answer[1] if answer[0] == "progress" else answer
+            if kind == "batch":
+                kind, (content,) = "admitted", content["certificates"]
             self.cluster.record_event(
                 "direct", validator=validator.key.public_key, id=self.id, round=self.round,
                 request=request[0], has_witnesses=bool(request[1].get("witnesses")),
                 attempt_id=self.compute_attempt_hash(self.key.public_key), label=self.label,
-                is_stream=self.is_stream, answer=kind, content=content, **times,
+                client=self.key.public_key, is_stream=self.is_stream, answer=kind, content=content, **times,
             )  # fmt: skip
             self.handle_answer(validator, kind, content)
 
     def handle_answer(self, validator, kind, content):
-        if kind == "admitted":
+        if kind == "admitted" and "batch" not in content:
             self.certificate = self.certificate or content
         elif kind == "error" and content["code"] == "late":
             self.late_validators.append(validator)

@@ -35,6 +35,23 @@ STRUCTS = {
     "Signature": "signer:u16 signature:b64",
     "AdmissionCertificate": "round:u64 configuration_hash claim:Vote signatures:[VoteSignature]",
     "Acks": "header:Header round:u64 configuration_hash claim:Ack signatures:[Signature]",
+    "Batch": "is_single:u8 attempt_id member_ids:[b32]",
+    "BatchAttempt": "is_single:u8 submitter nonce:b16 member_ids:[b32]",
+    "BatchMember": "index:u8 header:Header signature:b64 authorization:b64? proof:bytes?",
+    "BatchVote": "signer:u8 stored:u64 verified:u64 signature:b64",
+    "BatchAck": "signer:u8 members:u64 signature:b64",
+    "MemberVotes": "batch_id stored:u64 verified:u64",
+    "MemberAcks": "batch_id members:u64",
+    "BatchCertificate": "round:u64 configuration_hash batch:Batch votes:[BatchVote]",
+    "BatchAdmission": "certificate:BatchCertificate headers:[Header]",
+    "BatchVoteRequest": "round:u64 attempt:BatchAttempt validator signature:b64 witnesses:[BatchVote]"
+    " members:[BatchMember]",
+    "BatchAdmissionRequest": "round:u64 batch:Batch admissions:[BatchAdmission]",
+    "BatchResponse": "configuration_hash:b32? vote:BatchVote? ack:BatchAck? certificates:[BatchCertificate]"
+    " inclusion:InclusionProof? refusals:[MemberRefusal] pending:u64",
+    "MemberRefusal": "members:u64 error:Error",
+    "BatchReceipt": "header:Header configuration_hash attempt_id member_count:u8 member_index:u8 path:[b32]"
+    " acks:[BatchAck]",
     "Error": "code:u8 message:string",
     "Response": "number:u32 result:Result",
     "FinalRecord": "header:RecordHeader entries:[Entry] certificate:FinalityCertificate",
@@ -86,10 +103,11 @@ ENUMS = {
     " advance_registration:AdvanceRegistration announcement:Announcement release:Release"
     " withdrawal:Withdrawal",
     "Shape": "network:Architecture forest:Forest",
-    "DirectRequest": "- - admission:Admission vote:VoteRequest",
-    "DirectResponse": "progress:Progress - included:InclusionProof",
+    "DirectRequest": "- - admission:Admission vote:VoteRequest - batch:BatchRequest",
+    "BatchRequest": "vote:BatchVoteRequest admission:BatchAdmissionRequest",
+    "DirectResponse": "progress:Progress - included:InclusionProof batch:BatchResponse",
     "Progress": "vote:SignedVote pending admitted:AdmissionCertificate ack:SignedAck unverified_vote:SignedVote",
-    "Receipt": "acks:Acks included:InclusionProof",
+    "Receipt": "acks:Acks included:InclusionProof batch:BatchReceipt",
     "Result": "error:Error response:DirectResponse",
     "ServerFrame": "response:Response configuration:b32",
     "Outcome": "scored:Scored registered:Registered change:u8 curated:u8",
@@ -136,9 +154,12 @@ ERROR_CODES = [
     "not_found",
     "outcome_unknown",
     "internal",
+    "unsatisfiable_range",
+    "missing_proof",
 ]
-CLAIM_DOMAINS = {"Vote": 32, "Ack": 33, "Finalize": 38}
+CLAIM_DOMAINS = {"Vote": 32, "Ack": 33, "Finalize": 38, "MemberVotes": 49, "MemberAcks": 50}
 UNVERIFIED_VOTE_DOMAIN = 48
+BATCH_ATTEMPT_DOMAIN, BATCH_DOMAIN, BATCH_REQUEST_DOMAIN, BATCH_AUTHORIZATION_DOMAIN = 51, 52, 53, 56
 
 
 @lru_cache(None)
@@ -234,11 +255,54 @@ def is_valid_signature(public_key, digest, signature):
 
 
 def build_merkle_levels(entries):
-    levels = [[hash_value(6, "Entry", entry) for entry in entries] or [compute_hash(7, b"")]]
+    return build_levels([hash_value(6, "Entry", entry) for entry in entries] or [compute_hash(7, b"")])
+
+
+def build_levels(leaves):
+    levels = [leaves]
     while len(level := levels[-1]) > 1:
         pairs = [level[index : index + 2] for index in range(0, len(level), 2)]
         levels.append([compute_hash(7, bytes.fromhex("".join(p))) if len(p) == 2 else p[0] for p in pairs])
     return levels
+
+
+def list_siblings(levels, index):
+    siblings = ((level, index >> depth ^ 1) for depth, level in enumerate(levels))
+    return [level[sibling] for level, sibling in siblings if sibling < len(level)]
+
+
+def compute_path_root(node, index, width, path):
+    """Returns the root over `width` leaves with `node` at `index`, or `None` if `path` does not fit."""
+    siblings = list(path)
+    while width > 1 and index < width:
+        if index ^ 1 < width:
+            if not siblings:
+                return None
+            node = compute_hash(7, bytes.fromhex(siblings.pop(0) + node if index % 2 else node + siblings.pop(0)))
+        index, width = index // 2, (width + 1) // 2
+    return node if index < width and not siblings else None
+
+
+def compute_batch_id(attempt_id, member_count, root):
+    return compute_hash(BATCH_DOMAIN, bytes.fromhex(attempt_id) + bytes([member_count]) + bytes.fromhex(root))
+
+
+def has_member(members, index):
+    return bool(members >> index & 1)
+
+
+def list_certified_ids(certificate, validator_count):
+    """Returns the members for which a batch's `certificate` has enough votes. It checks no signature."""
+
+    def count_signers(field, index):
+        return len({vote["signer"] for vote in certificate["votes"] if has_member(vote[field], index)})
+
+    return [
+        transaction_id
+        for index, transaction_id in enumerate(certificate["batch"]["member_ids"])
+        if count_signers("stored", index) >= compute_quorum_size(validator_count)
+        and count_signers("verified", index) > compute_fault_limit(validator_count)
+    ]
 
 
 def compute_fault_limit(validator_count):

@@ -7,14 +7,19 @@ from fractions import Fraction
 from formats import (
     CLAIM_DOMAINS,
     UNVERIFIED_VOTE_DOMAIN,
+    build_levels,
     build_merkle_levels,
+    compute_batch_id,
     compute_fault_limit,
     compute_hash,
     compute_id,
+    compute_path_root,
     compute_quorum_size,
     encode_value,
+    has_member,
     hash_value,
     is_valid_signature,
+    list_certified_ids,
 )
 
 
@@ -120,6 +125,34 @@ class LedgerCheck:
             and sum(not item.get("is_unverified") for item in signatures) > compute_fault_limit(count)
             and all(self.is_signed(claim_layout, certificate, item) for item in signatures)
         )
+
+    def is_member_certified(self, certificate, transaction_id):
+        batch, votes = certificate["batch"], certificate["votes"]
+        ids, count = batch["member_ids"], len(self.list_validator_keys(certificate["round"]))
+        if transaction_id not in list_certified_ids(certificate, count):
+            return False
+        if batch["is_single"]:
+            claim = {"transaction_id": transaction_id, "attempt_id": batch["attempt_id"]}
+            signatures = [{**vote, "is_unverified": not vote["verified"]} for vote in votes]
+            return self.is_certified("Vote", {**certificate, "claim": claim, "signatures": signatures})
+        batch_id = compute_batch_id(batch["attempt_id"], len(ids), build_levels(ids)[-1][0])
+        return all(
+            self.is_signed("MemberVotes", {**certificate, "claim": {**vote, "batch_id": batch_id}}, vote)
+            for vote in votes
+        )
+
+    def is_batch_receipt_valid(self, receipt):
+        number, index, count = receipt["header"]["round"], receipt["member_index"], receipt["member_count"]
+        if not (root := compute_path_root(compute_id(receipt["header"]), index, count, receipt["path"])):
+            return False
+        batch_id = compute_batch_id(receipt["attempt_id"], count, root)
+        signers = {
+            ack["signer"]
+            for ack in receipt["acks"]
+            if has_member(ack["members"], index)
+            and self.is_signed("MemberAcks", {**receipt, "round": number, "claim": {**ack, "batch_id": batch_id}}, ack)
+        }
+        return len(signers) >= compute_quorum_size(len(self.list_validator_keys(number)))
 
     def list_header_errors(self, header):
         """Returns the error codes that the admission rules give for a bank's `header`."""

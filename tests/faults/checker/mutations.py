@@ -172,6 +172,15 @@ def list_mutations(baseline):
         lambda e: e["kind"] == "receipt" and e["receipt"][0] == "acks",
         set_field("receipt.1.signatures", lambda items: items[1:]),
     )
+
+    def is_batch_receipt(event):
+        return event["kind"] == "receipt" and event["receipt"][0] == "batch"
+
+    yield "valid_batch_receipts", is_batch_receipt, set_field("receipt.1.member_index", lambda index: index ^ 1)
+    yield "valid_batch_receipts", is_batch_receipt, set_field("receipt.1.acks", lambda acks: acks[:1] * len(acks))
+    yield "members_are_saved", select_kind("member"), set_field("is_saved", False)
+    yield "no_invalid_vote", lambda e: votes(e) and "batch_id" in e, set_field("label", "unauthorized")
+    yield "direct_signatures", lambda e: votes(e) and "batch_id" in e, set_field("content.claim.stored", 2**64 - 1)
     yield "exit_status", select_kind("command", id=saved_id), set_field("status", 1)
     yield "refused_is_absent", saved, refusal
     yield "on_time_is_saved", saved, refusal

@@ -15,6 +15,7 @@ import traceback
 from contextlib import suppress
 from pathlib import Path
 
+from batches import BatchAttempt
 from cluster import HttpClient, sleep_until, write_rows
 from direct import Attempt
 from formats import compute_fault_limit, compute_id, hash_value, read_file
@@ -64,6 +65,7 @@ DIRECT_KINDS = [
     "notice",
     "lapsed_notice",
 ]
+BATCH_KINDS = ["plain", "plain", "plain", "headers_first", "straddle", "straddle", "partial", "withhold", "late"]
 FORGERY_KINDS = ["copied", "replayed", "inflated", "corrupt", "chain", "benchmark", "stranger", "signature"]
 
 
@@ -371,6 +373,38 @@ retry_interval = "{choose([20, 200, 500])}ms"
             await sleep_until(deadline + draw.uniform(-1, 1.5 * cluster.round_seconds))
             await create_attempt(label="repeat").submit_transaction()
 
+    async def submit_batch(self, banks, round_number):
+        """Sends a proof of each of `banks` as a processor does, some of them forged or unauthorized."""
+        cluster, draw, members = self.cluster, self.random, []
+        kind, deadline = draw.choice(BATCH_KINDS), cluster.get_deadline(round_number)
+        for bank in banks:
+            if transaction := (await self.prove_model(bank, round_number))[1]:
+                forged = draw.random() < 0.3 and self.forge_transaction(bank, transaction)
+                members.append(forged or (self.stranger_key if draw.random() < 0.1 else bank.key, transaction))
+        if not members:
+            return
+        send_times = {"straddle": deadline - 0.5, "late": deadline + draw.uniform(0.01, 4)}
+        await sleep_until(send_times.get(kind) or deadline - draw.uniform(1, cluster.round_seconds / 2))
+
+        async def send_members(members, label):
+            batch, start = BatchAttempt(cluster, banks[0].key, members, draw.random() < 0.7, label), time.time()
+            if label == "straddle":
+                await batch.submit_transaction(None, lambda: deadline + draw.uniform(-0.3, 0.25))
+            elif label == "withhold":
+                await batch.submit_transaction(None, int, lambda: deadline + draw.uniform(-0.1, 0.3))
+            else:
+                await batch.submit_transaction(draw.sample(batch.committee, 1) if label == "partial" else None)
+            batch.record_receipts(start)
+
+        await send_members(members, kind)
+        await sleep_until(deadline + draw.uniform(-1, 1.5 * cluster.round_seconds))
+        # A second processor, or one member's own bank, sends again.
+        key, transaction = members[-1]
+        if draw.random() < 0.5:
+            await send_members(members[:0:-1] or members, "repeat")
+        elif key is banks[-1].key:
+            await Attempt(cluster, key, transaction, draw.random() < 0.5, "repeat").submit_transaction()
+
     async def start_daemon(self, member):
         if member is self.curator:
             arguments = f"curator {member.config} --directory {member.directory}/incoming"
@@ -667,6 +701,8 @@ retry_interval = "{choose([20, 200, 500])}ms"
             self.start_task(self.submit_by_command(bank, number))
         for bank in draw.choices(banks["direct"], k=draw.choice([0, 2, max(2, 42 // options.validators)])):
             self.start_task(self.submit_directly(bank, number))
+        if banks["direct"]:
+            self.start_task(self.submit_batch(draw.sample(banks["direct"], len(banks["direct"])), number))
         for member in banks["agent"] + [self.curator] * self.has_holdouts:
             if draw.random() < 2 * options.bank_fault_rate and 1 < number < self.last_round - 1:
                 self.start_task(self.disturb_daemon(member, number))
