@@ -1,6 +1,6 @@
 #!/usr/bin/env bash
-# Applies each patch to a scratch copy of the workspace, and fails unless the simulator's tests
-# detect it. Arguments select patches; the default is all of them.
+# Applies each patch to a scratch copy of the workspace, and fails unless the tests of the simulator
+# or of the submission machine detect it. Arguments select patches; the default is all of them.
 set -euo pipefail
 readonly MAX_JOB_COUNT=3
 mutant_directory=$(dirname "$(realpath "$0")")
@@ -16,19 +16,23 @@ cd "$scratch_directory/source"
 export CARGO_TARGET_DIR=$scratch_directory/build RUST_BACKTRACE=0
 export CARGO_PROFILE_RELEASE_{INCREMENTAL=true,LTO=off,DEBUG=false,CODEGEN_UNITS=64}
 
-# Builds the tests as ../results/$1. A patch that does not compile ends the script.
+# Builds the tests in the directory ../results/$1. A patch that does not compile ends the script.
 build_tests() {
   local output
-  output=$(cargo test --release -p zkpot-simulator --test simulator --no-run 2>&1) || { echo "$output" >&2; exit 2; }
-  cp "$(sed -n 's/^ *Executable .*(\(.*\))$/\1/p' <<<"$output")" "../results/$1"
+  output=$(cargo test --release -p zkpot-simulator -p zkpot-submission --test simulator --test submission --no-run 2>&1) ||
+    { echo "$output" >&2; exit 2; }
+  mkdir "../results/$1"
+  sed -n 's/^ *Executable .*(\(.*\))$/\1/p' <<<"$output" | xargs cp --target-directory "../results/$1"
 }
 
 # A counter that stays zero shows that code is missing, not that its absence does harm. The models
 # share no code with the protocol, and no mutant needs the long outages.
 run_tests() {
-  local status=0
-  "../results/$1" --skip coverage_counter --skip model:: --skip outages:: &>"../results/$1.log" || status=$?
-  rm "../results/$1"
+  local program status=0
+  for program in "../results/$1"/*; do
+    "$program" --skip coverage_counter --skip model:: --skip outages:: &>>"../results/$1.log" || status=$?
+  done
+  rm -r "../results/$1"
   return $status
 }
 

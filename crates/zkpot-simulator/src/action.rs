@@ -12,6 +12,9 @@ use crate::{HostIndex, HostSet, LinkRule, Membership, MessageKind};
 pub enum Action {
     /// A bank starts the production client.
     StartBank(Submission),
+    /// A processor sends these submissions as one batch. The first determines all fields except `bank`,
+    /// `kind` and `cancel_delay_ms`.
+    StartBatch(Vec<Submission>),
     /// The hosts obtain the rows of the holdout benchmark.
     ReleaseHoldout(HostSet),
     /// The rule applies for a duration.
@@ -128,6 +131,8 @@ pub struct Submission {
     pub fault: BankFault,
     /// How long after a crash a correct process sends the same transaction, if one does.
     pub restart_delay_ms: Option<u64>,
+    /// How long after its start the call is cancelled, while the rest of its batch continues.
+    pub cancel_delay_ms: Option<u64>,
 }
 
 impl Submission {
@@ -144,6 +149,7 @@ impl Submission {
             knows_only_genesis: false,
             fault: BankFault::None,
             restart_delay_ms: None,
+            cancel_delay_ms: None,
         }
     }
 }
@@ -216,6 +222,11 @@ pub(crate) enum Validity {
 }
 
 impl TransactionKind {
+    /// Returns its weight toward its sender's limit (rule A8), without the validator's estimate.
+    pub(crate) fn get_weight(&self, rules_version: u32) -> usize {
+        if matches!(self, Self::CostlySubmission(_)) && rules_version >= 4 { 2 } else { 1 }
+    }
+
     pub(crate) fn get_validity(&self) -> Validity {
         match self {
             Self::Submission(_)

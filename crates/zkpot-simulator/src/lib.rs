@@ -13,6 +13,7 @@
 
 mod action;
 mod adversary;
+mod answer;
 mod campaign;
 mod cluster;
 mod consortium;

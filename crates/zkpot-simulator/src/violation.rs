@@ -2,7 +2,7 @@
 
 use std::fmt::Debug;
 
-use zkpot_consensus::Response;
+use zkpot_api::ApiError;
 use zkpot_ledger::{AttemptId, RecordHash, Round, TransactionId};
 
 use crate::{Counter, HostIndex};
@@ -25,8 +25,8 @@ pub enum Violation {
     WronglyRecorded { round: Round, id: TransactionId, cause: &'static str },
     #[error("{id:.8} has an admission certificate in round {round}, but {cause}")]
     WronglyAdmitted { round: Round, id: TransactionId, cause: &'static str },
-    #[error("attempt {attempt_id:.8} was refused, but its disclosed votes make a certificate")]
-    RefusedAttemptAdmitted { attempt_id: AttemptId },
+    #[error("attempt {attempt_id:.8} refused {id:.8}, but its disclosed votes make a certificate")]
+    RefusedAttemptAdmitted { attempt_id: AttemptId, id: TransactionId },
     #[error("host {host} reported round {round}, but {cause}")]
     InvalidReport { host: HostIndex, round: Round, cause: &'static str },
     #[error("host {host} signed conflicting claims in round {round}: {claims}")]
@@ -37,8 +37,8 @@ pub enum Violation {
     InvalidTransactionStored { host: HostIndex, id: TransactionId },
     #[error("host {host} broke the contract of its effects: {cause}")]
     InvalidEffect { host: HostIndex, cause: &'static str },
-    #[error("healthy host {host} answered the on-time transaction {id:.8} with {response:?}")]
-    ReceiptDenied { host: HostIndex, id: TransactionId, response: Box<Response> },
+    #[error("healthy host {host} answered the on-time transaction {id:.8} with {error}")]
+    ReceiptDenied { host: HostIndex, id: TransactionId, error: ApiError },
     #[error(
         "a quorum of manifests of round {round} lacks {id:.8}, in spite of the condition {condition}"
     )]

@@ -151,8 +151,7 @@ mod tests {
             let ids = (0..member_count).map(|byte| TransactionId([byte; 32])).collect();
             let attempt =
                 BatchAttempt::new(submitter.get_public_key(), Nonce(rand::random()), ids).unwrap();
-            let request =
-                BatchVoteRequest::sign(submitter, 1, attempt, key.get_public_key(), []);
+            let request = BatchVoteRequest::sign(submitter, 1, attempt, key.get_public_key(), []);
             let request = BatchRequest::Vote(request);
             let forger = BatchForger { key, committee: &committee, request: &request };
             let is_valid = |response: Option<BatchResponse>| {

@@ -52,11 +52,11 @@ pub enum Behavior {
     SkipChecks,
     /// They give unverified votes, and no verdict afterwards.
     WithholdVerdicts,
-    /// They answer `late`, so that banks send them witnesses or withdraw.
+    /// They answer `late` for some members, so that submitters send them witnesses or withdraw.
     AnswerLate,
     /// They announce admissions, and do not serve them.
     WithholdAnnounced,
-    /// They resend old messages, and pass the banks' requests on to other validators.
+    /// They resend old messages, and pass the submitters' requests and members on to other validators.
     Replay,
     /// They send `Closed` long before the deadline, and announce that nothing was on time.
     CloseEarly,
@@ -90,7 +90,7 @@ pub(crate) enum Forgery {
     },
     /// The hosts receive a request that no bank has signed for them.
     Replay(HostSet, DirectRequest),
-    /// The host receives a request that a colluding bank has signed.
+    /// The host receives a request that the adversary has signed as its submitter.
     Collusion(HostIndex, DirectRequest),
 }
 

@@ -2,11 +2,12 @@
 
 use std::collections::BTreeMap;
 
-use zkpot_ledger::claims::Vote;
 use zkpot_ledger::{
-    Certificate, Claim, Round, Signature, Signed, ValidatorIndex, ValidatorSignature, VoteSignature,
+    Batch, BatchAck, BatchVote, Certificate, Claim, MemberSet, Round, Signature, Signed,
+    ValidatorIndex, ValidatorSignature,
 };
 
+use crate::crypto::PlainSigner;
 use crate::monitor::RoundLog;
 use crate::{HostIndex, HostSet, get_validator_signer};
 
@@ -37,17 +38,33 @@ impl<'a> Coalition<'a> {
         self.members.iter().filter_map(|host| Some((host, sign(host)?.into_inner()))).collect()
     }
 
-    /// Signs `claim` as `host` if that is a member, and otherwise as another member.
-    pub fn sign_as<C: Claim>(self, host: HostIndex, claim: C) -> Signed<C> {
-        let own = self.sign_claim(claim).into_iter().max_by_key(|(member, _)| *member == host);
-        own.expect("the coalition has a member").1
+    /// Returns `host` if that is a member, and otherwise another member.
+    fn select_signer(self, host: HostIndex) -> PlainSigner {
+        let signer = self.members.iter().max_by_key(|member| *member == host);
+        get_validator_signer(signer.expect("the coalition has a member"))
     }
 
-    /// Returns each member's verified vote, in ascending order of signer.
-    pub fn sign_votes(self, claim: Vote) -> Vec<VoteSignature> {
-        let votes = self.sign_claim(claim).into_iter();
-        let mut votes: Vec<_> =
-            votes.map(|(_, vote)| VoteSignature::new(vote.signer, false, vote.signature)).collect();
+    pub fn sign_vote(
+        self,
+        host: HostIndex,
+        batch: &Batch,
+        stored: MemberSet,
+        verified: MemberSet,
+    ) -> BatchVote {
+        let (signer, committee) = (self.select_signer(host), self.log.context.get_committee());
+        BatchVote::sign(&signer, committee, batch, stored, verified).expect("signer is a member")
+    }
+
+    pub fn sign_ack(self, host: HostIndex, batch: &Batch, members: MemberSet) -> BatchAck {
+        let (signer, committee) = (self.select_signer(host), self.log.context.get_committee());
+        BatchAck::sign(&signer, committee, batch, members).expect("signer is a member")
+    }
+
+    /// Returns each member's verified vote for all of `batch`, in ascending order of signer.
+    pub fn sign_votes(self, batch: &Batch) -> Vec<BatchVote> {
+        let all = batch.get_members();
+        let mut votes =
+            Vec::from_iter(self.members.iter().map(|h| self.sign_vote(h, batch, all, all)));
         votes.sort_by_key(|vote| vote.signer);
         votes
     }

@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::ops::Range;
 
 use zkpot_consensus::{MAX_CLIENT_WAIT, RequestId, Timestamp};
-use zkpot_ledger::{DirectRequest, Round};
+use zkpot_ledger::{BatchRequest, Round};
 use zkpot_submission::Event;
 
 use super::connections::Connection;
@@ -62,7 +62,7 @@ impl Cluster {
         has_handshake: bool,
     ) -> Result<(), Violation> {
         let Connection { process_index, host, .. } = connection;
-        let arrival = self.observe_arrival(host, self.banks[process_index].submission.round);
+        let arrival = self.observe_arrival(host, self.submitters[process_index].submission.round);
         if let Some(process) = self.hosts[host].process.as_mut().filter(|_| has_notice) {
             process.api_queue.notices.insert(connection, arrival);
         }
@@ -91,16 +91,16 @@ impl Cluster {
         &mut self,
         host: HostIndex,
         request_id: RequestId,
-        request: &DirectRequest,
+        request: &BatchRequest,
         connection: Option<Connection>,
     ) -> Arrival {
         let own_arrival = self.observe_arrival(host, request.get_round());
         let Some(process) = &mut self.hosts[host].process else { return own_arrival };
-        let connection = connection.filter(|_| !matches!(request, DirectRequest::Intent(_)));
+        let connection = connection.filter(|_| !matches!(request, BatchRequest::Intent(_)));
         let notice =
             connection.and_then(|connection| process.api_queue.notices.remove(&connection));
         let arrival =
-            notice.filter(|_| matches!(request, DirectRequest::Vote(_))).unwrap_or(own_arrival);
+            notice.filter(|_| matches!(request, BatchRequest::Vote(_))).unwrap_or(own_arrival);
         process.api_queue.unread_requests.insert(request_id, arrival.stamp);
         let is_decided_by_notice = arrival.is_before_deadline && !own_arrival.is_before_deadline;
         self.monitor.coverage.increment_if(Counter::OnTimeByNotice, is_decided_by_notice);

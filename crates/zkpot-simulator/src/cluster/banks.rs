@@ -1,23 +1,21 @@
-//! Bank processes, which run the production [`SubmissionMachine`] over simulated connections.
+//! Bank processes: the calls that each send one transaction, alone or as a member of a batch.
 
-use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::time::Duration;
 
 use rand::RngExt;
-use zkpot_ledger::{Committee, DirectRequest, Intent, Signer, Transaction};
-use zkpot_submission::{
-    Action, Event, RequestKind, SubmissionMachine, SubmitOptions, SubmitOutcome,
+use zkpot_ledger::{
+    BatchMember, Committee, MAX_MEMBER_COUNT, PublicKey, Transaction, TransactionId,
 };
+use zkpot_submission::{SubmissionMachine, SubmitOptions, SubmitOutcome};
 
-use super::connections::{BankLink, Connection};
+use super::Cluster;
 use super::obligations::Obligation;
-use super::{Cluster, TICK_MS, Task};
-use crate::consortium::{START_TIME_MS, build_transaction, find_validator};
+use super::submitters::{BankTask, SubmitterProcess};
+use crate::consortium::{START_TIME_MS, build_transaction};
 use crate::crypto::{PlainScheme, PlainSigner};
-use crate::{BankFault, Counter, HostIndex, Submission, Violation, get_validator_signer};
+use crate::{BankFault, Counter, Submission, Violation};
 
-/// One run of a bank's client.
+/// One call of a bank's client.
 pub struct BankProcess {
     /// What it was asked to do.
     pub submission: Submission,
@@ -27,322 +25,143 @@ pub struct BankProcess {
     pub started_at_ms: u64,
     /// What it reported, and when.
     pub outcome: Option<(SubmitOutcome, u64)>,
-    /// `None` once it has crashed or exited.
-    pub(super) machine: Option<SubmissionMachine>,
+    pub(super) id: TransactionId,
+    /// The index of the process that sends its batch.
+    pub(super) submitter_index: usize,
+    /// Its index in that batch.
+    pub(super) member_index: usize,
+    /// Whether that process is a processor's.
+    pub(super) is_hosted: bool,
     /// Why it must be saved if it is valid.
     pub(super) obligation: Option<Obligation>,
     /// Whether an earlier process with its transaction had crashed when it started.
     pub(super) is_restart: bool,
     /// Whether later requests for the same transaction have displaced one of its own at a validator.
     pub(super) is_displaced: bool,
-    has_crashed: bool,
+    /// Whether it was cancelled before it had an outcome.
+    pub(super) is_cancelled: bool,
     /// Whether, at its start, it knew and reached a healthy quorum.
     pub(super) reaches_ready_quorum: bool,
-    /// Whether the machine may have another committee than its round's.
-    is_stale: bool,
-    pub(super) links: BTreeMap<HostIndex, BankLink>,
-    request_count: u64,
-    timer_at_ms: u64,
-}
-
-/// Something that happens to a bank process or on one of its connections.
-#[allow(clippy::large_enum_variant, reason = "the large variants are the frequent ones")]
-pub(super) enum BankTask {
-    Timer(usize),
-    ReadRecord(usize),
-    /// The validator receives a handshake, a notice or both.
-    DeliverOpening {
-        connection: Connection,
-        has_notice: bool,
-        has_handshake: bool,
-    },
-    DeliverRequest(Connection, DirectRequest),
-    DeliverClose(Connection),
-    /// The client's spare connection tries to reach the validator of a dead connection.
-    ProbeConnection(Connection),
-    /// The validator answers from the record if it has reported it, and waits until this time.
-    AnswerFromRecord(Connection, RequestKind, u64),
-    DeliverEvent(Connection, Event),
 }
 
 impl Cluster {
     pub(super) fn start_bank_process(&mut self, submission: Submission) -> Result<(), Violation> {
-        let (now_ms, round) = (self.get_time_ms(), submission.round);
-        let log = self.monitor.get_round(round).unwrap_or(self.monitor.get_newest_round());
-        let transaction = build_transaction(submission.bank, round, &submission.kind, &log.context);
-        self.monitor.observe_submission(&transaction, submission.kind.get_validity());
-        let committee =
-            self.get_committee(round).filter(|_| !submission.knows_only_genesis).cloned();
-        let is_stale = committee.is_none();
-        let committee = committee
-            .unwrap_or_else(|| Committee::new(round, Arc::clone(&self.genesis), &PlainScheme));
+        let transaction = self.create_transaction(&submission);
+        let sender = transaction.get_header().sender;
+        self.start_submitter(sender, vec![(submission, transaction)], false)
+    }
+
+    /// Starts a processor with a fresh key. Before rules version 4 it sends each member alone.
+    pub(super) fn start_batch(&mut self, submissions: Vec<Submission>) -> Result<(), Violation> {
+        let Some(first) = submissions.first().cloned() else { return Ok(()) };
+        let submissions = submissions.into_iter().map(|member| {
+            let Submission { bank, kind, cancel_delay_ms, .. } = member;
+            Submission { bank, kind, cancel_delay_ms, ..first.clone() }
+        });
+        if !self.find_known_committee(&first).0.get_configuration().has_version_4_rules() {
+            return submissions.into_iter().try_for_each(|each| self.start_bank_process(each));
+        }
+        let mut members: Vec<(Submission, Transaction)> = Vec::new();
+        for submission in submissions.take(MAX_MEMBER_COUNT) {
+            let transaction = self.create_transaction(&submission);
+            if members.iter().all(|(_, other)| other.get_header() != transaction.get_header()) {
+                members.push((submission, transaction));
+            }
+        }
+        self.monitor.coverage.increment(Counter::BatchStarted);
+        let key = PublicKey(self.random.random());
+        self.start_submitter(key, members, true)
+    }
+
+    fn create_transaction(
+        &mut self,
+        Submission { bank, round, kind, .. }: &Submission,
+    ) -> Transaction {
+        let log = self.monitor.get_round(*round).unwrap_or(self.monitor.get_newest_round());
+        let transaction = build_transaction(*bank, *round, kind, &log.context);
+        let weight = kind.get_weight(log.context.get_configuration().rules_version);
+        self.monitor.observe_submission(&transaction, kind.get_validity(), weight);
+        transaction
+    }
+
+    /// Returns the committee that the sender of `submission` starts with, and whether it may be outdated.
+    fn find_known_committee(&self, submission: &Submission) -> (Committee, bool) {
+        let round = submission.round;
+        match self.get_committee(round).filter(|_| !submission.knows_only_genesis) {
+            Some(committee) => (committee.clone(), false),
+            None => (Committee::new(round, Arc::clone(&self.genesis), &PlainScheme), true),
+        }
+    }
+
+    /// Starts the submitter with `key`, and a bank process for each of `members`, which is not empty.
+    fn start_submitter(
+        &mut self,
+        key: PublicKey,
+        members: Vec<(Submission, Transaction)>,
+        is_hosted: bool,
+    ) -> Result<(), Violation> {
+        let (submission, now_ms) = (members[0].0.clone(), self.get_time_ms());
+        let (committee, is_stale) = self.find_known_committee(&submission);
         let options = SubmitOptions { retry_timeout: submission.retry_timeout, timeout: None };
         let (wall_ms, seed) = (START_TIME_MS + now_ms, self.random.random());
+        let transactions: Vec<_> = members.iter().map(|(_, each)| each.clone()).collect();
         let machine = if submission.fault == BankFault::Collude {
-            self.adversary.start_collusion(&transaction, submission.reachable, &mut self.monitor);
+            let (submitter, hosts) = (is_hosted.then_some(key), submission.reachable);
+            self.adversary.start_collusion(submitter, transactions, hosts, &mut self.monitor);
             None
+        } else if is_hosted {
+            let authorized = transactions.into_iter().map(|transaction| {
+                let header = transaction.get_header();
+                let sender = PlainSigner(header.sender);
+                let signature = BatchMember::sign_authorization(&sender, header.compute_id(), key);
+                (transaction, signature)
+            });
+            let members = authorized.collect();
+            let machine =
+                SubmissionMachine::for_batch(key, members, committee, &options, wall_ms, seed);
+            Some(machine.expect("the members are distinct, and at most MAX_MEMBER_COUNT"))
         } else {
-            Some(SubmissionMachine::new(transaction.clone(), committee, &options, wall_ms, seed))
+            let transaction = members[0].1.clone();
+            Some(SubmissionMachine::new(transaction, committee, &options, wall_ms, seed))
         };
-        self.banks.push(BankProcess {
-            machine,
-            obligation: self.find_obligation(&submission, transaction.get_header().compute_id()),
-            is_restart: self
-                .banks
-                .iter()
-                .any(|bank| bank.has_crashed && bank.transaction == transaction),
-            is_displaced: false,
-            has_crashed: false,
-            reaches_ready_quorum: !is_stale
-                && self.monitor.get_round(round).is_some_and(|log| {
-                    log.is_quorum(self.list_ready_hosts(round) & submission.reachable)
-                }),
-            submission,
-            transaction,
-            started_at_ms: now_ms,
-            outcome: None,
-            is_stale,
-            links: BTreeMap::new(),
-            request_count: 0,
-            timer_at_ms: u64::MAX,
-        });
-        self.advance_bank_process(self.banks.len() - 1)
+
+        let (submitter_index, first_index) = (self.submitters.len(), self.banks.len());
+        let reaches_ready_quorum = !is_stale
+            && self.monitor.get_round(submission.round).is_some_and(|log| {
+                log.is_quorum(self.list_ready_hosts(submission.round) & submission.reachable)
+            });
+        for (member_index, (submission, transaction)) in members.into_iter().enumerate() {
+            let id = transaction.get_header().compute_id();
+            if let Some(delay_ms) = submission.cancel_delay_ms {
+                self.schedule_bank_task(delay_ms, BankTask::Cancel(self.banks.len()));
+            }
+            let has_crashed =
+                |bank: &BankProcess| self.submitters[bank.submitter_index].has_crashed;
+            self.banks.push(BankProcess {
+                obligation: self.find_obligation(&submission, id),
+                is_restart: self.banks.iter().filter(|bank| bank.id == id).any(has_crashed),
+                is_displaced: false,
+                is_cancelled: false,
+                started_at_ms: now_ms,
+                outcome: None,
+                reaches_ready_quorum,
+                submission,
+                transaction,
+                id,
+                submitter_index,
+                member_index,
+                is_hosted,
+            });
+        }
+        let bank_indices = first_index..self.banks.len();
+        let process =
+            SubmitterProcess::new(submission, key, bank_indices, machine, is_stale, now_ms);
+        self.submitters.push(process);
+        self.advance_submitter(submitter_index)
     }
 
-    pub(super) fn execute_bank_task(&mut self, task: BankTask) -> Result<(), Violation> {
-        match task {
-            BankTask::Timer(index) if self.banks[index].timer_at_ms > self.get_time_ms() => Ok(()),
-            BankTask::Timer(index) => {
-                self.banks[index].timer_at_ms = u64::MAX;
-                if self.banks[index].submission.fault == BankFault::CrashAfterSending {
-                    self.stop_bank_process(index, Counter::BankCrash);
-                }
-                self.advance_bank_process(index)
-            }
-            BankTask::ReadRecord(index) => self.read_final_record(index),
-            BankTask::DeliverOpening { connection, has_notice, has_handshake } => {
-                self.deliver_opening(connection, has_notice, has_handshake)
-            }
-            BankTask::DeliverRequest(connection, request) => {
-                self.deliver_bank_request(connection, request)
-            }
-            BankTask::DeliverClose(connection) => {
-                self.schedule_notice_end(connection, false);
-                Ok(())
-            }
-            BankTask::ProbeConnection(connection) => {
-                self.probe_connection(connection);
-                Ok(())
-            }
-            BankTask::AnswerFromRecord(connection, kind, timeout_at_ms) => {
-                self.answer_from_record(connection, kind, timeout_at_ms);
-                Ok(())
-            }
-            BankTask::DeliverEvent(connection, event) => self.deliver_event(connection, event),
-        }
-    }
-
-    fn advance_bank_process(&mut self, index: usize) -> Result<(), Violation> {
-        loop {
-            let (now_ms, bank) = (self.queue.get_time_ms(), &mut self.banks[index]);
-            let Some(machine) = &mut bank.machine else { return Ok(()) };
-            let now = Duration::from_millis(now_ms - bank.started_at_ms);
-            let action = match bank.outcome {
-                None => Some(
-                    machine.poll_action(&PlainSigner(bank.transaction.get_header().sender), now),
-                ),
-                Some(_) => machine.poll_delivery(now),
-            };
-            let find_host =
-                |key| find_validator(&key).expect("a committee has only simulated keys");
-            match action {
-                None => self.exit_bank_process(index),
-                Some(Action::Connect { validator, notice }) => {
-                    self.open_connection(index, find_host(validator), notice.is_some());
-                }
-                Some(Action::Send { validator, request }) => {
-                    self.send_bank_request(index, find_host(validator), request);
-                }
-                Some(Action::Disconnect { validator }) => {
-                    self.close_connection(index, find_host(validator))
-                }
-                Some(Action::ReadRecord(_)) => {
-                    self.schedule_bank_task(0, BankTask::ReadRecord(index))
-                }
-                Some(Action::Finish { outcome, .. }) => {
-                    self.write_trace(format_args!("bank process {index} reports {outcome:?}"));
-                    self.check_outcome(index, &outcome)?;
-                    self.banks[index].outcome = Some((outcome, now_ms));
-                }
-                Some(Action::Wait(time)) if time <= now => {
-                    return Err(Violation::Panic(format!(
-                        "bank process {index} waits until {time:?}"
-                    )));
-                }
-                Some(Action::Wait(time)) => {
-                    let delay_ms = (time - now).as_nanos().div_ceil(1_000_000) as u64;
-                    if now_ms + delay_ms < bank.timer_at_ms {
-                        bank.timer_at_ms = now_ms + delay_ms;
-                        self.schedule_bank_task(delay_ms, BankTask::Timer(index));
-                    }
-                    return Ok(());
-                }
-            }
-        }
-    }
-
-    fn send_bank_request(&mut self, index: usize, host: HostIndex, request: DirectRequest) {
-        let bank = &mut self.banks[index];
-        let connection = bank.links[&host].connection.expect("a request needs an open connection");
-        let Submission { round, fault, upload_delay_ms, .. } = bank.submission;
-        bank.request_count += 1;
-        match (&request, fault) {
-            (_, BankFault::CrashAfterRequests(count)) if bank.request_count > count => {
-                return self.stop_bank_process(index, Counter::BankCrash);
-            }
-            (
-                DirectRequest::Admission(_),
-                BankFault::WithholdCertificate | BankFault::ShowCertificateOnlyTo(..),
-            ) => return self.withhold_certificate(index, &request),
-            (DirectRequest::Admission(admission), _) => {
-                let certificate = &admission.certificate;
-                self.monitor.observe_disclosure(
-                    round,
-                    certificate.claim.attempt_id,
-                    &certificate.signatures,
-                );
-            }
-            (DirectRequest::Vote(request), _) if !request.witnesses.is_empty() => {
-                let attempt_id = request.compute_attempt().compute_claim().attempt_id;
-                self.monitor.observe_disclosure(round, attempt_id, &request.witnesses);
-                self.monitor.coverage.increment(Counter::BankSentWitnesses);
-            }
-            (DirectRequest::Intent(signed), _) => {
-                self.monitor.coverage.increment(match signed.intent {
-                    Intent::Renew => Counter::BankRenewed,
-                    Intent::Withdraw => Counter::BankWithdrew,
-                })
-            }
-            _ => {}
-        }
-        let delay_ms = if matches!(request, DirectRequest::Vote(_)) { upload_delay_ms } else { 0 };
-        self.transmit_to_host(connection, delay_ms, BankTask::DeliverRequest(connection, request));
-    }
-
-    /// Shows the admission in `request` to some validators only, each at a time near the deadline.
-    fn withhold_certificate(&mut self, process_index: usize, request: &DirectRequest) {
-        self.stop_bank_process(process_index, Counter::CertificateWithheld);
-        let Submission { round, fault, .. } = self.banks[process_index].submission;
-        let deliveries = if let BankFault::ShowCertificateOnlyTo(host, time_ms) = fault {
-            vec![(host, time_ms)]
-        } else {
-            let hosts = self.setup.list_validators().draw_subset(&mut self.random);
-            let draw_delivery = |host| {
-                let width_ms = [700, 4_000, 8_000][self.random.random_range(0..3)];
-                let start_ms = round * self.setup.round_duration_ms - 500;
-                (host, start_ms + self.random.random_range(0..width_ms))
-            };
-            hosts.iter().map(draw_delivery).collect()
-        };
-        for (host, time_ms) in deliveries {
-            let connection =
-                Connection { process_index, host, stream_id: self.allocate_stream_id() };
-            let task = BankTask::DeliverRequest(connection, request.clone());
-            self.schedule_bank_task(time_ms.saturating_sub(self.get_time_ms()), task);
-        }
-    }
-
-    fn stop_bank_process(&mut self, index: usize, cause: Counter) {
-        if self.banks[index].machine.is_none() {
-            return;
-        }
-        self.exit_bank_process(index);
-        self.write_trace(format_args!("bank process {index} stops: {cause}"));
-        self.monitor.coverage.increment(cause);
-        self.banks[index].has_crashed = true;
-        let submission =
-            Submission { fault: BankFault::None, ..self.banks[index].submission.clone() };
-        if let Some(delay_ms) = submission.restart_delay_ms {
-            self.schedule_action(
-                self.get_time_ms() + delay_ms,
-                crate::Action::StartBank(submission),
-            );
-        }
-    }
-
-    fn exit_bank_process(&mut self, index: usize) {
-        self.banks[index].machine = None;
-        for host in self.setup.list_validators().iter() {
-            self.close_connection(index, host);
-        }
-    }
-
-    fn deliver_event(&mut self, connection: Connection, event: Event) -> Result<(), Violation> {
-        let Connection { process_index: index, host, .. } = connection;
-        self.write_trace(format_args!("bank process {index} receives from {host}: {event:?}"));
-        let bank = &mut self.banks[index];
-        let link = bank.links.entry(host).or_default();
-        let is_response = matches!(event, Event::Response(..));
-        if link.connection != Some(connection)
-            || bank.submission.fault == BankFault::CrashAfterSending && is_response
-        {
-            return Ok(());
-        }
-        link.connection.take_if(|_| matches!(event, Event::Closed(_)));
-        if is_response {
-            self.update_committee(index, host);
-        }
-        let (now_ms, bank) = (self.queue.get_time_ms(), &mut self.banks[index]);
-        if let Some(machine) = &mut bank.machine {
-            let now = Duration::from_millis(now_ms - bank.started_at_ms);
-            machine.handle_event(get_validator_signer(host).get_public_key(), event, now);
-        }
-        self.advance_bank_process(index)
-    }
-
-    /// Gives a stale bank process its round's committee, if the answer of `host` reveals that.
-    fn update_committee(&mut self, index: usize, host: HostIndex) {
-        let bank = &mut self.banks[index];
-        if bank.is_stale
-            && self.monitor.get_host(host).stored_round + 2 >= bank.submission.round
-            && let Some(log) = self.monitor.get_round(bank.submission.round)
-            && let Some(machine) = &mut bank.machine
-        {
-            bank.is_stale = false;
-            let committee = log.context.get_committee();
-            if committee.get_configuration_hash() != self.genesis.get_hash() {
-                machine.set_committee(committee.clone());
-                self.monitor.coverage.increment(Counter::BankFollowedChange);
-            }
-        }
-    }
-
-    fn read_final_record(&mut self, index: usize) -> Result<(), Violation> {
-        let Submission { round, reachable, .. } = self.banks[index].submission;
-        if self.banks[index].machine.is_none() || self.banks[index].outcome.is_some() {
-            return Ok(());
-        }
-        let mut hosts = (reachable & self.setup.list_correct_validators()).iter();
-        // A validator that has started from a state refuses the read until it has fetched the record.
-        let serves_record = |&host: &HostIndex| {
-            self.monitor.get_host(host).reported_round >= round
-                && !self.hosts[host].disk.get_coverage().lacks_record(round)
-        };
-        let Some(host) = hosts.find(serves_record) else {
-            self.schedule_bank_task(TICK_MS, BankTask::ReadRecord(index));
-            return Ok(());
-        };
-        self.update_committee(index, host);
-        let record = self.read_record(host, round).expect("a reported round is on the disk");
-        let (now_ms, bank) = (self.queue.get_time_ms(), &mut self.banks[index]);
-        if let Some(machine) = &mut bank.machine {
-            let proof = record.prove_inclusion(bank.transaction.get_header().compute_id());
-            machine.handle_record(0, proof, Duration::from_millis(now_ms - bank.started_at_ms));
-        }
-        self.advance_bank_process(index)
-    }
-
-    pub(super) fn schedule_bank_task(&mut self, delay_ms: u64, task: BankTask) {
-        self.queue.push_after(delay_ms, Task::Bank(Box::new(task)));
+    /// Returns the machine that sends the transaction of `bank`, while that runs.
+    pub(super) fn get_machine(&self, bank: &BankProcess) -> Option<&SubmissionMachine> {
+        self.submitters[bank.submitter_index].machine.as_ref()
     }
 }

@@ -1,4 +1,4 @@
-//! The connections between bank processes and validators. Each is ordered in both directions.
+//! The connections between submitter processes and validators. Each is ordered in both directions.
 
 use rand::RngExt;
 use zkpot_api::{ApiError, ErrorCode};
@@ -6,8 +6,8 @@ use zkpot_consensus::{Response, StreamId};
 use zkpot_ledger::{DirectRequest, DirectResponse};
 use zkpot_submission::{Event, RequestError, RequestKind};
 
-use super::banks::BankTask;
 use super::requests::Origin;
+use super::submitters::BankTask;
 use super::{Cluster, TICK_MS};
 use crate::{Counter, HostIndex, Transport, Violation};
 
@@ -17,7 +17,7 @@ const REPORT_TIMEOUT_MS: u64 = 10_000;
 /// How long a client takes to find that a connection is dead, if it can reach the validator.
 const DEAD_CONNECTION_TIMEOUT_MS: u64 = 10_000;
 
-/// Identifies one connection of one bank process.
+/// Identifies one connection of one submitter process.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) struct Connection {
     pub process_index: usize,
@@ -25,7 +25,7 @@ pub(super) struct Connection {
     pub stream_id: StreamId,
 }
 
-/// The path between one bank process and one validator.
+/// The path between one submitter process and one validator.
 #[derive(Default)]
 pub(super) struct BankLink {
     /// The only connection whose events the process still receives.
@@ -44,7 +44,7 @@ impl Cluster {
         has_notice: bool,
     ) {
         let connection = Connection { process_index, host, stream_id: self.allocate_stream_id() };
-        let bank = &mut self.banks[process_index];
+        let bank = &mut self.submitters[process_index];
         let is_lasting = bank.submission.transport == Transport::LastingStream
             && !bank.links.contains_key(&host);
         bank.links.insert(host, BankLink { connection: Some(connection), ..BankLink::default() });
@@ -58,7 +58,7 @@ impl Cluster {
     }
 
     pub(super) fn close_connection(&mut self, process_index: usize, host: HostIndex) {
-        let link = self.banks[process_index].links.get_mut(&host);
+        let link = self.submitters[process_index].links.get_mut(&host);
         if let Some(connection) = link.and_then(|link| link.connection.take()) {
             self.transmit_to_host(connection, 0, BankTask::DeliverClose(connection));
         }
@@ -150,7 +150,8 @@ impl Cluster {
         kind: RequestKind,
         timeout_at_ms: u64,
     ) {
-        let header = self.banks[connection.process_index].transaction.get_header();
+        let index = self.submitters[connection.process_index].bank_indices.start;
+        let header = self.banks[index].transaction.get_header();
         let is_reported = self.monitor.get_host(connection.host).reported_round >= header.round;
         if let Some(record) =
             self.read_record(connection.host, header.round).filter(|_| is_reported)
@@ -170,7 +171,8 @@ impl Cluster {
 
     /// Tells some banks that the process of `host` has ended. A power loss closes no connection.
     pub(super) fn reset_bank_connections(&mut self, host: HostIndex) {
-        let connections = self.banks.iter().filter_map(|bank| bank.links.get(&host)?.connection);
+        let connections =
+            self.submitters.iter().filter_map(|bank| bank.links.get(&host)?.connection);
         for connection in connections.collect::<Vec<_>>() {
             self.break_connection(connection);
         }
@@ -213,12 +215,12 @@ impl Cluster {
     }
 
     fn is_host_reachable(&self, Connection { process_index, host, .. }: Connection) -> bool {
-        self.banks[process_index].submission.reachable.contains(host)
+        self.submitters[process_index].submission.reachable.contains(host)
             && self.hosts[host].process.is_some()
     }
 
     fn get_link_mut(&mut self, connection: Connection) -> &mut BankLink {
-        self.banks[connection.process_index].links.entry(connection.host).or_default()
+        self.submitters[connection.process_index].links.entry(connection.host).or_default()
     }
 
     fn draw_bank_latency(&mut self) -> u64 {

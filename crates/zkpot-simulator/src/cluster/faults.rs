@@ -23,6 +23,7 @@ impl Cluster {
         let list_hosts = |hosts: HostSet| (hosts & all_hosts).iter();
         match action {
             Action::StartBank(submission) => self.start_bank_process(submission)?,
+            Action::StartBatch(submissions) => self.start_batch(submissions)?,
             Action::DisturbBankLinks(hosts) => {
                 list_hosts(hosts)
                     .for_each(|index| self.hosts[index].has_unstable_bank_links = true);

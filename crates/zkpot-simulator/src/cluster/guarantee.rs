@@ -1,7 +1,7 @@
 //! What a healthy quorum owes a round: every transaction of a live bank that it accepted, and a
 //! prompt seal and record.
 
-use zkpot_ledger::{DirectRequest, Intent, Record, Round, Threshold};
+use zkpot_ledger::{BatchRequest, Intent, Record, Round, Threshold};
 
 use super::obligations::VOTE_TIMEOUT_MS;
 use super::requests::RequestLog;
@@ -23,7 +23,7 @@ impl Cluster {
             if self.banks[index].submission.round != round {
                 continue;
             }
-            let id = self.banks[index].transaction.get_header().compute_id();
+            let id = self.banks[index].id;
             let condition = self.find_guarantee(index).filter(|_| self.monitor.is_admissible(id));
             let Some(condition) = condition else { continue };
             self.monitor.coverage.increment(condition);
@@ -86,18 +86,25 @@ impl Cluster {
         let (header, round_log) =
             (bank.transaction.get_header(), self.monitor.get_round(bank.submission.round)?);
         let deadline_ms = round_log.context.get_deadline_ms();
-        let logs = self.requests.iter().filter(|log| log.is_vote_request_to_ready_host(index));
+        let logs = self.requests.iter().filter(|log| {
+            log.is_from_submitter(bank.submitter_index)
+                && log.find_member(bank.id).is_some()
+                && log.arrival.is_host_ready
+        });
         let list_hosts = |is_selected: &dyn Fn(&RequestLog) -> bool| {
             HostSet::of(logs.clone().filter(|log| is_selected(log)).map(|log| log.host))
         };
         let skew_ms = self.setup.parameters.max_clock_skew.as_millis() as u64;
-        let accepted =
-            list_hosts(&|log| log.arrival.stamp.wall_ms < deadline_ms && log.is_accepted);
+        let accepted = list_hosts(&|log| {
+            log.arrival.stamp.wall_ms < deadline_ms
+                && log.find_member(bank.id).is_some_and(|member| member.is_accepted)
+        });
         let late = list_hosts(&|log| {
             (deadline_ms..deadline_ms + skew_ms).contains(&log.arrival.stamp.wall_ms)
         });
         let needs_witnesses = !round_log.is_quorum(accepted);
         let is_covered = bank.submission.fault == BankFault::None
+            && !bank.is_cancelled
             && round_log.has_reached(Threshold::OneCorrect, accepted)
             && (!needs_witnesses || self.can_use_witnesses(header.round, accepted | late))
             && !self.is_over_limit(header)
@@ -152,15 +159,15 @@ impl Cluster {
         // Only the vote of a bank that fails, or misses a validator, may last until its timeout.
         let is_from_faulty_bank = |log: &&RequestLog| {
             log.origin.get_connection().is_none_or(|connection| {
-                let submission = &self.banks[connection.process_index].submission;
+                let submission = &self.submitters[connection.process_index].submission;
                 submission.fault != BankFault::None
                     || !(self.setup.list_validators() - submission.reachable).is_empty()
             })
         };
         let logs = self.requests.iter().filter(|log| log.request.get_round() == round);
-        let vote_times_ms = logs.filter(is_from_faulty_bank).filter_map(|log| match log.request {
-            DirectRequest::Intent(signed) if signed.intent == Intent::Renew => log.passed_at_ms,
-            _ => log.voted_at_ms,
+        let vote_times_ms = logs.filter(is_from_faulty_bank).filter_map(|log| match &log.request {
+            BatchRequest::Intent(signed) if signed.intent == Intent::Renew => log.passed_at_ms,
+            _ => log.members.iter().filter_map(|member| member.voted_at_ms).max(),
         });
         let expiries_ms = vote_times_ms.map(|time_ms| time_ms + VOTE_TIMEOUT_MS);
         add_notice_wait(expiries_ms.fold(last_deadline_ms, u64::max)) + receipt_ms.unwrap_or(0)

@@ -12,6 +12,7 @@ mod obligations;
 mod outcomes;
 mod progress;
 mod requests;
+mod submitters;
 mod verifier;
 
 use std::fmt::{self, Write as _};
@@ -28,11 +29,11 @@ use zkpot_consensus::{
 use zkpot_ledger::{Committee, Configuration, FinalRecord, NEWEST_RULES_VERSION, Round};
 
 pub use self::banks::BankProcess;
-use self::banks::BankTask;
 use self::connections::Connection;
 use self::host::Host;
 use self::links::Links;
 use self::requests::RequestLog;
+use self::submitters::{BankTask, SubmitterProcess};
 use crate::adversary::{Adversary, Forgery};
 use crate::consortium::{BANK_COUNT, build_genesis};
 use crate::monitor::Monitor;
@@ -174,6 +175,7 @@ pub struct Cluster {
     requests: Vec<RequestLog>,
     stream_count: u64,
     banks: Vec<BankProcess>,
+    submitters: Vec<SubmitterProcess>,
     /// One side of the latest partition, and its period.
     partition: Option<(HostSet, Range<u64>)>,
     /// The hosts that no fault affects, and the time from which that shows.
@@ -204,6 +206,7 @@ impl Cluster {
             requests: Vec::new(),
             stream_count: 0,
             banks: Vec::new(),
+            submitters: Vec::new(),
             partition: None,
             healthy: None,
             latest_input_ms: 0,
@@ -285,7 +288,7 @@ impl Cluster {
         &self.trace
     }
 
-    /// Returns every run of a bank's client, oldest first.
+    /// Returns every call of a bank's client, oldest first.
     pub fn get_bank_processes(&self) -> &[BankProcess] {
         &self.banks
     }

@@ -1,9 +1,10 @@
 //! When a healthy quorum owes a transaction its receipt, and which backlog excuses it.
 
-use zkpot_consensus::{Refusal, Response};
-use zkpot_ledger::{DirectRequest, Header, Intent, Round, Threshold, TransactionId, VOTE_TIMEOUT};
+use zkpot_api::{ApiError, ErrorCode};
+use zkpot_consensus::Refusal;
+use zkpot_ledger::{Header, Round, Threshold, TransactionId, VOTE_TIMEOUT};
 
-use super::requests::{Origin, RequestLog};
+use super::requests::RequestLog;
 use super::{BankProcess, Cluster};
 use crate::consortium::HOLDOUT_DIGEST;
 use crate::{HostIndex, HostSet, Submission, Transport, Violation};
@@ -73,14 +74,13 @@ impl Cluster {
 
     /// Returns the hosts whose vote for `id` keeps `round` open for `duration_ms` more.
     fn list_open_voters(&self, round: Round, id: TransactionId, duration_ms: u64) -> HostSet {
-        let logs = self.requests.iter().filter(|log| log.transaction_id == id);
-        let is_withdrawal = |log: &RequestLog| {
-            matches!(log.request, DirectRequest::Intent(signed) if signed.intent == Intent::Withdraw)
-                && log.origin.get_connection().is_some()
-        };
+        let logs = self.requests.iter();
+        let is_withdrawal =
+            |log: &RequestLog| log.is_withdrawal(id) && log.origin.get_connection().is_some();
         let is_open = |log: &&RequestLog| {
+            let voted_at_ms = log.find_member(id).and_then(|member| member.voted_at_ms);
             log.arrival.is_host_obliged
-                && log.voted_at_ms.is_some_and(|time_ms| {
+                && voted_at_ms.is_some_and(|time_ms| {
                     time_ms + VOTE_TIMEOUT_MS > self.get_time_ms() + duration_ms
                 })
         };
@@ -200,13 +200,13 @@ impl Cluster {
         if can_close { HostSet::EMPTY } else { hosts }
     }
 
-    /// Checks the `response` of `host` to an on-time transaction that has not got its vote.
+    /// Checks the `error` with which `host` has refused an on-time transaction.
     pub(super) fn check_denial(
         &self,
         host: HostIndex,
         bank: &BankProcess,
         sent_at_ms: u64,
-        response: &Response,
+        error: &ApiError,
     ) -> Result<(), Violation> {
         let (submission, header) = (&bank.submission, bank.transaction.get_header());
         let verdict_at_ms = sent_at_ms
@@ -214,12 +214,11 @@ impl Cluster {
             + 2 * self.setup.bank_latency_ms.end();
         let is_excused = (verdict_at_ms >= self.compute_earliest_settlement_ms(header.round)
             || !self.has_enough_witnesses(header))
-            && matches!(response, Response::Refused(Refusal::Sealed { .. }))
+            && *error == Refusal::Sealed { round: header.round }.into()
             || self.is_overloaded(header.round, sent_at_ms, ADMISSION_MARGIN_MS)
             || self.is_over_limit(header);
-        if !is_excused || matches!(response, Response::Refused(Refusal::Late { .. })) {
-            let (id, response) = (header.compute_id(), Box::new(response.clone()));
-            return Err(Violation::ReceiptDenied { host, id, response });
+        if !is_excused || error.code == ErrorCode::Late {
+            return Err(Violation::ReceiptDenied { host, id: bank.id, error: error.clone() });
         }
         Ok(())
     }
@@ -230,9 +229,7 @@ impl Cluster {
         let Some(round) = self.monitor.get_round(header.round) else { return false };
         let id = header.compute_id();
         let logs = self.requests.iter().filter(|log| {
-            log.transaction_id == id
-                && matches!(log.request, DirectRequest::Vote(_))
-                && log.origin != Origin::Replay
+            log.find_member(id).is_some()
                 && log.arrival.is_host_ready
                 && log.arrival.stamp.wall_ms < round.context.get_deadline_ms()
         });

@@ -16,26 +16,31 @@ impl Cluster {
         index: usize,
         outcome: &SubmitOutcome,
     ) -> Result<(), Violation> {
-        let id = self.banks[index].transaction.get_header().compute_id();
+        let id = self.banks[index].id;
         let is_valid = self.monitor.is_admissible(id);
         let bank = &self.banks[index];
         let header = bank.transaction.get_header();
         let needs_witnesses = bank.obligation == Some(Obligation::OnTimeWithWitnesses);
+        let has_given_up =
+            bank.is_cancelled || bank.is_displaced && bank.submission.retry_timeout.is_some();
         let is_owed = bank.obligation.is_some()
             && is_valid
+            && !has_given_up
             && !self.is_over_limit(header)
-            && !(bank.is_displaced && bank.submission.retry_timeout.is_some())
             && !self.is_out_of_time(bank, needs_witnesses);
-        self.monitor
-            .coverage
-            .increment_if(Counter::RestartedBankOwedReceipt, is_owed && bank.is_restart);
+        let restart_counter = match bank.is_hosted {
+            true => Counter::RestartedMemberOwedReceipt,
+            false => Counter::RestartedBankOwedReceipt,
+        };
+        self.monitor.coverage.increment_if(restart_counter, is_owed && bank.is_restart);
         let (counter, proof, refusal) = match outcome {
             SubmitOutcome::Saved(proof) => (Counter::BankSaved, Some(proof), None),
             SubmitOutcome::Refused(error) => (Counter::BankRefused, None, Some(error)),
             SubmitOutcome::Unreachable(_) => (Counter::BankUnreachable, None, None),
             SubmitOutcome::Unknown { refusal } => (Counter::BankUnknown, None, refusal.as_ref()),
         };
-        let is_receipt = matches!(proof, Some(AdmissionProof::Receipt(_)));
+        let is_receipt = proof.is_some_and(|proof| !matches!(proof, AdmissionProof::Inclusion(_)));
+        self.monitor.coverage.increment_if(Counter::MemberSaved, is_receipt && bank.is_hosted);
         // Another process can have started a verification that fails for lack of the holdout.
         let may_repeat_verification =
             self.setup.holdout_round == Some(header.round) && !self.is_only_sender(bank);
@@ -85,8 +90,12 @@ impl Cluster {
         if !matches!(counter, Counter::BankRefused | Counter::BankUnreachable) {
             return Ok(());
         }
-        let machine = bank.machine.as_ref().expect("only a running process has an outcome");
-        self.monitor.observe_refusal(header.round, machine.get_attempt().get_batch().get_claim(0))
+        let machine = self.get_machine(bank).expect("only a running process has an outcome");
+        let claim = machine.get_attempt().get_batch().get_claim(bank.member_index);
+        let has_certificate = (0..self.submitters[bank.submitter_index].bank_indices.len())
+            .any(|member_index| machine.get_certificate_time(member_index).is_some());
+        self.monitor.coverage.increment_if(Counter::MemberRefusedBesideSaved, has_certificate);
+        self.monitor.observe_refusal(header.round, claim)
     }
 
     fn is_proof_valid(&self, header: &Header, proof: &AdmissionProof) -> bool {
@@ -101,7 +110,10 @@ impl Cluster {
                         .is_ok()
             }
             AdmissionProof::BatchReceipt(receipt) => {
-                receipt.header == *header && receipt.verify(log.context.get_committee()).is_ok()
+                let signers = receipt.acks.iter().map(|ack| ack.signer.into());
+                receipt.header == *header
+                    && self.monitor.has_quorum_acked(header.round, header.compute_id(), signers)
+                    && receipt.verify(log.context.get_committee()).is_ok()
             }
             AdmissionProof::Inclusion(_) => log.is_recorded(header.compute_id()),
         }
@@ -128,11 +140,15 @@ impl Cluster {
     fn is_late_at_healthy_quorum(&self, bank: &BankProcess) -> bool {
         let deadline_ms = bank.submission.round * self.setup.round_duration_ms;
         // Rule B4: with witnesses from another process's on-time requests, only the record can refuse it.
-        let mut requests = bank.machine.iter().flat_map(|machine| machine.list_requests(0));
+        let mut requests = self
+            .get_machine(bank)
+            .into_iter()
+            .flat_map(|machine| machine.list_requests(bank.member_index));
         let is_record_delayed = !self.is_only_sender(bank)
             && requests.any(|request| request.has_witnesses)
             && self.get_backlog_end_ms() >= self.get_time_ms();
         bank.reaches_ready_quorum
+            && !bank.is_cancelled
             && bank.started_at_ms > deadline_ms + self.get_clock_error_ms()
             && !is_record_delayed
     }
@@ -159,7 +175,8 @@ impl Cluster {
         let is_undisturbed =
             |index: usize| self.hosts[index].is_undisturbed_since(bank.started_at_ms);
         // A bank with an outdated committee may know no reachable member.
-        let configurations = bank.machine.iter().map(|m| m.get_committee().get_configuration());
+        let configurations =
+            self.get_machine(bank).into_iter().map(|m| m.get_committee().get_configuration());
         let validators = configurations.flat_map(|configuration| &configuration.validators);
         let known = HostSet::of(validators.filter_map(|v| find_validator(&v.public_key)));
         !(log.is_quorum(*side) || (reachable & known & log.members).is_empty())
@@ -168,9 +185,10 @@ impl Cluster {
             && period_ms.contains(&self.get_time_ms())
             && reachable.iter().all(is_undisturbed)
             && self.is_only_sender(bank)
+            && !bank.is_cancelled
     }
 
     fn is_only_sender(&self, bank: &BankProcess) -> bool {
-        self.banks.iter().filter(|other| other.transaction == bank.transaction).count() == 1
+        self.banks.iter().filter(|other| other.id == bank.id).count() == 1
     }
 }

@@ -74,7 +74,7 @@ impl Cluster {
             logs.all(|log| log.is_answered || !cluster.owes_responses(log.host, log.boot_count))
         })?;
         self.wait_until("the end of every bank process", |cluster| {
-            cluster.banks.iter().all(|bank| bank.machine.is_none())
+            cluster.submitters.iter().all(|submitter| submitter.machine.is_none())
         })?;
         let committee = self.monitor.get_newest_round().context.get_committee();
         let is_exact = self.list_live_members().len() == committee.get_quorum_size();

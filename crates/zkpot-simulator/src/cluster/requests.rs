@@ -1,7 +1,11 @@
 //! A client's request, from its arrival at a validator until its final response.
 
+use zkpot_api::ErrorCode;
 use zkpot_consensus::{Event, Refusal, RequestId, Response, Timestamp};
-use zkpot_ledger::{DirectRequest, Progress, TransactionId};
+use zkpot_ledger::{
+    BatchMember, BatchRequest, BatchVoteRequest, DirectRequest, Domain, Intent, MemberSet, Signer,
+    TransactionId, compute_hash,
+};
 use zkpot_submission::RequestKind;
 
 use super::api_queue::Arrival;
@@ -9,8 +13,10 @@ use super::connections::Connection;
 use super::host::Process;
 use super::{Cluster, Input};
 use crate::adversary::Interception;
+use crate::answer::{Answer, split_response};
 use crate::consortium::HOLDOUT_DIGEST;
-use crate::{HostIndex, Transport, Violation};
+use crate::crypto::PlainSigner;
+use crate::{Counter, HostIndex, Transport, Violation};
 
 /// The most requests for one transaction that a validator lets wait for the verdict.
 const MAX_WAITING_REQUEST_COUNT: usize = 4;
@@ -19,7 +25,7 @@ const MAX_WAITING_REQUEST_COUNT: usize = 4;
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum Origin {
     Bank(Connection),
-    /// The adversary, with the key of the transaction's sender.
+    /// The adversary, with the key of the batch's submitter.
     Collusion,
     /// The adversary, without that key.
     Replay,
@@ -35,30 +41,70 @@ impl Origin {
 pub(super) struct RequestLog {
     pub host: HostIndex,
     pub boot_count: u32,
-    pub request: DirectRequest,
-    pub transaction_id: TransactionId,
+    pub request: BatchRequest,
+    /// The members for which it may get a vote. Only a vote request has any.
+    pub members: Vec<MemberLog>,
     pub origin: Origin,
     is_on_stream: bool,
     /// That of its notice, if it is a vote request that has one.
     pub arrival: Arrival,
     /// When it left the host's queue.
     pub passed_at_ms: Option<u64>,
-    /// Whether it has left that queue, and the host's `Closed` must wait for it.
-    pub is_accepted: bool,
     /// Whether a jump that was pending then could put it after the deadline, or into its round.
     depends_on_jump: bool,
-    /// When it last got a vote.
-    pub voted_at_ms: Option<u64>,
+    response_count: usize,
     pub is_answered: bool,
 }
 
+/// A member of a vote request, which its sender has authorized.
+pub(super) struct MemberLog {
+    index: usize,
+    id: TransactionId,
+    /// Whether its request has left the host's queue, and the host's `Closed` must wait for it.
+    pub is_accepted: bool,
+    /// When it last got a vote.
+    pub voted_at_ms: Option<u64>,
+}
+
 impl RequestLog {
-    /// Returns whether it is a vote request of bank process `index` to a host in a ready quorum.
-    pub fn is_vote_request_to_ready_host(&self, index: usize) -> bool {
-        self.origin.get_connection().is_some_and(|connection| connection.process_index == index)
-            && matches!(self.request, DirectRequest::Vote(_))
-            && self.arrival.is_host_ready
+    pub fn find_member(&self, id: TransactionId) -> Option<&MemberLog> {
+        self.members.iter().find(|member| member.id == id)
     }
+
+    pub fn is_from_submitter(&self, submitter_index: usize) -> bool {
+        let connection = self.origin.get_connection();
+        connection.is_some_and(|connection| connection.process_index == submitter_index)
+    }
+
+    /// Returns whether it is the withdrawal of the transaction `id`.
+    pub fn is_withdrawal(&self, id: TransactionId) -> bool {
+        matches!(&self.request, BatchRequest::Intent(signed) if signed.intent == Intent::Withdraw)
+            && (self.request.get_batch().find_member(&id))
+                .is_some_and(|index| self.get_requested().contains(index))
+    }
+
+    fn get_requested(&self) -> MemberSet {
+        let all = self.request.get_batch().get_members();
+        all & match &self.request {
+            BatchRequest::Vote(request) => request.members.iter().map(|m| m.index.into()).collect(),
+            BatchRequest::Admission(_) => all,
+            BatchRequest::Intent(signed) => signed.members,
+        }
+    }
+}
+
+/// Returns `member` if it is the transaction that the batch names, and its sender has authorized the
+/// submitter of `request`. It does not use the validator's checks.
+fn find_authorized(request: &BatchVoteRequest, member: &BatchMember) -> Option<MemberLog> {
+    let (header, submitter) = (&member.signed_header.header, request.attempt.get_submitter());
+    let (index, id) = (usize::from(member.index), header.compute_id());
+    let sign_authorization = || {
+        PlainSigner(header.sender)
+            .sign_digest(&compute_hash(Domain::Authorization, &(id, submitter)))
+    };
+    let is_authorized = request.attempt.get_batch().get_member_ids().get(index) == Some(&id)
+        && (submitter == header.sender || member.authorization == Some(sign_authorization()));
+    is_authorized.then_some(MemberLog { index, id, is_accepted: false, voted_at_ms: None })
 }
 
 impl Cluster {
@@ -72,32 +118,47 @@ impl Cluster {
         if self.hosts[host].process.is_none() {
             return Ok(());
         }
-        let (request_id, transaction_id) =
-            (self.requests.len() as RequestId, request.get_transaction_id());
-        let arrival = self.stamp_request(host, request_id, &request, origin.get_connection());
-        let stream_id = match origin {
-            Origin::Bank(Connection { process_index, stream_id, .. }) => {
-                (self.banks[process_index].submission.transport != Transport::Http)
-                    .then_some(stream_id)
+        let (request_id, content) =
+            (self.requests.len() as RequestId, BatchRequest::from(request.clone()));
+        let arrival = self.stamp_request(host, request_id, &content, origin.get_connection());
+        let is_batch_admission =
+            matches!(&content, BatchRequest::Admission(request) if !request.batch.is_single());
+        let stream_id = match origin.get_connection() {
+            Some(connection) => {
+                match self.submitters[connection.process_index].submission.transport {
+                    Transport::Http => None,
+                    // A processor with lasting streams has one of its own for the admissions.
+                    Transport::LastingStream if is_batch_admission => {
+                        Some(self.allocate_stream_id())
+                    }
+                    _ => Some(connection.stream_id),
+                }
             }
-            Origin::Collusion | Origin::Replay => Some(self.allocate_stream_id()),
+            None => Some(self.allocate_stream_id()),
         };
+        let members = match &content {
+            BatchRequest::Vote(request) if origin != Origin::Replay => request
+                .members
+                .iter()
+                .filter_map(|member| find_authorized(request, member))
+                .collect(),
+            _ => Vec::new(),
+        };
+        let interception = (self.hosts[host].is_byzantine)
+            .then(|| self.adversary.intercept_request(host, &content, &mut self.monitor));
         self.requests.push(RequestLog {
             host,
             boot_count: self.hosts[host].boot_count,
-            request: request.clone(),
-            transaction_id,
+            request: content,
+            members,
             origin,
             is_on_stream: stream_id.is_some(),
             arrival,
             passed_at_ms: None,
-            is_accepted: false,
             depends_on_jump: false,
-            voted_at_ms: None,
+            response_count: 0,
             is_answered: false,
         });
-        let interception = (self.hosts[host].is_byzantine)
-            .then(|| self.adversary.intercept_request(host, &request, &mut self.monitor));
         let Some(interception) = interception.flatten() else {
             let event = Box::new(Event::Request { request_id, request, stream_id });
             return self.queue_in_api(host, Input::Request(request_id, event));
@@ -116,7 +177,8 @@ impl Cluster {
         let log = &mut self.requests[request_id as usize];
         // A host that has closed still votes, but promises nothing.
         let has_closed = self.monitor.list_closed_hosts(log.request.get_round()).contains(log.host);
-        log.is_accepted = log.arrival.was_round_open || !has_closed;
+        let is_accepted = log.arrival.was_round_open || !has_closed;
+        log.members.iter_mut().for_each(|member| member.is_accepted = is_accepted);
         log.passed_at_ms = Some(self.queue.get_time_ms());
         if let Some(Process { adopted_clock, .. }) = &self.hosts[log.host].process {
             let (timing, round, stamp) =
@@ -150,15 +212,12 @@ impl Cluster {
     /// jump, the request must also be on time by its stamp (rule W3).
     fn observe_punctuality(&mut self, index: usize) {
         let log = &self.requests[index];
-        if let Some(Process { adopted_clock, .. }) = &self.hosts[log.host].process
-            && matches!(log.request, DirectRequest::Vote(_))
-            && log.origin != Origin::Replay
-        {
+        let Some(Process { adopted_clock, .. }) = &self.hosts[log.host].process else { return };
+        for member in &log.members {
             let min_ms = if adopted_clock.is_jumping() { log.arrival.stamp.wall_ms } else { 0 };
             let wall_ms = adopted_clock.date_stamp(log.arrival.stamp).max(min_ms);
             let deadline_ms = self.genesis.timing.get_deadline_ms(log.request.get_round());
-            let lateness_ms = wall_ms.checked_sub(deadline_ms);
-            self.monitor.observe_arrival(log.host, log.transaction_id, lateness_ms);
+            self.monitor.observe_arrival(log.host, member.id, wall_ms.checked_sub(deadline_ms));
         }
     }
 
@@ -167,43 +226,72 @@ impl Cluster {
         request_id: RequestId,
         response: Response,
     ) -> Result<(), Violation> {
-        let (index, now_ms) = (request_id as usize, self.get_time_ms());
+        let index = request_id as usize;
         self.check_response_order(index, &response)?;
-        if !self.hosts[self.requests[index].host].is_byzantine {
-            self.check_response(index, &response)?;
-        }
         let log = &self.requests[index];
-        if let Origin::Bank(connection) = log.origin
-            && response == Response::Refused(Refusal::Overloaded)
-            && !self.hosts[log.host].is_byzantine
-        {
-            self.banks[connection.process_index].is_displaced |= self.is_displaced(log);
+        if !self.hosts[log.host].is_byzantine {
+            let answers = split_response(log.request.get_batch(), log.get_requested(), &response);
+            for (member_index, answer) in answers {
+                self.check_answer(index, member_index, &answer)?;
+                self.record_answer(index, member_index, &answer);
+            }
+            let RequestLog { host, request, .. } = &self.requests[index];
+            self.monitor.observe_response(*host, request, &response)?;
         }
         let log = &mut self.requests[index];
-        // An open round owes its record even a request that found it sealed after the host's queue.
-        let is_refused =
-            matches!(&response, Response::Refused(r) if !matches!(r, Refusal::Sealed { .. }));
-        log.is_accepted &= log.passed_at_ms != Some(now_ms)
-            || is_vote(&response)
-            || log.arrival.was_round_open && !is_refused;
-        log.voted_at_ms = is_vote(&response).then_some(now_ms).or(log.voted_at_ms);
+        log.response_count += 1;
         log.is_answered = response.is_final();
-        match (log.origin, RequestKind::from_request(&log.request)) {
-            (Origin::Bank(connection), Some(kind)) => {
-                self.send_response(connection, kind, response)
+        self.monitor.coverage.increment_if(Counter::CumulativeVote, log.response_count == 3);
+        let kind = match &log.request {
+            BatchRequest::Vote(_) => RequestKind::Vote,
+            BatchRequest::Admission(_) => RequestKind::Admission,
+            BatchRequest::Intent(_) => return Ok(()),
+        };
+        match log.origin {
+            Origin::Bank(connection) => self.send_response(connection, kind, response),
+            Origin::Collusion => {
+                self.adversary.observe_response(&log.request, response, &mut self.monitor);
             }
-            (Origin::Collusion, _) => {
-                self.adversary.observe_response(&log.request, &response, &mut self.monitor)
-            }
-            _ => {}
+            Origin::Replay => {}
         }
         Ok(())
+    }
+
+    /// Notes a correct host's `answer` for the member at `member_index` of request `index`.
+    fn record_answer(&mut self, index: usize, member_index: usize, answer: &Answer) {
+        let (log, now_ms) = (&self.requests[index], self.get_time_ms());
+        let Some(position) = log.members.iter().position(|m| m.index == member_index) else {
+            return;
+        };
+        if let Origin::Bank(connection) = log.origin
+            && answer.is_refusal(Refusal::Overloaded)
+        {
+            let bank_index = self.get_bank_index(connection, member_index);
+            self.banks[bank_index].is_displaced |= self.is_displaced(log, log.members[position].id);
+        }
+        // An open round owes its record even a request that found it sealed after the host's queue.
+        let is_refused = matches!(answer, Answer::Refused(_))
+            && !answer.is_refusal(Refusal::Sealed { round: log.request.get_round() });
+        let is_accepted = !self.is_answer_immediate(log)
+            || *answer == Answer::Vote
+            || log.arrival.was_round_open && !is_refused;
+        let member = &mut self.requests[index].members[position];
+        member.is_accepted &= is_accepted;
+        member.voted_at_ms = (*answer == Answer::Vote).then_some(now_ms).or(member.voted_at_ms);
+    }
+
+    /// Returns whether the host may have decided its next response when it read the request. In a batch,
+    /// such an answer waits for those of the other members.
+    fn is_answer_immediate(&self, log: &RequestLog) -> bool {
+        log.passed_at_ms == Some(self.get_time_ms())
+            || log.response_count == 0 && log.get_requested().len() > 1
     }
 
     fn check_response_order(&self, index: usize, response: &Response) -> Result<(), Violation> {
         let log = &self.requests[index];
         let reject = |cause| Err(Violation::InvalidEffect { host: log.host, cause });
-        if log.is_answered || log.voted_at_ms.is_some() && !response.is_final() {
+        // Each response but the last adds an unverified vote or a final answer for a member.
+        if log.is_answered || log.response_count >= 2 * log.get_requested().len().max(1) {
             return reject("it answered a request twice");
         }
         let needs_stream = !response.is_final() || *response == Response::Superseded;
@@ -213,13 +301,10 @@ impl Cluster {
         Ok(())
     }
 
-    /// Returns whether the sender has sent more requests for the transaction than the host keeps.
-    fn is_displaced(&self, log: &RequestLog) -> bool {
-        let is_duplicate = |other: &&RequestLog| {
-            (other.host, other.transaction_id) == (log.host, log.transaction_id)
-                && other.origin != Origin::Replay
-                && matches!(other.request, DirectRequest::Vote(_))
-        };
+    /// Returns whether the host of `log` has got more requests for the transaction `id` than it keeps.
+    fn is_displaced(&self, log: &RequestLog, id: TransactionId) -> bool {
+        let is_duplicate =
+            |other: &&RequestLog| other.host == log.host && other.find_member(id).is_some();
         self.requests.iter().filter(is_duplicate).count() > MAX_WAITING_REQUEST_COUNT
     }
 
@@ -235,47 +320,52 @@ impl Cluster {
         clock.has_jumped_throughout(passed_at_ms, self.get_time_ms())
             && log.depends_on_jump
             && (clock.date_stamp(stamp) >= deadline_ms || !was_round_open)
-            && log.voted_at_ms.is_none()
+            && log.response_count == 0
     }
 
-    fn check_response(&mut self, index: usize, response: &Response) -> Result<(), Violation> {
+    /// Checks a correct host's `answer` for the member at `member_index` of request `index`.
+    fn check_answer(
+        &mut self,
+        index: usize,
+        member_index: usize,
+        answer: &Answer,
+    ) -> Result<(), Violation> {
         let log = &self.requests[index];
         let host = log.host;
         let reject = |cause| Err(Violation::InvalidEffect { host, cause });
-        let (DirectRequest::Vote(request), false) = (&log.request, log.origin == Origin::Replay)
+        let Some(&MemberLog { id, .. }) = log.members.iter().find(|m| m.index == member_index)
         else {
-            if is_vote(response) {
-                return reject("it gave a vote that the bank had not requested from it");
+            if *answer == Answer::Vote {
+                return reject("it gave a vote that the sender had not requested from it");
             }
-            return self.monitor.observe_response(host, response);
+            return Ok(());
         };
-        let header = request.transaction.get_header();
-        if matches!(response, Response::Refused(Refusal::Late { .. }))
-            && log.passed_at_ms != Some(self.queue.get_time_ms())
+        if answer.has_code(ErrorCode::Late)
+            && !self.is_answer_immediate(log)
             && !self.may_be_deferred(log)
         {
             return reject("it refused as late a request that it had accepted");
         }
-        let needs_holdout = header.body.get_required_benchmark() == Some(HOLDOUT_DIGEST);
-        if is_vote(response) && needs_holdout && !self.hosts[host].has_holdout_rows {
+        let header = self.monitor.get_transaction(id).map(|transaction| transaction.get_header());
+        let benchmark = header.and_then(|header| header.body.get_required_benchmark());
+        if *answer == Answer::Vote
+            && benchmark == Some(HOLDOUT_DIGEST)
+            && !self.hosts[host].has_holdout_rows
+        {
             return reject("it voted without the benchmark");
         }
-        if let (Origin::Bank(connection), Response::Refused(_)) = (log.origin, response)
+        if let (Origin::Bank(connection), Answer::Refused(error)) = (log.origin, answer)
             && log.arrival.is_host_obliged
-            && !(*response == Response::Refused(Refusal::Overloaded) && self.is_displaced(log))
-            && self.monitor.is_admissible(log.transaction_id)
+            && !(answer.is_refusal(Refusal::Overloaded) && self.is_displaced(log, id))
+            && self.monitor.is_admissible(id)
         {
-            self.check_denial(
-                host,
-                &self.banks[connection.process_index],
-                log.arrival.time_ms,
-                response,
-            )?;
+            let bank = &self.banks[self.get_bank_index(connection, member_index)];
+            self.check_denial(host, bank, log.arrival.time_ms, error)?;
         }
-        self.monitor.observe_response(host, response)
+        Ok(())
     }
-}
 
-fn is_vote(response: &Response) -> bool {
-    matches!(response, Response::Progress(Progress::Vote { .. } | Progress::UnverifiedVote { .. }))
+    fn get_bank_index(&self, connection: Connection, member_index: usize) -> usize {
+        self.submitters[connection.process_index].bank_indices.start + member_index
+    }
 }

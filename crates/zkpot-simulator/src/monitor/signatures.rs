@@ -7,7 +7,9 @@ use zkpot_consensus::{
     Ballot, BallotCertificate, JournalEntry, Message, Proposal, RoundMessage, SignedBallot,
 };
 use zkpot_ledger::claims::{Ack, Finalize, Manifest, Notarize, Nullify};
-use zkpot_ledger::{Certificate, RecordHash, Round, Signed, TransactionId, ValidatorIndex};
+use zkpot_ledger::{
+    BatchAdmission, Certificate, Header, RecordHash, Round, Signed, TransactionId, ValidatorIndex,
+};
 
 use super::Monitor;
 use crate::consortium::find_validator;
@@ -69,6 +71,19 @@ impl Monitor {
         log.is_quorum(manifests.fold(self.byzantine, |hosts, (_, signers)| hosts | *signers))
     }
 
+    /// Returns whether those of `signers` that are Byzantine or have acked `id` are a quorum of `round`.
+    pub fn has_quorum_acked(
+        &self,
+        round: Round,
+        id: TransactionId,
+        signers: impl Iterator<Item = usize>,
+    ) -> bool {
+        let log = &self.rounds[round as usize - 1];
+        let hosts = HostSet::of(signers.filter_map(|signer| log.hosts.get(signer).copied()));
+        let correct = log.signatures.acks.get(&id).copied().unwrap_or_default();
+        log.is_quorum(hosts & (correct | self.byzantine))
+    }
+
     fn observe_round_message(
         &mut self,
         host: HostIndex,
@@ -89,6 +104,7 @@ impl Monitor {
                 count_message(Counter::NotarizedRecordProposed)
             }
             M::Admissions(_) => count_message(Counter::AdmissionsServed),
+            M::BatchAdmissions(_) => count_message(Counter::BatchAdmissionsServed),
             M::Ballot(Single::Notarize(s)) => self.observe_signed(host, s, Self::observe_ballot),
             M::Ballot(Single::Nullify(s)) => self.observe_signed(host, s, Self::observe_ballot),
             M::Ballot(Single::Finalize(s)) => self.observe_signed(host, s, Self::observe_ballot),
@@ -110,15 +126,28 @@ impl Monitor {
         self.check_round_is_open(host, round, entry)?;
         match entry {
             JournalEntry::Admission(admission) => {
-                let transaction_id = admission.certificate.claim.transaction_id;
-                let admissions = &mut self.get_round_mut(round).signatures.admissions;
-                admissions.entry(transaction_id).or_default().insert(host);
-                self.observe_admission(&admission.certificate)
+                self.add_admission(host, round, &admission.clone().into())
+            }
+            JournalEntry::BatchAdmission(admission) => {
+                self.coverage.increment(Counter::BatchAdmissionStored);
+                self.add_admission(host, round, admission)
             }
             JournalEntry::Manifest(signed) => self.add_manifest(host, round, signed.claim),
             JournalEntry::Ballot(signed) => self.add_ballot(host, round, signed.get_ballot()),
             _ => Ok(()),
         }
+    }
+
+    fn add_admission(
+        &mut self,
+        host: HostIndex,
+        round: Round,
+        admission: &BatchAdmission,
+    ) -> Result<(), Violation> {
+        admission.headers.iter().map(Header::compute_id).try_for_each(|id| {
+            self.get_round_mut(round).signatures.admissions.entry(id).or_default().insert(host);
+            self.observe_admission(round, id, &admission.certificate)
+        })
     }
 
     pub(super) fn observe_signed<C: Copy + Debug>(
@@ -141,7 +170,7 @@ impl Monitor {
     }
 
     /// Applies `check` if `host` is among `signers`. The others were checked when they released.
-    fn observe_signers<C: Copy + Debug>(
+    pub(super) fn observe_signers<C: Copy + Debug>(
         &mut self,
         host: HostIndex,
         round: Round,

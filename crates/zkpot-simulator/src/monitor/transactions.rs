@@ -4,10 +4,10 @@
 use std::collections::BTreeMap;
 
 use zkpot_consensus::{Refusal, Response};
-use zkpot_ledger::claims::{UnverifiedVote, Vote};
+use zkpot_ledger::claims::{Ack, UnverifiedVote, Vote};
 use zkpot_ledger::{
-    AdmissionCertificate, AttemptId, Header, Progress, Round, Threshold, Transaction,
-    TransactionId, VoteSignature,
+    AttemptId, Batch, BatchAck, BatchCertificate, BatchRequest, BatchResponse, BatchVote, Header,
+    Progress, Round, Threshold, Transaction, TransactionId,
 };
 
 use super::Monitor;
@@ -17,13 +17,15 @@ use crate::{Counter, HostIndex, HostSet, Violation};
 #[derive(Default)]
 pub(super) struct TransactionLog {
     transactions: BTreeMap<TransactionId, KnownTransaction>,
-    attempts: BTreeMap<AttemptId, KnownAttempt>,
+    /// By member and batch.
+    attempts: BTreeMap<Vote, KnownAttempt>,
 }
 
 /// All host sets contain only correct hosts, and cover all of their boots.
 struct KnownTransaction {
     transaction: Transaction,
     validity: Validity,
+    weight: usize,
     first_sent_at_ms: u64,
     /// The verdict of the round's rules on all but the proof, once they are known.
     satisfies_rules: Option<bool>,
@@ -41,21 +43,31 @@ struct KnownTransaction {
 
 #[derive(Default)]
 struct KnownAttempt {
-    /// The signers of the votes that its bank has sent to anyone.
+    /// The correct hosts that have voted for the member.
+    voters: HostSet,
+    /// Those of them whose vote is verified.
+    verifiers: HostSet,
+    /// The signers of the votes for it that its submitter has sent to anyone.
     disclosed_voters: HostSet,
     /// Those of them whose vote is verified.
     disclosed_verifiers: HostSet,
-    /// Its bank reported that the transaction is refused.
+    /// Its submitter reported that the transaction is refused.
     is_refused: bool,
 }
 
 impl Monitor {
     /// Notes that a sender starts to send `transaction`. Every one enters the simulation this way.
-    pub fn observe_submission(&mut self, transaction: &Transaction, validity: Validity) {
+    pub fn observe_submission(
+        &mut self,
+        transaction: &Transaction,
+        validity: Validity,
+        weight: usize,
+    ) {
         let id = transaction.get_header().compute_id();
         self.transactions.transactions.entry(id).or_insert_with(|| KnownTransaction {
             transaction: transaction.clone(),
             validity,
+            weight,
             first_sent_at_ms: self.now_ms,
             satisfies_rules: None,
             punctual_hosts: HostSet::EMPTY,
@@ -93,29 +105,40 @@ impl Monitor {
         }
     }
 
-    /// Notes that a bank has sent `votes` for `attempt_id` to a validator.
+    /// Notes that a submitter has sent `votes` on `batch` to a validator, and checks that they certify
+    /// no member that it has reported as refused.
     pub fn observe_disclosure(
         &mut self,
         round: Round,
-        attempt_id: AttemptId,
-        votes: &[VoteSignature],
-    ) {
-        let Some(log) = self.rounds.get(round as usize - 1) else { return };
-        let attempt = self.transactions.attempts.entry(attempt_id).or_default();
-        for vote in votes {
-            let Some(&host) = log.hosts.get(usize::from(vote.signer)) else { continue };
-            attempt.disclosed_voters.insert(host);
-            if !vote.is_unverified {
-                attempt.disclosed_verifiers.insert(host);
+        batch: &Batch,
+        votes: &[BatchVote],
+    ) -> Result<(), Violation> {
+        let log = self.rounds.get(round as usize - 1).filter(|_| !votes.is_empty());
+        let Some(log) = log else { return Ok(()) };
+        let claims = (0..batch.get_member_ids().len()).map(|index| (index, batch.get_claim(index)));
+        for (index, claim) in claims.clone() {
+            let attempt = self.transactions.attempts.entry(claim).or_default();
+            for vote in votes.iter().filter(|vote| vote.stored.contains(index)) {
+                let Some(&host) = log.hosts.get(usize::from(vote.signer)) else { continue };
+                attempt.disclosed_voters.insert(host);
+                if vote.verified.contains(index) {
+                    attempt.disclosed_verifiers.insert(host);
+                }
             }
         }
+        claims.into_iter().try_for_each(|(_, claim)| self.check_disclosure(round, claim))
+    }
+
+    pub fn get_transaction(&self, id: TransactionId) -> Option<&Transaction> {
+        self.transactions.transactions.get(&id).map(|known| &known.transaction)
     }
 
     /// Returns the total weight of the transactions with the round, the sender and the kind of `header`.
     pub fn sum_sender_weights(&self, header: &Header) -> usize {
-        let headers = self.transactions.transactions.values().map(|k| k.transaction.get_header());
         let get_key = |header: &Header| (header.round, header.sender, header.body.get_kind());
-        headers.filter(|other| get_key(other) == get_key(header)).map(Header::compute_weight).sum()
+        let is_counted =
+            |known: &&KnownTransaction| get_key(known.transaction.get_header()) == get_key(header);
+        self.transactions.transactions.values().filter(is_counted).map(|known| known.weight).sum()
     }
 
     /// Returns whether the transaction is genuine and satisfies the rules of its round.
@@ -135,25 +158,38 @@ impl Monitor {
     /// Checks that the attempt of `claim`, which its bank reports as refused, can put nothing in the
     /// record of `round`.
     pub fn observe_refusal(&mut self, round: Round, claim: Vote) -> Result<(), Violation> {
-        let Vote { transaction_id, attempt_id } = claim;
-        let attempt = self.transactions.attempts.entry(attempt_id).or_default();
-        attempt.is_refused = true;
-        let Some(log) = self.rounds.get(round as usize - 1) else { return Ok(()) };
-        let can_be_certified = log.is_quorum(attempt.disclosed_voters | self.byzantine)
-            && log.has_reached(Threshold::OneCorrect, attempt.disclosed_verifiers | self.byzantine);
-        if log.record.is_none() && can_be_certified {
-            return Err(Violation::RefusedAttemptAdmitted { attempt_id });
-        }
-        if log.is_recorded(transaction_id) {
-            self.check_recorded_transaction(round, transaction_id)?;
+        self.transactions.attempts.entry(claim).or_default().is_refused = true;
+        self.check_disclosure(round, claim)?;
+        if self.get_round(round).is_some_and(|log| log.is_recorded(claim.transaction_id)) {
+            self.check_recorded_transaction(round, claim.transaction_id)?;
         }
         Ok(())
     }
 
-    /// Checks the signatures in a response of a correct host.
+    fn check_disclosure(&self, round: Round, claim: Vote) -> Result<(), Violation> {
+        let attempt = &self.transactions.attempts[&claim];
+        if attempt.is_refused
+            && self.get_round(round).is_some_and(|log| log.record.is_none())
+            && self.can_certify(round, attempt.disclosed_voters, attempt.disclosed_verifiers)
+        {
+            let Vote { transaction_id: id, attempt_id } = claim;
+            return Err(Violation::RefusedAttemptAdmitted { attempt_id, id });
+        }
+        Ok(())
+    }
+
+    /// Returns whether the votes of `voters` and the Byzantine validators make a certificate.
+    fn can_certify(&self, round: Round, voters: HostSet, verifiers: HostSet) -> bool {
+        let log = &self.rounds[round as usize - 1];
+        log.is_quorum(voters | self.byzantine)
+            && log.has_reached(Threshold::OneCorrect, verifiers | self.byzantine)
+    }
+
+    /// Checks the signatures in the `response` of a correct host to `request`.
     pub fn observe_response(
         &mut self,
         host: HostIndex,
+        request: &BatchRequest,
         response: &Response,
     ) -> Result<(), Violation> {
         self.coverage.increment(classify_response(response));
@@ -167,17 +203,85 @@ impl Monitor {
             Response::Progress(Progress::Ack { ack, .. }) => {
                 self.observe_signed(host, ack, Self::observe_ack)
             }
+            Response::Batch(response) => self.observe_batch_response(
+                host,
+                request.get_round(),
+                request.get_batch(),
+                response,
+            ),
             _ => Ok(()),
         }
     }
 
-    /// Checks what the `certificate` that a correct host has stored must imply.
+    /// Checks each member of a vote or an ack like a lone transaction's.
+    fn observe_batch_response(
+        &mut self,
+        host: HostIndex,
+        round: Round,
+        batch: &Batch,
+        response: &BatchResponse,
+    ) -> Result<(), Violation> {
+        let is_foreign =
+            response.certificates.iter().any(|certificate| certificate.batch != *batch);
+        self.coverage.increment_if(Counter::AnsweredWithOtherBatch, is_foreign);
+        self.coverage.increment_if(Counter::MemberRefused, !response.refusals.is_empty());
+        let all = batch.get_members();
+        if let Some(BatchVote { signer, stored, verified, .. }) = response.vote {
+            self.coverage.increment_if(Counter::PartialVote, stored != all);
+            if !all.contains_all(stored) || !stored.contains_all(verified) {
+                return Err(Violation::from_signature(
+                    host,
+                    round,
+                    &stored,
+                    "its bitmaps are malformed",
+                ));
+            }
+            for index in stored.iter() {
+                let (claim, signers) = (batch.get_claim(index), [signer.into()]);
+                if verified.contains(index) {
+                    self.observe_signers(host, round, claim, signers, Self::observe_vote)?;
+                } else {
+                    let claim = UnverifiedVote(claim);
+                    self.observe_signers(
+                        host,
+                        round,
+                        claim,
+                        signers,
+                        Self::observe_unverified_vote,
+                    )?;
+                }
+            }
+        }
+        if let Some(BatchAck { signer, members, .. }) = response.ack {
+            self.coverage.increment_if(Counter::PartialAck, members != all);
+            if !all.contains_all(members) {
+                return Err(Violation::from_signature(
+                    host,
+                    round,
+                    &members,
+                    "its bitmap is malformed",
+                ));
+            }
+            for index in members.iter() {
+                let claim = Ack { transaction_id: batch.get_member_ids()[index] };
+                self.observe_signers(host, round, claim, [signer.into()], Self::observe_ack)?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Checks what a correct host implies by storing `certificate` as the admission of `id`. It counts the
+    /// votes that the correct hosts have given, and not those in `certificate`.
     pub(super) fn observe_admission(
         &mut self,
-        certificate: &AdmissionCertificate,
+        round: Round,
+        id: TransactionId,
+        certificate: &BatchCertificate,
     ) -> Result<(), Violation> {
-        let (round, Vote { transaction_id: id, attempt_id }) =
-            (certificate.round, certificate.claim);
+        let attempt_id = certificate.batch.get_id();
+        let attempt = self.transactions.attempts.get(&Vote { transaction_id: id, attempt_id });
+        let (voters, verifiers) = attempt.map(|a| (a.voters, a.verifiers)).unwrap_or_default();
+        let has_votes = self.can_certify(round, voters, verifiers);
         let reject = |cause| Err(Violation::WronglyAdmitted { round, id, cause });
         if !self.is_admissible(id) {
             return reject("it is invalid");
@@ -196,8 +300,10 @@ impl Monitor {
             return reject("it reached no correct validator before the deadline");
         } else if !log.is_quorum(known.timely_hosts | self.byzantine) {
             return reject("it reached no quorum within the clock skew");
+        } else if !has_votes {
+            return reject("too few validators have voted for it in that batch");
         }
-        let is_mixed = certificate.signatures.iter().any(|vote| vote.is_unverified);
+        let is_mixed = certificate.votes.iter().any(|vote| vote.verified != vote.stored);
         self.coverage.increment_if(Counter::CertificateWithUnverifiedVotes, is_mixed);
         Ok(())
     }
@@ -236,7 +342,9 @@ impl Monitor {
             return reject("invalid");
         }
         let TransactionLog { transactions, attempts } = &self.transactions;
-        let is_refused = |attempt_id| attempts.get(attempt_id).is_some_and(|a| a.is_refused);
+        let is_refused = |&attempt_id| {
+            attempts.get(&Vote { transaction_id: id, attempt_id }).is_some_and(|a| a.is_refused)
+        };
         if transactions[&id].certified_attempts.iter().all(is_refused) {
             return reject("refused");
         }
@@ -255,7 +363,8 @@ impl Monitor {
         {
             Some("it has not verified the proof")
         } else {
-            self.record_vote(host, round, id).err()
+            self.transactions.attempts.entry(vote).or_default().verifiers.insert(host);
+            self.record_vote(host, round, vote).err()
         };
         cause.map_or(Ok(()), |cause| Err(Violation::from_signature(host, round, &vote, cause)))
     }
@@ -273,7 +382,7 @@ impl Monitor {
             validity => {
                 self.coverage
                     .increment_if(Counter::InvalidProofGotVote, validity != Validity::Valid);
-                self.record_vote(host, round, id)
+                self.record_vote(host, round, vote.0)
             }
         };
         result.map_err(|cause| Violation::from_signature(host, round, &vote, cause))
@@ -284,8 +393,10 @@ impl Monitor {
         &mut self,
         host: HostIndex,
         round: Round,
-        id: TransactionId,
+        claim: Vote,
     ) -> Result<(), &'static str> {
+        let id = claim.transaction_id;
+        self.transactions.attempts.entry(claim).or_default().voters.insert(host);
         let is_late = self.is_late(round, id) && !self.clocks.slow.contains(host);
         let known = self.transactions.transactions.get_mut(&id).expect("it has a valid header");
         let is_witnessed = !known.punctual_hosts.contains(host);

@@ -71,7 +71,12 @@ impl Generator {
         self.add_action(start_ms, Action::StartBank(submission));
     }
 
-    fn draw_submission(&mut self, bank: usize, round: Round, kind: TransactionKind) -> Submission {
+    pub(super) fn draw_submission(
+        &mut self,
+        bank: usize,
+        round: Round,
+        kind: TransactionKind,
+    ) -> Submission {
         let (mix, validators) = (self.bank_mix, self.scenario.setup.list_validators());
         let (random, mut submission) = (&mut self.random, Submission::new(bank, round, kind));
         let transports = [

@@ -6,6 +6,7 @@
 mod banks;
 mod faults;
 mod overload;
+mod processors;
 mod workload;
 
 use enumset::EnumSet;
@@ -64,6 +65,7 @@ impl Scenario {
         generator.draw_adversary();
         generator.add_workload(changes);
         generator.add_faults();
+        generator.add_processors();
         let mut scenario = generator.scenario;
         scenario.actions.retain(|(time_ms, _)| *time_ms < scenario.end_time_ms);
         scenario

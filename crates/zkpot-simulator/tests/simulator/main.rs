@@ -3,6 +3,7 @@
 mod admission;
 mod admission_model;
 mod agreement;
+mod batches;
 mod campaign;
 mod catch_up;
 mod clocks;
