@@ -9,14 +9,14 @@ use serde::{Deserialize, Serialize};
 use tokio::runtime::Handle;
 use tokio::sync::oneshot;
 use zkpot_api::ErrorCode;
-use zkpot_client::{RequestError, SubmissionMachine, SubmitOutcome, Submitter};
+use zkpot_client::{RequestError, SubmitOutcome, Submitter};
 use zkpot_ledger::Transaction;
 
 use super::agent::spawn_agents;
 use super::direct_requests::VoteRequester;
 use super::flood;
 use super::senders::Senders;
-use super::session::{ReadScope, Session, SubmitResult};
+use super::session::{ReadScope, Session, StopCondition, SubmitResult};
 use super::transfers::{self, Transfer};
 use crate::breakdown::{GeneratorObservations, ReceiptPhases};
 use crate::clock::{get_duration_until, get_time_us};
@@ -238,7 +238,7 @@ async fn send_transaction(
         Purpose::Extra(StallingBank) => return Ok(requester.stall_round().await),
         _ => {}
     }
-    let should_stop = |machine: &_| has_bank_stopped(scheduled.purpose, machine);
+    let should_stop = find_stop_condition(scheduled.purpose);
     let is_authentic = request.is_authentic();
     let result =
         session.submit_transaction(client, key, transaction, is_authentic, should_stop).await?;
@@ -246,17 +246,19 @@ async fn send_transaction(
         return Ok(result);
     }
     let client = session.create_client(Some(scheduled.bank), key);
-    session.submit_transaction(&client, key, transaction, is_authentic, |_| false).await
+    session.submit_transaction(&client, key, transaction, is_authentic, None).await
 }
 
 /// A crashing bank stops at its first vote, and a withholding one when it has the certificate.
-fn has_bank_stopped(purpose: Purpose, machine: &SubmissionMachine) -> bool {
+fn find_stop_condition(purpose: Purpose) -> Option<StopCondition> {
     match purpose {
-        Purpose::Extra(TrafficKind::CrashedBank | TrafficKind::RestartedBank) => machine.has_vote(),
-        Purpose::Extra(TrafficKind::WithheldCertificate) => {
-            machine.get_certificate_time(0).is_some()
+        Purpose::Extra(TrafficKind::CrashedBank | TrafficKind::RestartedBank) => {
+            Some(|machine| machine.has_vote())
         }
-        _ => false,
+        Purpose::Extra(TrafficKind::WithheldCertificate) => {
+            Some(|machine| machine.get_certificate_time(0).is_some())
+        }
+        _ => None,
     }
 }
 

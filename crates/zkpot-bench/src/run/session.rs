@@ -39,6 +39,9 @@ pub enum ReadScope {
     Record,
 }
 
+/// Whether a faulty bank sends nothing more.
+pub type StopCondition = fn(&SubmissionMachine) -> bool;
+
 /// One finished call of the client's submit function.
 pub struct SubmitResult {
     pub outcome: SubmitOutcome,
@@ -182,7 +185,11 @@ impl Session {
     ) -> Agent {
         let known_count = self.scenario.workload.iterate_active_changes(round - 1).count();
         let key = self.scenario.get_bank_key(bank, self.scenario.get_key_generation(bank, round));
-        self.create_client_with_transitions(Some(bank), &key, known_count, counter)
+        let mut agent = self.create_client_with_transitions(Some(bank), &key, known_count, counter);
+        if self.scenario.topology.get_site(Some(bank)).processor.is_some() {
+            agent.client = Submitter::for_processor(agent.client.get_reader().share_results());
+        }
+        agent
     }
 
     fn create_client_with_transitions(
@@ -211,15 +218,20 @@ impl Session {
         key: &SecretKey,
         transaction: &Transaction,
         is_authentic: bool,
-        should_stop: impl Fn(&SubmissionMachine) -> bool,
+        should_stop: Option<StopCondition>,
     ) -> anyhow::Result<SubmitResult> {
         let (start_us, has_crashed) = (get_time_us(), AtomicBool::new(false));
-        let should_stop = |machine: &_| {
-            has_crashed.store(should_stop(machine), Ordering::Relaxed);
-            has_crashed.load(Ordering::Relaxed)
-        };
         let options = SubmitOptions::default();
-        let report = client.submit_until(key, transaction, &options, should_stop).await?;
+        let report = match should_stop {
+            Some(should_stop) => {
+                let should_stop = |machine: &_| {
+                    has_crashed.store(should_stop(machine), Ordering::Relaxed);
+                    has_crashed.load(Ordering::Relaxed)
+                };
+                client.submit_until(key, transaction, &options, should_stop).await?
+            }
+            None => client.submit(key, transaction, &options).await?,
+        };
         let convert_offset = |offset| convert_instant(report.start_time + offset);
         let attempts = report.requests.iter().map(|request| {
             let answer = match &request.answer {
@@ -317,7 +329,7 @@ impl Session {
         let transaction = Transaction::sign(key, self.genesis.chain_id, round, body, Bytes::new());
         let client = self.create_client(None, key);
         let SubmitResult { outcome, .. } =
-            self.submit_transaction(&client, key, &transaction, true, |_| false).await?;
+            self.submit_transaction(&client, key, &transaction, true, None).await?;
         if !matches!(outcome, SubmitOutcome::Saved(_)) {
             let failure = format!("the {name} of round {round} was not saved: {outcome:?}");
             self.lock_history().failures.push(failure);
