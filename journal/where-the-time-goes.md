@@ -196,3 +196,9 @@ The last certificate can arrive at T + 0.000 s, 1.5 round trips after its reques
 - Making the 12,000 proofs took about 13 core-hours, and 77 minutes beside other work. They have 203 MB on disk, and serve every workload with the same seed, banks, models and rows.
 
 `target-processors` has not run at this size, nor has any run with production-size forests or with AVX2 validators.
+
+## Batches, and overload that adds no work
+
+Question, written before the runs: with 80% of the banks behind processors that send batches, is the receipt's p99 within 1 s, and does a spike of 4,800 in 2 s still lose on-time banks?
+Do starved senders still collapse? And what is the next limit: the processors' uploads, the validators' verification, or the slowest host of an exact quorum?
+One machine has run batches only with few validators, because 67 live ones need about 270 cores in the spike. The cluster again has four cores for each validator, and one machine for each processor.
