@@ -8,6 +8,7 @@
 //! and the oldest one that is incomplete. The disk is scanned for those in between, one at a time.
 
 mod denials;
+mod verdict_rate;
 
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
@@ -15,65 +16,94 @@ use std::time::Duration;
 use zkpot_ledger::{BankId, PublicKey, Round, Transaction, TransactionId};
 
 use self::denials::Denials;
+use self::verdict_rate::VerdictRate;
 use crate::context::Context;
 use crate::event::{Effect, Priority};
-use crate::message::{MAX_TRANSACTIONS_PER_REQUEST, Message};
+use crate::fetcher::{FetchQueue, Fetcher, RequestedItems};
+use crate::message::{Message, get_transaction_limits};
 use crate::reads::{Query, Read};
 use crate::round_scope::RoundScope;
 use crate::storage::MissingIds;
 use crate::timer::Timer;
 use crate::verification::Job;
 
-const MAX_REQUEST_COUNT: usize = 4;
-/// No request starts while this many fetched transactions await a verdict.
-const MAX_UNVERIFIED_COUNT: usize = 64;
-
-/// Where a transaction is looked for.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-enum Source {
-    OwnDisk,
-    Peers,
-}
+/// The most transactions in one read from the own disk.
+const MAX_OWN_READ_COUNT: usize = 64;
+/// The expected length of a transaction with its proof, and its approximate length without.
+const TRANSACTION_LENGTH: usize = 4 << 10;
+const SIGNED_HEADER_LENGTH: usize = 256;
+/// So many of the first ids are ordered for a peer that has denied any.
+const MAX_REORDERED_COUNT: usize = 1_024;
 
 #[derive(Debug, Default)]
 struct MissingTransactions {
     ids: MissingIds,
-    /// For each [`Source`], the ids that are in no request, with the time from which to request them.
-    queues: [VecDeque<(Duration, TransactionId)>; 2],
+    /// The ids to look for on the own disk, with the time from which to do so.
+    disk_queue: VecDeque<(Duration, TransactionId)>,
+    /// The ids that the own disk lacks.
+    peer_queue: FetchQueue<TransactionId>,
+    /// Each round has its own, because a peer that lacks one round may have another.
+    fetcher: Option<Fetcher<TransactionId>>,
     /// It is empty once the round is final.
     denials: Denials,
 }
 
 impl MissingTransactions {
     fn new(ids: MissingIds) -> Self {
-        Self {
-            queues: [ids.keys().map(|id| (Duration::ZERO, *id)).collect(), VecDeque::new()],
-            ids,
-            denials: Denials::default(),
-        }
+        let disk_queue = ids.keys().map(|id| (Duration::ZERO, *id)).collect();
+        Self { disk_queue, ids, ..Self::default() }
     }
 
-    /// Returns when the first id for `source` is due, after discarding those that need no request.
-    fn find_due_time(&mut self, source: Source, context: &Context) -> Option<Duration> {
-        let queue = &mut self.queues[source as usize];
+    /// Returns the next id to look for on the own disk, after discarding those that need no read.
+    fn pop_due_id(&mut self, context: &Context) -> Option<TransactionId> {
         // The verdict of a pending transaction removes its id.
         let is_needed =
             |id: &TransactionId| self.ids.contains_key(id) && !context.verifications.is_pending(id);
-        while queue.pop_front_if(|(_, id)| !is_needed(id)).is_some() {}
-        queue.front().map(|(due_at, _)| *due_at)
+        while self.disk_queue.pop_front_if(|(_, id)| !is_needed(id)).is_some() {}
+        self.disk_queue.pop_front_if(|(due_at, _)| context.clock.is_past(*due_at)).map(|(_, id)| id)
     }
 
-    fn pop_due_id(&mut self, source: Source, context: &Context) -> Option<TransactionId> {
-        self.find_due_time(source, context).filter(|due_at| context.clock.is_past(*due_at))?;
-        self.queues[source as usize].pop_front().map(|(_, id)| id)
+    fn count_requested_ids(&self) -> usize {
+        self.fetcher.as_ref().map_or(0, |fetcher| fetcher.get_requested().count_items())
     }
-}
 
-#[derive(Debug)]
-struct Request {
-    round: Round,
-    ids: Vec<TransactionId>,
-    sent_at: Duration,
+    /// Sends the requests that are due, until `max_count` ids are requested.
+    fn request_transactions(
+        &mut self,
+        round: Round,
+        is_active: bool,
+        max_count: usize,
+        context: &mut Context,
+    ) {
+        let Self { ids, peer_queue, fetcher: Some(fetcher), denials, .. } = self else { return };
+        let Context { peers, clock, verifications, effects, .. } = context;
+        if !peer_queue.may_have_items(fetcher.get_requested())
+            || fetcher.get_requested().count_items() >= max_count
+        {
+            return clock.set_timer(Timer::Fetch, fetcher.poll_timeout());
+        }
+        let sources =
+            peers.iter().map(|(key, peer)| (key, get_transaction_limits(peer.get_wire_version())));
+        let sources = Vec::from_iter(sources);
+        let is_needed = |id: &TransactionId| ids.contains_key(id) && !verifications.is_pending(id);
+        let select_ids = |peer, count, requested: &RequestedItems<TransactionId>| {
+            if requested.count_items() >= max_count || !peer_queue.may_have_items(requested) {
+                return Vec::new();
+            }
+            // Rule S6 needs each peer's answer about each id, which a rotation of both can skip.
+            if denials.has_empty_reply(&peer) && peer_queue.is_pass_complete() {
+                let count_requests = |id: &TransactionId| denials.count_requests(&peer, id);
+                peer_queue.sort_items(MAX_REORDERED_COUNT, is_needed, count_requests);
+            }
+            peer_queue.select_items(count, requested, is_needed)
+        };
+        for (peer, ids) in fetcher.poll_peer_requests(&sources, peers, clock, select_ids) {
+            if is_active {
+                denials.record_request(peer, &ids);
+            }
+            effects.send_message([peer], Message::TransactionRequest(round, ids));
+        }
+    }
 }
 
 #[derive(Debug, Default)]
@@ -81,9 +111,11 @@ pub(crate) struct Backfill {
     backfilled_round: Round,
     final_round: Round,
     rounds: BTreeMap<Round, MissingTransactions>,
-    disk_request: Option<Request>,
-    requests: BTreeMap<PublicKey, Request>,
-    last_peer: Option<PublicKey>,
+    /// The ids in the current read from the own disk.
+    disk_request: Option<(Round, Vec<TransactionId>)>,
+    /// The fetcher of a finished round. The next one thus starts with its windows, and skips its liars.
+    idle_fetcher: Option<Fetcher<TransactionId>>,
+    verdict_rate: VerdictRate,
     is_scanning: bool,
     next_scan_at: Duration,
 }
@@ -140,26 +172,30 @@ impl Backfill {
     ) {
         let missing = self.rounds.entry(round).or_default();
         missing.ids.insert(id, bank_id);
-        missing.queues[Source::OwnDisk as usize].push_back((due_at, id));
+        missing.disk_queue.push_back((due_at, id));
     }
 
     /// Fetches the missing transactions of `round` at once, because its manifest waits for them.
     pub fn expedite_round(&mut self, round: Round) {
-        let queues = self.rounds.get_mut(&round).into_iter().flat_map(|entry| &mut entry.queues);
-        queues.flatten().for_each(|(due_at, _)| *due_at = Duration::ZERO);
+        let queue = self.rounds.get_mut(&round).into_iter().flat_map(|entry| &mut entry.disk_queue);
+        queue.for_each(|(due_at, _)| *due_at = Duration::ZERO);
     }
 
     /// Fetches the transaction `id` again after `request_timeout`, if it is missing.
     pub fn retry_transaction(&mut self, round: Round, id: TransactionId, context: &Context) {
         if let Some(missing) = self.rounds.get_mut(&round) {
-            missing.queues[Source::OwnDisk as usize]
+            missing
+                .disk_queue
                 .push_back((context.clock.get_time() + context.parameters.request_timeout, id));
         }
     }
 
     /// Returns whether the transaction was missing.
     pub fn remove_missing_id(&mut self, round: Round, id: &TransactionId) -> bool {
-        self.rounds.get_mut(&round).is_some_and(|missing| missing.ids.remove(id).is_some())
+        let is_missing =
+            self.rounds.get_mut(&round).is_some_and(|missing| missing.ids.remove(id).is_some());
+        self.verdict_rate.add_verdicts(usize::from(is_missing));
+        is_missing
     }
 
     /// Notes that `round` has become final, and that its record has these transactions missing.
@@ -168,7 +204,8 @@ impl Backfill {
             self.rounds.remove(&self.final_round);
         }
         self.final_round = round;
-        self.rounds.insert(round, MissingTransactions::new(ids));
+        let fetcher = self.rounds.remove(&round).and_then(|missing| missing.fetcher);
+        self.rounds.insert(round, MissingTransactions { fetcher, ..MissingTransactions::new(ids) });
         self.advance_backfilled_round();
     }
 
@@ -204,13 +241,18 @@ impl Backfill {
         authentic_transactions: Vec<(TransactionId, Transaction)>,
         context: &mut Context,
     ) {
-        if authentic_transactions.is_empty()
-            && let Some(missing) = self.rounds.get_mut(&round)
-        {
-            missing.denials.record_empty_reply(peer);
+        if let Some(missing) = self.rounds.get_mut(&round) {
+            if authentic_transactions.is_empty() {
+                missing.denials.record_empty_reply(peer);
+            }
+            let ids = Vec::from_iter(authentic_transactions.iter().map(|(id, _)| *id));
+            let lengths =
+                authentic_transactions.iter().map(|(_, t)| SIGNED_HEADER_LENGTH + t.proof.len());
+            if let Some(fetcher) = &mut missing.fetcher {
+                fetcher.handle_reply(peer, &ids, lengths.sum(), context.clock.get_time());
+            }
         }
-        self.start_jobs(round, authentic_transactions, Source::Peers, context);
-        self.end_request(peer, context);
+        self.start_jobs(round, authentic_transactions, false, context);
     }
 
     /// Handles the result of the read from the own disk. The peers are asked for the rest.
@@ -219,9 +261,16 @@ impl Backfill {
         transactions: Vec<(TransactionId, Transaction)>,
         context: &mut Context,
     ) {
-        if let Some(request) = self.disk_request.take() {
-            self.start_jobs(request.round, transactions, Source::OwnDisk, context);
-            self.queue_for_peers(request, Duration::ZERO);
+        let Some((round, ids)) = self.disk_request.take() else { return };
+        self.start_jobs(round, transactions, true, context);
+        let Some(missing) = self.rounds.get_mut(&round) else { return };
+        for id in ids.into_iter().filter(|id| !context.verifications.is_pending(id)) {
+            missing.peer_queue.push_item(id);
+            missing.fetcher.get_or_insert_with(|| {
+                self.idle_fetcher
+                    .take()
+                    .unwrap_or_else(|| Fetcher::new(context.own_key, TRANSACTION_LENGTH))
+            });
         }
     }
 
@@ -241,32 +290,46 @@ impl Backfill {
             }
         }
 
-        if self.disk_request.is_none()
-            && let Some(request) = self.take_due_request(Source::OwnDisk, context)
-        {
-            let query = Query::OwnTransactions { round: request.round, ids: request.ids.clone() };
-            context.effects.emit_effect(Effect::Read(Read(query)));
-            self.disk_request = Some(request);
+        let timing = context.get_pipeline_timing();
+        let max_count =
+            self.verdict_rate.compute_pipeline_length(context.clock.get_time(), timing.round_trip);
+        let running_count = context.verifications.get_running_backfill_count();
+        let has_capacity = running_count < max_count && context.has_backfill_capacity();
+        // The last final round comes first, because its report waits for its transactions.
+        let mut rounds =
+            Vec::from_iter(self.rounds.iter_mut().map(|(round, missing)| (*round, missing)));
+        rounds.sort_by_key(|(round, _)| (*round < self.final_round, *round));
+        let mut requested_count = 0;
+        for (round, missing) in &mut rounds {
+            if has_capacity && self.disk_request.is_none() {
+                let ids = std::iter::from_fn(|| missing.pop_due_id(context));
+                let ids = Vec::from_iter(ids.take(MAX_OWN_READ_COUNT));
+                if !ids.is_empty() {
+                    self.disk_request = Some((*round, ids.clone()));
+                    let query = Query::OwnTransactions { round: *round, ids };
+                    context.effects.emit_effect(Effect::Read(Read(query)));
+                }
+            }
+            missing
+                .disk_queue
+                .front()
+                .inspect(|(due_at, _)| context.clock.set_timer(Timer::Fetch, *due_at));
+            missing
+                .fetcher
+                .iter_mut()
+                .for_each(|each| each.advance_time(context.clock.get_time(), timing));
+            requested_count += missing.count_requested_ids();
         }
-
-        let timeout = context.get_request_timeout().get_duration();
-        let has_failed = |(peer, request): &(&PublicKey, &Request)| {
-            !context.peers.is_reachable(peer) || context.clock.is_past(request.sent_at + timeout)
-        };
-        let failed_peers: Vec<_> =
-            self.requests.iter().filter(has_failed).map(|(k, _)| *k).collect();
-        for peer in failed_peers {
-            self.end_request(peer, context);
-        }
-        while self.requests.len() < MAX_REQUEST_COUNT && self.start_request(context).is_some() {}
-
-        for request in self.requests.values() {
-            context.clock.set_timer(Timer::Fetch, request.sent_at + timeout);
-        }
-        for (due_at, _) in
-            self.rounds.values().flat_map(|missing| &missing.queues).flat_map(VecDeque::front)
-        {
-            context.clock.set_timer(Timer::Fetch, *due_at);
+        for (round, missing) in rounds {
+            let Some(fetcher) = &missing.fetcher else { continue };
+            let max_length = context.parameters.max_pending_proof_bytes / 8;
+            let other_count = requested_count - missing.count_requested_ids();
+            let own_count = (max_count.saturating_sub(running_count))
+                .min(max_length.div_ceil(fetcher.get_item_length()))
+                .saturating_sub(other_count);
+            let own_count = if has_capacity { own_count } else { 0 };
+            missing.request_transactions(round, round > self.final_round, own_count, context);
+            requested_count = other_count + missing.count_requested_ids();
         }
     }
 
@@ -277,7 +340,11 @@ impl Backfill {
             && self.is_verified(self.backfilled_round + 1)
         {
             self.backfilled_round += 1;
-            self.rounds.remove(&self.backfilled_round);
+            let missing = self.rounds.remove(&self.backfilled_round);
+            if let Some(mut fetcher) = missing.and_then(|missing| missing.fetcher) {
+                fetcher.cancel_requests(|_| true);
+                self.idle_fetcher = Some(fetcher);
+            }
         }
     }
 
@@ -285,84 +352,16 @@ impl Backfill {
         &self,
         round: Round,
         transactions: Vec<(TransactionId, Transaction)>,
-        source: Source,
+        is_stored: bool,
         context: &mut Context,
     ) {
-        let (priority, due_at, is_stored) =
-            (Priority::Backfill, Duration::ZERO, source == Source::OwnDisk);
+        let (priority, due_at) = (Priority::Backfill, Duration::ZERO);
         for (id, transaction) in transactions {
             if let Some(&bank_id) = self.rounds.get(&round).and_then(|missing| missing.ids.get(&id))
             {
                 let job = Job { transaction, bank_id, priority, due_at, is_stored };
                 context.verifications.start_job(id, job, &mut context.effects);
             }
-        }
-    }
-
-    /// Returns the next ids to look for at `source`, unless too many proofs await a verdict.
-    fn take_due_request(&mut self, source: Source, context: &Context) -> Option<Request> {
-        // The last final round comes first, because its report waits for its transactions.
-        let (round, missing) = (self.rounds.iter_mut())
-            .filter_map(|(round, missing)| {
-                context
-                    .clock
-                    .is_past(missing.find_due_time(source, context)?)
-                    .then_some((*round, missing))
-            })
-            .min_by_key(|(round, _)| (*round < self.final_round, *round))?;
-        if context.verifications.get_running_backfill_count() >= MAX_UNVERIFIED_COUNT
-            || !context.has_backfill_capacity()
-        {
-            return None;
-        }
-        let ids = std::iter::from_fn(|| missing.pop_due_id(source, context));
-        let ids = ids.take(MAX_TRANSACTIONS_PER_REQUEST).collect();
-        Some(Request { round, ids, sent_at: context.clock.get_time() })
-    }
-
-    fn start_request(&mut self, context: &mut Context) -> Option<()> {
-        // Selecting a peer takes time in proportion to their number, and this runs after every input.
-        self.rounds.values().find(|missing| !missing.queues[Source::Peers as usize].is_empty())?;
-        let mut peer =
-            context.peers.select_next(self.last_peer, |k| !self.requests.contains_key(k))?;
-        let request = self.take_due_request(Source::Peers, context)?;
-        if request.round > self.final_round {
-            peer = self.select_least_asked_peer(&request, context).unwrap_or(peer);
-            let missing = self.rounds.entry(request.round).or_default();
-            missing.denials.record_request(peer, &request.ids);
-        }
-        context
-            .effects
-            .send_message([peer], Message::TransactionRequest(request.round, request.ids.clone()));
-        self.requests.insert(peer, request);
-        self.last_peer = Some(peer);
-        Some(())
-    }
-
-    /// Rule S6 needs the answers of a quorum, and interleaved requests can make a rotation skip peers.
-    fn select_least_asked_peer(&self, request: &Request, context: &Context) -> Option<PublicKey> {
-        let (denials, id) = (&self.rounds.get(&request.round)?.denials, request.ids.first()?);
-        let is_idle = |key: &PublicKey| !self.requests.contains_key(key);
-        let peers = context.peers.iter().filter(|(key, peer)| peer.is_reachable() && is_idle(key));
-        let min_count = peers.map(|(key, _)| denials.count_requests(&key, id)).min()?;
-        let is_eligible =
-            |key: &PublicKey| is_idle(key) && denials.count_requests(key, id) == min_count;
-        context.peers.select_next(self.last_peer, is_eligible)
-    }
-
-    fn end_request(&mut self, peer: PublicKey, context: &Context) {
-        if let Some(request) = self.requests.remove(&peer) {
-            self.queue_for_peers(
-                request,
-                context.clock.get_time() + context.parameters.retry_interval,
-            );
-        }
-    }
-
-    fn queue_for_peers(&mut self, request: Request, due_at: Duration) {
-        if let Some(missing) = self.rounds.get_mut(&request.round) {
-            missing.queues[Source::Peers as usize]
-                .extend(request.ids.into_iter().map(|id| (due_at, id)));
         }
     }
 }

@@ -1,10 +1,15 @@
 //! An immutable set of transaction ids, addressed by its hash.
 
+mod difference;
+
 use std::io;
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use zkpot_ledger::{Digest, Domain, TransactionId, compute_hash};
+
+pub(crate) use self::difference::MAX_BUCKET_COUNT;
+pub use self::difference::{DifferenceRequest, IdSetDifference, InventoryHash};
 
 /// Transaction ids in strictly ascending order. Clones share the memory.
 #[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize)]

@@ -11,6 +11,7 @@
 //! | `round::sealing` | S: closing a round and fixing each validator's manifest |
 //! | [`Agreement`], `round::decision` | C: deciding the record |
 //! | `catch_up`, `sync`, `recovery`, `backfill`, `round::store` | R: obtaining what was missed |
+//! | [`fetcher`] | R13: which peer is asked for what, in all of those and in the host |
 //! | `reporting` | P: reporting, and V: changes of the validator set |
 //! | `effects` | D: nothing signed leaves before the writes that precede it are durable |
 //! | `peers`, `clock` | F: failure detection, and W: jumps of the wall clock |
@@ -25,6 +26,7 @@ mod context;
 mod coverage;
 mod effects;
 mod event;
+pub mod fetcher;
 mod fork_search;
 mod id_set;
 mod invalid_message;
@@ -44,7 +46,6 @@ mod response;
 mod rollback;
 mod round;
 mod round_scope;
-mod sources;
 mod status;
 mod storage;
 mod sync;
@@ -60,13 +61,13 @@ pub use context::Identity;
 pub use coverage::HistoryCoverage;
 pub use event::{Effect, Event, Priority, RequestId, StreamId, Verdict, VerificationJob};
 pub use fork_search::{HeaderComparison, compare_header};
-pub use id_set::IdSet;
+pub use id_set::{DifferenceRequest, IdSet, IdSetDifference, InventoryHash};
 pub use memory_storage::MemoryStorage;
 pub use message::{
-    AnswerContext, BallotCertificate, ClosingAnnouncement, Heartbeat, MAX_RECENT_HASH_COUNT,
-    MAX_TRANSACTIONS_PER_REQUEST, Message, NEWEST_WIRE_VERSION, Proposal, RecoveryAnswer,
-    RecoveryRequest, RoundMessage, RoundSummary, SignedBallot, StateQuery, TrafficClass,
-    WIRE_VERSION,
+    AnswerContext, BallotCertificate, ClosingAnnouncement, CompactAnswer, Heartbeat,
+    MAX_RECENT_HASH_COUNT, MAX_TRANSACTIONS_PER_REQUEST, Message, NEWEST_WIRE_VERSION, Proposal,
+    RecoveryAnswer, RecoveryRequest, RoundMessage, RoundSummary, SignedBallot, StateQuery,
+    TrafficClass, WIRE_VERSION, get_transaction_limits,
 };
 pub use parameters::{InvalidParameters, MAX_CLIENT_WAIT, Parameters};
 pub use reads::{HistoryPage, Read, ReadResult, find_committee_change};

@@ -8,7 +8,8 @@ use zkpot_ledger::{
     Round, Signature, Signed, Transaction, TransactionId,
 };
 
-use crate::id_set::IdSet;
+use crate::fetcher::SourceLimits;
+use crate::id_set::{DifferenceRequest, IdSet, IdSetDifference, InventoryHash};
 
 /// The version of the encoding of [`Message`] that every peer must support.
 pub const WIRE_VERSION: u32 = 5;
@@ -17,11 +18,19 @@ pub const WIRE_VERSION: u32 = 5;
 pub const NEWEST_WIRE_VERSION: u32 = 6;
 
 /// The most ids in a [`Message::TransactionRequest`].
-pub const MAX_TRANSACTIONS_PER_REQUEST: usize = 32;
+pub const MAX_TRANSACTIONS_PER_REQUEST: usize = 256;
 /// The most hashes in a [`Message::StateSummary`].
 pub const MAX_RECENT_HASH_COUNT: usize = 8;
 /// The most ids in a [`RoundMessage::AdmissionRequest`].
 pub(crate) const MAX_ADMISSIONS_PER_REQUEST: usize = 256;
+
+/// Returns how many transactions to request at once from a peer of `wire_version`.
+pub fn get_transaction_limits(wire_version: u32) -> SourceLimits {
+    match wire_version {
+        6.. => SourceLimits { max_item_count: MAX_TRANSACTIONS_PER_REQUEST, max_request_count: 8 },
+        _ => SourceLimits { max_item_count: 32, max_request_count: 3 },
+    }
+}
 
 /// The connection that a message travels on. Each class is delivered in order, and never waits
 /// behind a later class.
@@ -94,6 +103,8 @@ pub enum Message {
     HistoryRequest(Round, Round),
     /// An encoded [`HistoryPage`](crate::HistoryPage).
     History(Bytes),
+    /// The sender's own answer to the recipient. The link authenticates it, and it is never relayed.
+    CompactAnswer(Box<CompactAnswer>) = 50,
 }
 
 impl Message {
@@ -101,6 +112,18 @@ impl Message {
     pub fn get_wire_version(&self) -> u32 {
         match self {
             Self::Round(_, RoundMessage::Behind | RoundMessage::BatchAdmissions(_)) => 6,
+            Self::CompactAnswer(_)
+            | Self::Round(
+                _,
+                RoundMessage::InventoryHash(_)
+                | RoundMessage::DifferenceRequest(_)
+                | RoundMessage::Difference(_),
+            ) => 6,
+            Self::TransactionRequest(_, ids)
+                if ids.len() > get_transaction_limits(5).max_item_count =>
+            {
+                6
+            }
             _ => WIRE_VERSION,
         }
     }
@@ -123,6 +146,7 @@ impl Message {
             | Self::History(_)
             | Self::Transactions(..)
             | Self::AnswerContext(_)
+            | Self::CompactAnswer(_)
             | Self::EarlyRecoveryAnswer(..)
             | Self::RecoveryAnswer(..) => TrafficClass::CatchUp,
         }
@@ -192,6 +216,12 @@ pub enum RoundMessage {
     Admissions(Vec<Admission>) = 17,
     /// The deadline has not passed for the sender, which withdraws its `Closed`.
     Reopened = 22,
+    /// An `Inventory` by its hash. The recipient requests the difference from its own ids.
+    InventoryHash(InventoryHash) = 50,
+    /// Asks for an id set, as its difference from a set of the sender.
+    DifferenceRequest(DifferenceRequest) = 51,
+    /// A requested difference.
+    Difference(IdSetDifference) = 52,
     /// What the sender has admitted. It precedes `Closed`.
     Announcement(ClosingAnnouncement) = 23,
     /// The sender has kept clients waiting since the deadline, or since its last such message.
@@ -212,7 +242,10 @@ pub struct ClosingAnnouncement {
 impl RoundMessage {
     fn get_class(&self) -> TrafficClass {
         match self {
-            Self::IdSet(_) | Self::Admissions(_) | Self::BatchAdmissions(_) => TrafficClass::Bulk,
+            Self::IdSet(_)
+            | Self::Difference(_)
+            | Self::Admissions(_)
+            | Self::BatchAdmissions(_) => TrafficClass::Bulk,
             Self::Inventory(_) => TrafficClass::CatchUp,
             _ => TrafficClass::Control,
         }
@@ -291,6 +324,17 @@ pub struct RecoveryAnswer {
     pub final_round: Round,
     /// The state of rounds `final_round + 1` and `final_round + 2`.
     pub active_rounds: [RoundSummary; 2],
+}
+
+/// A direct [`RecoveryAnswer`] that names long lists of admitted ids by their hashes (rule R14).
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct CompactAnswer {
+    /// The answer.
+    pub answer: RecoveryAnswer,
+    /// The responder's state when it gave it.
+    pub context: AnswerContext,
+    /// For each active round, what replaces the summary's `admitted_ids`, if anything.
+    pub inventories: [Option<InventoryHash>; 2],
 }
 
 /// The part of a [`RecoveryAnswer`] about one active round.

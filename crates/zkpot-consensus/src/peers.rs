@@ -23,7 +23,10 @@ const SNAPSHOT_INTERVAL: Duration = Duration::from_secs(1);
 const SNAPSHOT_BURST: u32 = 2;
 /// A peer gets one recovery request relayed to each responder per this interval.
 const RELAY_INTERVAL: Duration = Duration::from_secs(1);
-const MAX_PENDING_READS: usize = 4;
+/// This validator's own requests stay below those limits, which leaves room for jitter and repairs.
+const OWN_REQUEST_INTERVAL: Duration = Duration::from_micros(12_500);
+const OWN_REQUEST_BURST: u32 = 48;
+const MAX_PENDING_READS: usize = 12;
 /// The constant part of a view's timeout covers faster writes, so they are announced as zero.
 const MIN_ANNOUNCED_WRITE_LATENCY: Duration = Duration::from_millis(100);
 
@@ -52,6 +55,7 @@ pub(crate) struct Peer {
     needs_resend: bool,
     next_resend_at: Duration,
     requests: TokenBucket,
+    own_requests: TokenBucket,
     snapshots: TokenBucket,
     /// By responder.
     relayed_requests: BTreeMap<PublicKey, TokenBucket>,
@@ -67,6 +71,10 @@ impl Peer {
     /// Returns whether it has sent a heartbeat since this validator started.
     pub fn has_heartbeat(&self) -> bool {
         self.heartbeat.is_some()
+    }
+
+    pub fn get_wire_version(&self) -> u32 {
+        self.wire_version
     }
 
     pub fn get_round_trip(&self) -> Option<Duration> {
@@ -160,7 +168,6 @@ impl Peers {
     }
 
     /// Returns whether the link to `key` is known to carry the messages of `wire_version`.
-    #[allow(dead_code, reason = "no message needs version 6 yet")]
     pub fn has_wire_version(&self, key: &PublicKey, wire_version: u32) -> bool {
         self.get(key).is_some_and(|peer| peer.wire_version >= wire_version)
     }
@@ -283,6 +290,20 @@ impl Peers {
         let capacity = REQUEST_INTERVAL * REQUEST_BURST;
         let peer = self.peers.get_mut(&key);
         peer.is_some_and(|peer| peer.requests.try_charge(REQUEST_INTERVAL, capacity, now))
+    }
+
+    /// Returns from when `key` will serve another request of this validator, if it is reachable.
+    pub fn get_next_request_time(&self, key: &PublicKey) -> Option<Duration> {
+        let peer = self.get(key).filter(|peer| peer.is_reachable())?;
+        let full_at = peer.own_requests.get_deficit(Duration::ZERO);
+        Some(full_at.saturating_sub(OWN_REQUEST_INTERVAL * (OWN_REQUEST_BURST - 1)))
+    }
+
+    pub fn count_own_request(&mut self, key: &PublicKey, now: Duration) {
+        if let Some(peer) = self.peers.get_mut(key) {
+            let capacity = OWN_REQUEST_INTERVAL * OWN_REQUEST_BURST;
+            peer.own_requests.charge_cost(OWN_REQUEST_INTERVAL, capacity, now);
+        }
     }
 
     /// Returns whether to relay a request of `key` to `responder`. That charges it to this validator,

@@ -88,9 +88,9 @@ impl Replica {
             recovery: Some(Recovery::default()),
             rollback_guard,
             fork_search: ForkSearch::default(),
-            catch_up: CatchUp::default(),
+            catch_up: CatchUp::new(context.own_key),
             state_fetcher: StateFetcher::default(),
-            history_fetcher: HistoryFetcher::new(coverage),
+            history_fetcher: HistoryFetcher::new(coverage, context.own_key),
             backfill: Backfill::new(reporting_state.backfilled_round, final_round),
             readiness: Readiness::default(),
             reporter: Reporter::new(reporting_state, final_round, &journal),
@@ -207,7 +207,9 @@ impl Replica {
             self.rounds.iter().find(|round| is_current(round.scope.get_deadline_ms()));
         Status {
             is_recovering: !context.phase.is_serving(),
-            is_fetching_transactions: self.readiness.is_fetching_transactions(),
+            is_fetching_transactions: self.readiness.is_fetching_transactions()
+                || self.rounds.count_incomplete_rounds() > 0,
+            is_fetching_admissions: self.rounds.count_incomplete_rounds() > 0,
             rollback_suspicion: self.rollback_guard.get_suspicion(),
             is_restored: self.rollback_guard.is_restored(),
             conflicting_header: self.conflicting_header.clone(),
@@ -392,7 +394,9 @@ impl Replica {
             }
             // Rule R11 [M]: retired keys could certify them.
             Message::Records(_) if self.state_fetcher.is_active() => {}
-            Message::Records(records) => self.handle_records(peer, records)?,
+            Message::Records(records) => self.handle_records(peer, records).inspect_err(|_| {
+                self.catch_up.record_failure(peer, self.ledger.get_round() + 1);
+            })?,
             Message::StateQuery(query) => {
                 let last_round = self.reporter.stored_round;
                 self.start_read(peer, Query::StateSummary { peer, query, last_round });
@@ -426,6 +430,12 @@ impl Replica {
                 self.recovery
                     .iter_mut()
                     .for_each(|state| state.set_answer_context(peer, answer_context));
+            }
+            Message::CompactAnswer(compact) => {
+                compact.answer.check_length(&self.rounds)?;
+                if let Some(recovery) = &mut self.recovery {
+                    recovery.handle_compact_answer(peer, *compact, context)?;
+                }
             }
             Message::RecoveryAnswer(answer, signature)
             | Message::EarlyRecoveryAnswer(answer, signature) => {
@@ -578,12 +588,14 @@ impl Replica {
             self.apply_record(record, state);
             return true;
         }
+        let incomplete_count = self.rounds.count_incomplete_rounds();
         let (guard, rounds) = (&mut self.rollback_guard, &mut self.rounds);
         if is_stored {
             let may_finish = !is_seeking_state;
             self.recovery.take_if(|state| state.try_finish(may_finish, guard, rounds, context));
         }
-        let has_new_limit = self.update_signing_limit();
+        let has_new_limit =
+            self.update_signing_limit() || self.rounds.count_incomplete_rounds() < incomplete_count;
         let has_recovered =
             self.context.phase.is_recovering() && self.get_recovered_round() > final_round;
         let context = &mut self.context;
@@ -594,7 +606,7 @@ impl Replica {
             context.peers.restart_grace_periods(context.clock.get_time());
             self.reporter.handle_recovery_ended(final_round);
         }
-        // After a change of the validators, the second round's recovery can end later.
+        // The admissions of the answers, and the second round's recovery, can be complete later.
         if has_recovered || has_new_limit && !context.phase.is_recovering() {
             self.readiness.handle_recovery_ended(&self.rounds);
         }

@@ -13,6 +13,9 @@ pub struct Status {
     pub is_recovering: bool,
     /// Whether a transaction that was admitted before recovery ended is still being fetched or stored.
     pub is_fetching_transactions: bool,
+    /// Whether it signs, but lacks admissions of its recovery answers, for which its manifest waits. This
+    /// implies `is_fetching_transactions`.
+    pub is_fetching_admissions: bool,
     /// Why recovery needs more than the answers of a quorum.
     pub rollback_suspicion: Option<RollbackSuspicion>,
     /// Whether nothing shows yet that a copied or empty disk has forgotten no record (rule R8). Before

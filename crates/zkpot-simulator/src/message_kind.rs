@@ -55,6 +55,7 @@ impl MessageKind {
             Message::RecoveryRequest(_)
             | Message::RecoveryAnswer(..)
             | Message::EarlyRecoveryAnswer(..)
+            | Message::CompactAnswer(_)
             | Message::AnswerContext(_) => Self::Recovery,
         }
     }
@@ -78,6 +79,9 @@ impl MessageKind {
             },
             RoundMessage::Candidate(_)
             | RoundMessage::Inventory(_)
+            | RoundMessage::InventoryHash(_)
+            | RoundMessage::DifferenceRequest(_)
+            | RoundMessage::Difference(_)
             | RoundMessage::IdSetRequest(_)
             | RoundMessage::IdSet(_)
             | RoundMessage::AdmissionRequest(_)

@@ -27,7 +27,8 @@ impl SendQueue {
         let capacity = match class {
             TrafficClass::Control => 2 << 20,
             TrafficClass::Bulk => 16 << 20,
-            TrafficClass::CatchUp => 4 << 20,
+            // It exceeds the largest window of a peer's fetcher.
+            TrafficClass::CatchUp => 7_000_000,
         };
         Self { capacity, state: Mutex::default(), frame_available: Notify::new() }
     }

@@ -70,7 +70,9 @@ impl Adversary {
                 self.forge_manifest(round, IdSet::default())
             }
             (Behavior::FakeIds, M::Manifest(_)) => self.forge_manifest(round, create_fake_ids()),
-            (Behavior::FakeIds, M::Inventory(_)) => vec![M::Inventory(create_fake_ids())],
+            (Behavior::FakeIds, M::Inventory(_) | M::InventoryHash(_)) => {
+                vec![M::Inventory(create_fake_ids())]
+            }
             (Behavior::Equivocate, M::Ballot(SignedBallot::Notarize(signed))) => {
                 self.forge_ballots(round, signed.claim.view)
             }

@@ -29,6 +29,10 @@ impl Denials {
         self.0.entry(peer).and_modify(|counts| counts.empty_reply_count += 1);
     }
 
+    pub fn has_empty_reply(&self, peer: &PublicKey) -> bool {
+        self.0.get(peer).is_some_and(|counts| counts.empty_reply_count > 0)
+    }
+
     /// Returns the number of requests to `peer` that have named `id`.
     pub fn count_requests(&self, peer: &PublicKey, id: &TransactionId) -> u64 {
         self.0.get(peer).and_then(|counts| counts.counts_by_id.get(id)).copied().unwrap_or(0)

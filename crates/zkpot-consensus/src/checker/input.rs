@@ -10,6 +10,7 @@ use zkpot_ledger::{
     Signed, SignedBatchIntent, SignedHeader, Transaction, TransactionId, Verified,
 };
 
+use crate::id_set::{DifferenceRequest, IdSetDifference, InventoryHash};
 use crate::invalid_message::InvalidMessage;
 use crate::message::{ClosingAnnouncement, RoundMessage};
 use crate::response::{MemberAnswers, Requester};
@@ -121,6 +122,9 @@ pub(crate) enum RoundInput {
 #[derive(Debug)]
 pub(crate) enum StoreInput {
     Inventory(IdSet),
+    InventoryHash(InventoryHash),
+    DifferenceRequest(DifferenceRequest),
+    Difference(IdSetDifference),
     IdSetRequest(Digest),
     IdSet(IdSet),
     AdmissionRequest(Vec<TransactionId>),

@@ -14,6 +14,7 @@ use super::input::{
     CheckedProposal, DecisionInput, RoundInput, SealingInput, StoreInput, VerifiedBallot,
     VerifiedBallotCertificate,
 };
+use crate::id_set::MAX_BUCKET_COUNT;
 use crate::invalid_message::InvalidMessage;
 use crate::message::{
     BallotCertificate, MAX_ADMISSIONS_PER_REQUEST, Proposal, RoundMessage, SignedBallot,
@@ -69,6 +70,11 @@ impl RoundChecker {
         Ok(match message {
             RoundMessage::IdSetRequest(hash) => Store(StoreInput::IdSetRequest(hash)),
             RoundMessage::IdSet(ids) => Store(StoreInput::IdSet(ids)),
+            RoundMessage::DifferenceRequest(request) => {
+                InvalidMessage::check_id_count(request.fingerprints.len(), MAX_BUCKET_COUNT)?;
+                Store(StoreInput::DifferenceRequest(request))
+            }
+            RoundMessage::Difference(difference) => Store(StoreInput::Difference(difference)),
             RoundMessage::AdmissionRequest(ids) => {
                 InvalidMessage::check_id_count(ids.len(), MAX_ADMISSIONS_PER_REQUEST)?;
                 Store(StoreInput::AdmissionRequest(ids))
@@ -87,6 +93,7 @@ impl RoundChecker {
                 return Err(InvalidMessage::NotInCommittee);
             }
             RoundMessage::Inventory(ids) => Store(StoreInput::Inventory(ids)),
+            RoundMessage::InventoryHash(hash) => Store(StoreInput::InventoryHash(hash)),
             RoundMessage::Reopened => Sealing(SealingInput::Reopened),
             RoundMessage::Behind => Sealing(SealingInput::Behind),
             RoundMessage::Announcement(inner) => Sealing(SealingInput::Announcement(inner)),

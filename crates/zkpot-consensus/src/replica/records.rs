@@ -57,7 +57,11 @@ impl Replica {
             }
             let state = self.ledger.apply_record(&record)?;
             self.apply_record(FinalRecord { record, certificate }, state);
-            self.catch_up.record_progress(peer, self.context.clock.get_time());
+            self.catch_up.record_progress(
+                peer,
+                self.ledger.get_round(),
+                self.context.clock.get_time(),
+            );
         }
         Ok(())
     }

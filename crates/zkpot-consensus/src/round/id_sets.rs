@@ -4,17 +4,25 @@
 //! sets count (rule C1), so a false one blocks nothing. Each peer has one claim per purpose, which
 //! bounds the memory that it can occupy.
 
-use std::collections::{BTreeMap, BTreeSet};
+mod admission_log;
+mod exchange;
+
+use std::collections::BTreeMap;
 use std::time::Duration;
 
-use zkpot_ledger::{Digest, PublicKey, Round, TransactionId};
+use zkpot_ledger::{Digest, PublicKey, TransactionId};
 
+use self::admission_log::AdmissionLog;
 use super::store::StoredAdmission;
-use crate::context::Context;
-use crate::id_set::IdSet;
+use crate::fetcher::{FetchQueue, Fetcher};
+use crate::id_set::{IdSet, InventoryHash};
 use crate::invalid_message::InvalidMessage;
-use crate::message::{MAX_ADMISSIONS_PER_REQUEST, Message, RoundMessage};
-use crate::timer::Timer;
+
+/// The approximate length of an admission's header, and of each vote in its certificate.
+const HEADER_LENGTH: usize = 256;
+const VOTE_LENGTH: usize = 67;
+/// The expected length of the difference between two validators' sets.
+const DIFFERENCE_LENGTH: usize = 4 << 10;
 
 pub(super) type Admissions = BTreeMap<TransactionId, StoredAdmission>;
 
@@ -29,72 +37,53 @@ pub(super) enum Purpose {
     Announcement,
 }
 
-#[derive(Debug)]
+/// A peer's statement that a set can be fetched.
+#[derive(Clone, Copy, Debug)]
 struct ContentClaim {
-    /// The peer that can serve the sets.
+    /// The peer that can serve the set.
     source: PublicKey,
-    hashes: Vec<Digest>,
+    /// The number of ids, if the set is an inventory of `source` that was sent as a hash.
+    inventory_count: Option<u32>,
+}
+
+/// The set from which a difference is requested.
+#[derive(Debug, Default)]
+struct Base {
+    ids: IdSet,
+    /// They include those of `ids` that are not admitted.
+    missing_ids: Vec<TransactionId>,
+    /// Whether the requested set has far more ids.
+    is_distant: bool,
 }
 
 #[derive(Debug, Default)]
 struct Entry {
     ids: Option<IdSet>,
-    /// How many of the first ids are admitted. It only grows, so checking costs O(1) amortized.
-    admitted_count: usize,
+    /// They include those of `ids` that are not admitted.
+    missing_ids: FetchQueue<TransactionId>,
     /// Whether the set is in the journal, and so stays whether or not a peer claims it.
     is_pinned: bool,
-    /// The source that was asked last, or is to be asked first.
-    source: Option<PublicKey>,
-    /// The requests so far for what is missing next.
-    request_count: usize,
-    /// When the last of those was sent, and how often all sources had failed by then.
-    last_request: Option<(Duration, usize)>,
+    claims: BTreeMap<(PublicKey, Purpose), ContentClaim>,
+    /// It is chosen before the first request for `ids`, and kept until they arrive.
+    base: Option<Base>,
+    /// Since when it has waited for a nearer base.
+    wait_start: Option<Duration>,
 }
 
 impl Entry {
     fn get_complete(&self) -> Option<&IdSet> {
-        self.ids.as_ref().filter(|ids| self.admitted_count == ids.as_slice().len())
-    }
-
-    fn find_next_id(&self) -> Option<TransactionId> {
-        self.ids.as_ref()?.as_slice().get(self.admitted_count).copied()
+        self.ids.as_ref().filter(|_| self.missing_ids.is_empty())
     }
 
     fn set_ids(&mut self, ids: IdSet) {
         if self.ids.is_none() {
-            self.ids = Some(ids);
-            self.reset_retries();
+            self.missing_ids = ids.as_slice().iter().copied().collect();
+            (self.ids, self.base) = (Some(ids), None);
         }
     }
 
-    fn reset_retries(&mut self) {
-        (self.request_count, self.last_request) = (0, None);
-    }
-
-    fn compute_due_time(&self, context: &Context) -> Duration {
-        self.last_request.map_or(Duration::ZERO, |(sent_at, failure_count)| {
-            sent_at + context.get_retry_interval().compute_backoff(failure_count)
-        })
-    }
-
-    /// Keeps a source that delivers, and otherwise moves on to the next. The interval doubles only
-    /// once all `sources` have failed, so that faulty ones cannot lengthen it.
-    fn select_source(
-        &mut self,
-        sources: &BTreeSet<PublicKey>,
-        context: &mut Context,
-    ) -> Option<PublicKey> {
-        let failure_count = self.request_count.checked_div(sources.len())?;
-        let is_next = |key: &&PublicKey| match self.request_count {
-            0 => Some(**key) >= self.source,
-            _ => Some(**key) > self.source,
-        };
-        self.source = sources.iter().find(is_next).or(sources.first()).copied();
-        self.request_count += 1;
-        let now = context.clock.get_time();
-        self.last_request = Some((now, failure_count));
-        context.clock.set_timer(Timer::Fetch, self.compute_due_time(context));
-        self.source
+    fn set_admitted_ids(&mut self, ids: IdSet) {
+        (self.ids, self.missing_ids, self.base) = (Some(ids), FetchQueue::default(), None);
     }
 }
 
@@ -102,21 +91,32 @@ impl Entry {
 pub(super) struct IdSets {
     max_id_count: usize,
     entries: BTreeMap<Digest, Entry>,
-    claims: BTreeMap<(PublicKey, Purpose), ContentClaim>,
-    /// Many sets overlap, so an id that one has requested is requested by another only as a retry.
-    requested_ids: BTreeSet<TransactionId>,
+    claimed_hashes: BTreeMap<(PublicKey, Purpose), Vec<Digest>>,
+    pub log: AdmissionLog,
+    /// How many new admissions have come from peers.
+    pub fetched_count: usize,
+    id_set_fetcher: Fetcher<Digest>,
+    admission_fetcher: Fetcher<TransactionId>,
+    /// The estimated length of an admission certificate.
+    certificate_length: usize,
 }
 
 impl IdSets {
     /// `max_examined_count` is the most transactions that one correct validator votes for.
-    pub fn new(max_examined_count: usize) -> Self {
+    pub fn new(max_examined_count: usize, own_key: PublicKey, quorum_size: usize) -> Self {
+        let certificate_length = quorum_size * VOTE_LENGTH;
         Self {
             // Each certificate has votes of half the correct validators, so a round admits at most
             // twice that count. Restarts reset the count, which the further factor allows for.
             max_id_count: 4 * max_examined_count + 1024,
             entries: BTreeMap::new(),
-            claims: BTreeMap::new(),
-            requested_ids: BTreeSet::new(),
+            claimed_hashes: BTreeMap::new(),
+            log: AdmissionLog::default(),
+            fetched_count: 0,
+            // Each peer may have a set of its own, and sealing waits for all of them.
+            id_set_fetcher: Fetcher::new(own_key, DIFFERENCE_LENGTH).with_source_count(usize::MAX),
+            admission_fetcher: Fetcher::new(own_key, HEADER_LENGTH + certificate_length),
+            certificate_length,
         }
     }
 
@@ -137,21 +137,23 @@ impl IdSets {
 
     /// Returns whether every set that is claimed under `key` is complete.
     pub fn is_claim_complete(&self, key: (PublicKey, Purpose)) -> bool {
-        let mut hashes = self.claims.get(&key).into_iter().flat_map(|claim| &claim.hashes);
+        let mut hashes = self.claimed_hashes.get(&key).into_iter().flatten();
         hashes.all(|hash| self.get_complete(hash).is_some())
     }
 
     pub fn count_buffered_items(&self) -> usize {
         let id_sets = self.entries.values().flat_map(|entry| &entry.ids);
         let id_count: usize = id_sets.map(|ids| ids.as_slice().len()).sum();
-        id_count + self.entries.len() + self.claims.len() + self.requested_ids.len()
+        let requested_count = self.admission_fetcher.get_requested().count_items();
+        id_count + self.entries.len() + self.claimed_hashes.len() + requested_count
     }
 
     /// Keeps `ids`, all of which are admitted. Returns their hash, and whether they are newly kept.
     pub fn pin_id_set(&mut self, ids: IdSet) -> (Digest, bool) {
-        let (hash, admitted_count) = (ids.compute_hash(), ids.as_slice().len());
-        let entry = Entry { ids: Some(ids), admitted_count, is_pinned: true, ..Entry::default() };
-        (hash, self.entries.insert(hash, entry).is_none_or(|previous| !previous.is_pinned))
+        let hash = ids.compute_hash();
+        let entry = self.entries.entry(hash).or_default();
+        entry.set_admitted_ids(ids);
+        (hash, !std::mem::replace(&mut entry.is_pinned, true))
     }
 
     /// Notes that `source` holds the sets with `hashes`, replacing the earlier claim under `key`.
@@ -162,37 +164,46 @@ impl IdSets {
         hashes: Vec<Digest>,
     ) {
         for hash in &hashes {
-            let entry = self.entries.entry(*hash).or_default();
-            // A correct proposer holds all that it proposes, and its view is running out.
-            if key.1 == Purpose::Proposal {
-                entry.source = Some(source);
-                entry.reset_retries();
+            let claim = ContentClaim { source, inventory_count: None };
+            self.entries.entry(*hash).or_default().claims.insert(key, claim);
+        }
+        let previous_hashes = self.claimed_hashes.insert(key, hashes.clone());
+        for hash in previous_hashes.into_iter().flatten().filter(|hash| !hashes.contains(hash)) {
+            let Some(entry) = self.entries.get_mut(&hash) else { continue };
+            entry.claims.remove(&key);
+            if entry.claims.is_empty() && !entry.is_pinned {
+                self.entries.remove(&hash);
             }
         }
-        let previous = self.claims.insert(key, ContentClaim { source, hashes });
-        for hash in previous.into_iter().flat_map(|claim| claim.hashes) {
-            if self.list_sources(&hash).next().is_none()
-                && self.entries.get(&hash).is_some_and(|entry| !entry.is_pinned)
-            {
-                self.entries.remove(&hash);
-                self.requested_ids.clear();
-            }
+        // A correct proposer holds all that it proposes, and its view is running out.
+        if key.1 == Purpose::Proposal && !self.is_claim_complete(key) {
+            self.id_set_fetcher.prefer_source(source);
+            self.admission_fetcher.prefer_source(source);
         }
     }
 
-    /// Like [`claim_hashes`](Self::claim_hashes) for sets that arrived whole. Returns their hashes.
+    /// Like [`claim_hashes`](Self::claim_hashes) for sets that arrived whole, and for an `inventory` of
+    /// `source`. Returns the hashes of the former.
     pub fn claim_id_sets(
         &mut self,
         key: (PublicKey, Purpose),
         source: PublicKey,
         id_sets: impl IntoIterator<Item = IdSet>,
+        inventory: Option<InventoryHash>,
     ) -> Result<Vec<Digest>, InvalidMessage> {
         let id_sets = id_sets.into_iter().map(|ids| Ok((self.compute_checked_hash(&ids)?, ids)));
-        let id_sets = id_sets.collect::<Result<BTreeMap<_, _>, InvalidMessage>>()?;
-        let hashes: Vec<_> = id_sets.keys().copied().collect();
-        self.claim_hashes(key, source, hashes.clone());
+        let id_sets = id_sets.collect::<Result<Vec<_>, InvalidMessage>>()?;
+        let id_count = inventory.map_or(0, |inventory| inventory.id_count as usize);
+        InvalidMessage::check_id_count(id_count, self.max_id_count)?;
+        let hashes: Vec<_> = id_sets.iter().map(|(hash, _)| *hash).collect();
+        let inventory_hash = inventory.map(|inventory| inventory.content_hash);
+        self.claim_hashes(key, source, hashes.iter().copied().chain(inventory_hash).collect());
         for (hash, ids) in id_sets {
             self.entries.entry(hash).or_default().set_ids(ids);
+        }
+        if let Some(InventoryHash { content_hash, id_count }) = inventory {
+            let claim = ContentClaim { source, inventory_count: Some(id_count) };
+            self.entries.entry(content_hash).or_default().claims.insert(key, claim);
         }
         Ok(hashes)
     }
@@ -201,68 +212,14 @@ impl IdSets {
     pub fn claim_admitted_ids(&mut self, key: (PublicKey, Purpose), ids: IdSet) -> Digest {
         let hash = ids.compute_hash();
         self.claim_hashes(key, key.0, vec![hash]);
-        let entry = self.entries.entry(hash).or_default();
-        entry.admitted_count = ids.as_slice().len();
-        entry.set_ids(ids);
+        self.entries.entry(hash).or_default().set_admitted_ids(ids);
         hash
-    }
-
-    pub fn handle_id_set(&mut self, ids: IdSet) -> Result<(), InvalidMessage> {
-        let hash = self.compute_checked_hash(&ids)?;
-        if let Some(entry) = self.entries.get_mut(&hash) {
-            entry.set_ids(ids);
-        }
-        Ok(())
     }
 
     pub fn update_progress(&mut self, admissions: &Admissions) {
         for entry in self.entries.values_mut() {
-            while let Some(id) = entry.find_next_id()
-                && admissions.contains_key(&id)
-            {
-                self.requested_ids.remove(&id);
-                entry.admitted_count += 1;
-                entry.reset_retries();
-            }
+            entry.missing_ids.drop_leading_items(|id| !admissions.contains_key(id));
         }
-    }
-
-    /// Requests, for each incomplete set, what it lacks next. Retries rotate over its sources.
-    pub fn send_requests(&mut self, round: Round, admissions: &Admissions, context: &mut Context) {
-        let incomplete_entries = self.entries.iter().filter(|(_, e)| e.get_complete().is_none());
-        let due_times = incomplete_entries.map(|(hash, e)| (*hash, e.compute_due_time(context)));
-        for (hash, due_at) in due_times.collect::<Vec<_>>() {
-            if !context.clock.is_past(due_at) {
-                context.clock.set_timer(Timer::Fetch, due_at);
-                continue;
-            }
-            let sources = self.list_sources(&hash).filter(|key| context.peers.is_reachable(key));
-            let sources = sources.collect();
-            if let Some(source) =
-                self.entries.get_mut(&hash).and_then(|e| e.select_source(&sources, context))
-                && let Some(request) = self.build_request(hash, admissions)
-            {
-                context.effects.send_message([source], Message::Round(round, request));
-            }
-        }
-    }
-
-    fn build_request(&mut self, hash: Digest, admissions: &Admissions) -> Option<RoundMessage> {
-        let entry = self.entries.get(&hash)?;
-        let Some(ids) = &entry.ids else { return Some(RoundMessage::IdSetRequest(hash)) };
-        let remaining_ids = &ids.as_slice()[entry.admitted_count..];
-        let is_retry = entry.request_count > 1;
-        let may_request = |id: &TransactionId| is_retry || !self.requested_ids.contains(id);
-        remaining_ids.first().filter(|id| may_request(id))?;
-        let missing_ids = remaining_ids.iter().filter(|id| !admissions.contains_key(id));
-        let missing_ids = missing_ids.copied().filter(may_request);
-        let request: Vec<_> = missing_ids.take(MAX_ADMISSIONS_PER_REQUEST).collect();
-        self.requested_ids.extend(&request);
-        Some(RoundMessage::AdmissionRequest(request))
-    }
-
-    fn list_sources(&self, hash: &Digest) -> impl Iterator<Item = PublicKey> {
-        self.claims.values().filter(|claim| claim.hashes.contains(hash)).map(|claim| claim.source)
     }
 
     fn compute_checked_hash(&self, ids: &IdSet) -> Result<Digest, InvalidMessage> {

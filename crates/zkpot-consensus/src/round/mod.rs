@@ -34,6 +34,7 @@ use self::decision::Decider;
 pub(crate) use self::progress::{RoundProgress, ViewProgress};
 use self::sealing::{ClosingLimit, Sealer};
 use self::store::{RoundStore, StoredAdmission};
+pub(crate) use self::summary::SummaryHashes;
 pub(crate) use self::window::ActiveRounds;
 use crate::checker::{CheckedAdmission, CheckedVoteRequest, RoundInput, StoreInput};
 use crate::clock::Backoff;
@@ -214,7 +215,18 @@ impl ActiveRound {
         let Self { scope, store, .. } = self;
         match input {
             RoundInput::Store(StoreInput::Inventory(ids)) => store.handle_inventory(peer, ids)?,
-            RoundInput::Store(StoreInput::IdSet(ids)) => store.id_sets.handle_id_set(ids)?,
+            RoundInput::Store(StoreInput::IdSet(ids)) => {
+                store.id_sets.handle_id_set(peer, ids, context)?
+            }
+            RoundInput::Store(StoreInput::InventoryHash(hash)) => {
+                store.handle_inventory_hash(peer, hash)?
+            }
+            RoundInput::Store(StoreInput::DifferenceRequest(request)) => {
+                store.serve_difference(peer, &request, scope, context)
+            }
+            RoundInput::Store(StoreInput::Difference(difference)) => {
+                store.handle_difference(peer, difference, context)?
+            }
             RoundInput::Store(StoreInput::IdSetRequest(hash)) => {
                 store.serve_id_set(peer, &hash, scope, context)
             }
@@ -222,6 +234,7 @@ impl ActiveRound {
                 store.serve_admissions(peer, &ids, scope, context)
             }
             RoundInput::Store(StoreInput::Admissions(admissions)) => {
+                store.id_sets.handle_admissions(peer, &admissions, context);
                 let (admitter, mut round) = self.borrow_admitter(context);
                 for admission in admissions {
                     admitter.store_admission(admission, None, &mut round);

@@ -81,6 +81,8 @@ pub(super) struct Sealer {
     pub is_interrupted: bool,
     /// The ids that it has acked since that interruption. It omits none, because they may have receipts.
     pub acked_ids: BTreeSet<TransactionId>,
+    /// Whether it signs after a recovery, but may still lack admissions that it has acked (rule R4).
+    pub is_awaiting_admissions: bool,
     draft: Option<ManifestDraft>,
     /// The validators whose `Closed` came over their own link, and so after their announcement.
     closed_validators: BTreeSet<PublicKey>,
@@ -315,7 +317,7 @@ impl Sealer {
                     let is_due = context.clock.is_past(bound)
                         || context.clock.is_past(wait_end)
                         || self.have_all_closed(store, scope, context);
-                    if self.certificate.is_some() && is_due {
+                    if self.certificate.is_some() && is_due && !self.is_awaiting_admissions {
                         return self.seal_round(since, store, scope, context);
                     }
                     context.clock.set_timer(Timer::Straggler, wait_end);

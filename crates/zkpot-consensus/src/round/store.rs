@@ -13,7 +13,7 @@ use crate::invalid_message::InvalidMessage;
 use crate::round_scope::RoundScope;
 use crate::storage::collect_reply;
 use crate::timer::Timer;
-use crate::{IdSet, JournalEntry, RoundMessage};
+use crate::{DifferenceRequest, IdSet, IdSetDifference, InventoryHash, JournalEntry, RoundMessage};
 
 /// An admitted transaction. The members of a batch share their certificate.
 #[derive(Debug)]
@@ -45,7 +45,11 @@ impl RoundStore {
             2 * scope.rules.get_configuration().get_member_count() + scope.validators.len();
         let own_index = scope.get_committee().find_index(&context.own_key).unwrap_or_default();
         Self {
-            id_sets: IdSets::new(limit_count * context.parameters.max_transactions_per_sender),
+            id_sets: IdSets::new(
+                limit_count * context.parameters.max_transactions_per_sender,
+                context.own_key,
+                scope.get_quorum_size(),
+            ),
             stored_ids: BTreeSet::new(),
             verified_ids: BTreeSet::new(),
             admissions: Admissions::new(),
@@ -69,7 +73,17 @@ impl RoundStore {
     }
 
     pub fn list_admitted_ids(&self) -> IdSet {
-        self.admissions.keys().copied().collect()
+        self.id_sets.log.get_id_set(&self.admissions).clone()
+    }
+
+    /// Returns what to send to `peer` instead of the admitted ids, if anything (rule R14).
+    pub fn find_inventory_hash(
+        &self,
+        peer: &PublicKey,
+        context: &Context,
+    ) -> Option<InventoryHash> {
+        let has_differences = context.peers.has_wire_version(peer, 6);
+        has_differences.then(|| self.id_sets.log.find_inventory_hash(&self.admissions))?
     }
 
     pub fn count_buffered_items(&self) -> usize {
@@ -86,7 +100,9 @@ impl RoundStore {
         if !self.verified_ids.contains(&id) {
             self.new_missing_ids.push(id);
         }
-        self.admissions.insert(id, admission);
+        if self.admissions.insert(id, admission).is_none() {
+            self.id_sets.log.push_id(id);
+        }
         scope.checker.mark_admitted(id);
     }
 
@@ -105,7 +121,38 @@ impl RoundStore {
     }
 
     pub fn handle_inventory(&mut self, peer: PublicKey, ids: IdSet) -> Result<(), InvalidMessage> {
-        self.id_sets.claim_id_sets((peer, Purpose::Inventory), peer, [ids]).map(drop)
+        self.id_sets.claim_id_sets((peer, Purpose::Inventory), peer, [ids], None).map(drop)
+    }
+
+    pub fn handle_inventory_hash(
+        &mut self,
+        peer: PublicKey,
+        hash: InventoryHash,
+    ) -> Result<(), InvalidMessage> {
+        self.id_sets.claim_id_sets((peer, Purpose::Inventory), peer, [], Some(hash)).map(drop)
+    }
+
+    pub fn handle_difference(
+        &mut self,
+        peer: PublicKey,
+        difference: IdSetDifference,
+        context: &Context,
+    ) -> Result<(), InvalidMessage> {
+        self.id_sets.handle_difference(peer, difference, &self.admissions, context)
+    }
+
+    pub fn serve_difference(
+        &self,
+        peer: PublicKey,
+        request: &DifferenceRequest,
+        scope: &RoundScope,
+        context: &mut Context,
+    ) {
+        if context.charge_request(peer)
+            && let Some(difference) = self.id_sets.compute_difference(request)
+        {
+            scope.send_message(&[peer], RoundMessage::Difference(difference), context);
+        }
     }
 
     pub fn serve_id_set(
@@ -159,7 +206,11 @@ impl RoundStore {
     pub fn send_inventory(&mut self, peer: PublicKey, scope: &RoundScope, context: &mut Context) {
         if !self.admissions.is_empty() && scope.is_in_committee() {
             self.inventory_sizes.insert(peer, self.admissions.len());
-            scope.send_message(&[peer], RoundMessage::Inventory(self.list_admitted_ids()), context);
+            let message = self.find_inventory_hash(&peer, context).map_or_else(
+                || RoundMessage::Inventory(self.list_admitted_ids()),
+                RoundMessage::InventoryHash,
+            );
+            scope.send_message(&[peer], message, context);
         }
     }
 
@@ -195,7 +246,7 @@ impl RoundStore {
         scope: &RoundScope,
         context: &mut Context,
     ) {
-        self.id_sets.send_requests(scope.get_round(), &self.admissions, context);
+        self.id_sets.send_requests(&self.admissions, scope, context);
         for id in self.new_missing_ids.drain(..) {
             // The proof usually trails its certificate by no more than the time on its connection.
             let due_at = context.clock.get_time() + context.get_retry_interval().get_duration();

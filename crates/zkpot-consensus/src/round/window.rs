@@ -12,7 +12,7 @@ use crate::backfill::Backfill;
 use crate::context::Context;
 use crate::reads::Query;
 use crate::timestamp::convert_to_ms;
-use crate::{Effect, JournalEntry, Read, RoundSummary};
+use crate::{Effect, InventoryHash, JournalEntry, Read, RoundSummary};
 
 pub(crate) struct ActiveRounds {
     rounds: [ActiveRound; 2],
@@ -63,8 +63,27 @@ impl ActiveRounds {
         self.get_next().scope.rules.get_configuration().chain_id
     }
 
-    pub fn build_summaries(&self, requester: &PublicKey) -> [RoundSummary; 2] {
-        self.rounds.each_ref().map(|round| round.build_summary(requester))
+    /// Returns what replaces each round's admitted ids in a direct answer to `requester`.
+    pub fn find_inventory_hashes(
+        &self,
+        requester: &PublicKey,
+        context: &Context,
+    ) -> [Option<InventoryHash>; 2] {
+        self.rounds.each_ref().map(|round| round.find_inventory_hash(requester, context))
+    }
+
+    pub fn build_summaries(
+        &self,
+        requester: &PublicKey,
+        inventories: [Option<InventoryHash>; 2],
+    ) -> [RoundSummary; 2] {
+        [0, 1]
+            .map(|index| self.rounds[index].build_summary(requester, inventories[index].is_some()))
+    }
+
+    /// Returns the number of rounds whose manifest waits for the admissions of recovery answers.
+    pub fn count_incomplete_rounds(&self) -> usize {
+        self.iter().filter(|round| round.is_awaiting_admissions()).count()
     }
 
     /// Loads what this validator wrote before it stopped.

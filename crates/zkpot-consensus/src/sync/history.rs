@@ -2,8 +2,8 @@
 //!
 //! Each record must have the hash that its successor names, so retired keys cannot replace one.
 
+use std::collections::BTreeSet;
 use std::ops::RangeInclusive;
-use std::time::Duration;
 
 use bytes::Bytes;
 use zkpot_ledger::{PublicKey, Round};
@@ -11,9 +11,8 @@ use zkpot_ledger::{PublicKey, Round};
 use crate::context::Context;
 use crate::coverage::HistoryCoverage;
 use crate::effects::LocalEvent;
+use crate::fetcher::{Fetcher, MAX_REQUEST_LENGTH};
 use crate::reads::{EarlierRecord, Query};
-use crate::sources::Sources;
-use crate::timer::Timer;
 use crate::{Effect, Message, Read, Write};
 
 #[derive(Debug)]
@@ -22,38 +21,39 @@ pub(crate) struct HistoryFetcher {
     pub coverage: HistoryCoverage,
     /// The last coverage that is durable.
     pub stored_coverage: HistoryCoverage,
-    sources: Sources,
-    /// The last request's peer and time, until its reply has been checked.
-    last_request: Option<(PublicKey, Duration)>,
+    /// A page is named by its newest round.
+    fetcher: Fetcher<Round>,
+    /// The peers whose page is being checked, so that no request costs two checks.
+    checked_peers: BTreeSet<PublicKey>,
 }
 
 impl HistoryFetcher {
-    pub fn new(coverage: HistoryCoverage) -> Self {
-        let stored_coverage = coverage.clone();
-        Self { coverage, stored_coverage, sources: Sources::default(), last_request: None }
+    pub fn new(coverage: HistoryCoverage, own_key: PublicKey) -> Self {
+        let (stored_coverage, fetcher) =
+            (coverage.clone(), Fetcher::new(own_key, MAX_REQUEST_LENGTH));
+        Self { coverage, stored_coverage, fetcher, checked_peers: BTreeSet::new() }
     }
 
     pub fn request_page(&mut self, context: &mut Context) {
         let Some(rounds) = self.get_stored_gap() else { return };
+        let (first_round, last_round) = rounds.into_inner();
         let timeout = context.get_request_timeout();
-        let Context { peers, clock, effects, .. } = context;
-        let candidates = peers
-            .iter()
-            .filter(|(_, peer)| peer.is_reachable() && peer.get_final_round() >= *rounds.end())
-            .map(|(key, _)| key);
-        let earliest_time = self
-            .last_request
-            .map_or(Duration::ZERO, |(_, sent_at)| sent_at + timeout.get_duration());
-        if let Some(peer) = self.sources.select_source(candidates, earliest_time, timeout, clock) {
-            self.last_request = Some((peer, clock.get_time()));
-            clock.set_timer(Timer::Fetch, clock.get_time() + timeout.get_duration());
-            effects.send_message([peer], Message::HistoryRequest(*rounds.start(), *rounds.end()));
+        self.fetcher.cancel_requests(|round| *round != last_round);
+        self.fetcher.advance_time(
+            context.clock.get_time(),
+            context.get_transfer_timing(timeout, timeout.constant),
+        );
+        let holders = context.peers.iter().filter(|(_, peer)| peer.get_final_round() >= last_round);
+        let holders = holders.map(|(key, _)| key).collect();
+        if let Some(peer) = self.fetcher.poll_single_request(last_round, holders, context) {
+            context.effects.send_message([peer], Message::HistoryRequest(first_round, last_round));
         }
     }
 
     pub fn handle_page(&mut self, peer: PublicKey, page: Bytes, context: &mut Context) {
-        if self.sources.accept_reply(&peer)
-            && let Some(rounds) = self.get_stored_gap()
+        if let Some(rounds) = self.get_stored_gap()
+            && self.fetcher.is_awaiting_item(&peer, rounds.end())
+            && self.checked_peers.insert(peer)
         {
             let query = Query::CheckHistory { peer, page, rounds, scheme: context.identity.scheme };
             context.effects.emit_effect(Effect::Read(Read(query)));
@@ -67,13 +67,18 @@ impl HistoryFetcher {
         records: Vec<EarlierRecord>,
         context: &mut Context,
     ) {
-        self.last_request.take_if(|(requested_peer, _)| *requested_peer == peer);
-        let first_round = records.first().map(|(record, _)| record.record.header.round);
-        if first_round.is_some() && first_round == self.get_stored_gap().map(|rounds| *rounds.end())
-        {
-            self.sources.record_progress(peer, context.clock.get_time());
-            self.last_request = None;
+        self.checked_peers.remove(&peer);
+        let Some(last_round) = self.get_stored_gap().map(|rounds| *rounds.end()) else { return };
+        if records.first().is_some_and(|(record, _)| record.record.header.round == last_round) {
+            self.fetcher.handle_reply(
+                peer,
+                &[last_round],
+                MAX_REQUEST_LENGTH,
+                context.clock.get_time(),
+            );
             self.store_records(records, context);
+        } else {
+            self.fetcher.record_failure(peer, &last_round);
         }
     }
 

@@ -15,9 +15,9 @@ use zkpot_ledger::{
 };
 
 use crate::context::Context;
+use crate::fetcher::{Fetcher, MAX_REQUEST_LENGTH};
 use crate::reads::Query;
 use crate::round_scope::RoundScope;
-use crate::sources::Sources;
 use crate::timer::Timer;
 use crate::{Effect, Message, Read, StateQuery};
 
@@ -49,7 +49,8 @@ struct Attempt {
     last_query_times: BTreeMap<PublicKey, Duration>,
     /// Each peer's last reply to its challenge.
     recent_hashes: BTreeMap<PublicKey, Vec<RecordHash>>,
-    sources: Sources,
+    /// Any snapshot may turn out to be unconfirmed, so each request is for an item of its own.
+    fetcher: Fetcher<usize>,
     next_request_at: Duration,
     request_count: usize,
     /// The last valid snapshot of each peer.
@@ -86,7 +87,11 @@ impl StateFetcher {
         ledger: &LedgerState,
         context: &mut Context,
     ) {
-        if self.attempt.as_mut().is_some_and(|attempt| attempt.sources.accept_reply(&peer)) {
+        if let Some(Attempt { fetcher, .. }) = &mut self.attempt
+            && let Some(index) = fetcher.find_awaited_item(&peer)
+        {
+            // Another snapshot is needed only if this one is invalid or stays unconfirmed.
+            fetcher.record_failure(peer, &index);
             let (known, scheme) =
                 (Arc::clone(ledger.get_newest_configuration()), context.identity.scheme);
             let query = Query::CheckSnapshot { peer, snapshot, known, scheme };
@@ -193,7 +198,8 @@ impl Attempt {
             last_candidate_at: Duration::ZERO,
             last_query_times: BTreeMap::new(),
             recent_hashes: BTreeMap::new(),
-            sources: Sources::default(),
+            fetcher: Fetcher::new(context.own_key, MAX_REQUEST_LENGTH)
+                .with_source_count(usize::MAX),
             next_request_at: Duration::ZERO,
             request_count: 0,
             candidates: BTreeMap::new(),
@@ -251,21 +257,23 @@ impl Attempt {
 
     /// Asks twice as many peers after each retry interval, so that f silent ones cost about log f intervals.
     fn request_snapshots(&mut self, ledger: &LedgerState, context: &mut Context) {
-        let (timeout, interval) =
-            (context.get_request_timeout(), context.get_retry_interval().get_duration());
-        let Context { peers, clock, effects, .. } = context;
-        let holders = self
-            .recent_hashes
-            .iter()
-            .filter(|(key, hashes)| !hashes.is_empty() && peers.is_reachable(key));
-        let holders = holders.map(|(key, _)| *key);
-        let select_source =
-            || self.sources.select_source(holders.clone(), self.next_request_at, timeout, clock);
-        let max_count = MAX_PARALLEL_REQUEST_COUNT.min(self.request_count + 1);
-        let recipients: Vec<_> = std::iter::from_fn(select_source).take(max_count).collect();
+        let interval = context.get_retry_interval();
+        let timing = context.get_transfer_timing(interval, context.parameters.request_timeout);
+        self.fetcher.advance_time(context.clock.get_time(), timing);
+        if !context.clock.is_past(self.next_request_at) {
+            return context.clock.set_timer(Timer::Fetch, self.next_request_at);
+        }
+        let holders = self.recent_hashes.iter().filter(|(_, hashes)| !hashes.is_empty());
+        let holders = Vec::from_iter(holders.map(|(key, _)| *key));
+        let indexes =
+            (self.request_count..).take(MAX_PARALLEL_REQUEST_COUNT.min(self.request_count + 1));
+        let recipients = indexes
+            .map_while(|index| self.fetcher.poll_single_request(index, holders.clone(), context));
+        let recipients = Vec::from_iter(recipients);
+        let Context { clock, effects, .. } = context;
         if !recipients.is_empty() {
             self.request_count += recipients.len();
-            self.next_request_at = clock.get_time() + interval;
+            self.next_request_at = clock.get_time() + interval.get_duration();
             clock.set_timer(Timer::Fetch, self.next_request_at);
             let known_round = ledger.get_newest_configuration().activation_round;
             effects.send_message(recipients, Message::SnapshotRequest(known_round));

@@ -13,8 +13,14 @@ use zkpot_ledger::{BootId, FinalRecord, Signature, TransactionId};
 use crate::bank::{Bank, count_acks};
 use crate::cluster::{Cluster, ROUND_DURATION, milliseconds, seconds};
 
+/// Returns whether either stage of recovery has yet to end.
+fn is_recovering(cluster: &Cluster, index: usize) -> bool {
+    let status = cluster.get_status(index);
+    status.is_recovering || status.is_fetching_admissions
+}
+
 fn wait_for_recovery(cluster: &mut Cluster, index: usize) {
-    cluster.run_until(seconds(5), |cluster| !cluster.get_status(index).is_recovering);
+    cluster.run_until(seconds(5), |cluster| !is_recovering(cluster, index));
 }
 
 #[test]
@@ -202,11 +208,11 @@ fn a_faulty_relay_that_replays_answers_does_not_block_recovery() {
         for answer in answers.borrow().clone().into_iter().rev().take(2) {
             cluster.deliver(0, Event::Message(cluster.get_key(3), answer));
         }
-        if !cluster.get_status(0).is_recovering {
+        if !is_recovering(&cluster, 0) {
             break;
         }
     }
-    assert!(!cluster.get_status(0).is_recovering);
+    assert!(!is_recovering(&cluster, 0));
 }
 
 #[test]
@@ -259,7 +265,7 @@ fn a_faulty_relay_does_not_block_recovery_while_a_link_is_down() {
     cluster.wipe(0);
     let end = cluster.now + seconds(20);
     cluster.one_way_delay = milliseconds(20);
-    while cluster.get_status(0).is_recovering {
+    while is_recovering(&cluster, 0) {
         assert!(cluster.step(end), "validator 0 is still recovering");
         let copy = answer.borrow().clone();
         copy.into_iter()
@@ -281,7 +287,7 @@ fn faulty_peers_cannot_exhaust_the_request_quota_of_their_relay() {
     });
     cluster.restart(0);
     let start_time = cluster.now;
-    while cluster.get_status(0).is_recovering {
+    while is_recovering(&cluster, 0) {
         assert!(cluster.now < start_time + seconds(10), "validator 0 is still recovering");
         is_link_lossy.replace(cluster.now < start_time + seconds(1));
         for faulty in 5..7 {

@@ -38,7 +38,11 @@ impl Attack<'_> {
             }
             RoundMessage::Manifest(signed) => self.observe_manifest(signed),
             RoundMessage::Ballot(signed) => self.observe_ballot(signed),
-            RoundMessage::IdSetRequest(hash) => {
+            RoundMessage::IdSetRequest(hash)
+            | RoundMessage::DifferenceRequest(zkpot_consensus::DifferenceRequest {
+                content_hash: hash,
+                ..
+            }) => {
                 let ids = self.agreement.id_sets.get(hash).or(self.monitor.get_id_set(hash));
                 if let Some(ids) = ids.cloned() {
                     let member = self.draw_member();

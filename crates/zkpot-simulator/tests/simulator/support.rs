@@ -97,6 +97,7 @@ pub trait Steps {
     /// Returns the view of the next round at `host`, if it is voting.
     fn get_view(&self, host: HostIndex) -> Option<View>;
 
+    /// Returns whether `host` is down, or either stage of its recovery has yet to end.
     fn is_recovering(&self, host: HostIndex) -> bool;
 }
 
@@ -177,7 +178,8 @@ impl Steps for Cluster {
     }
 
     fn is_recovering(&self, host: HostIndex) -> bool {
-        self.get_status(host).is_none_or(|status| status.is_recovering)
+        self.get_status(host)
+            .is_none_or(|status| status.is_recovering || status.is_fetching_admissions)
     }
 }
 

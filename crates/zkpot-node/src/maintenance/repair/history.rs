@@ -210,7 +210,9 @@ impl Repairer {
     /// Writes the transactions `ids` again, as far as peers have them.
     fn replace_transactions(&mut self, round: Round, ids: &BTreeSet<TransactionId>) -> Option<()> {
         let mut result = Some(());
-        for ids in Vec::from_iter(ids.iter().copied()).chunks(MAX_TRANSACTIONS_PER_REQUEST) {
+        for ids in Vec::from_iter(ids.iter().copied())
+            .chunks(zkpot_consensus::get_transaction_limits(5).max_item_count)
+        {
             let mut ids = ids.to_vec();
             while !ids.is_empty() {
                 let request = Message::TransactionRequest(round, ids.clone());
