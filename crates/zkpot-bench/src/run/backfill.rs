@@ -5,6 +5,9 @@ use std::time::Duration;
 use tokio::time::{Instant, sleep};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(500);
+/// Backfill keeps the verifiers busy at any round trip, so it needs at most one core's time for each
+/// transaction. This is the estimate for a proof of weight 1.
+const MAX_TIME_PER_TRANSACTION: Duration = Duration::from_millis(18);
 const VERIFIED_PROOFS_METRIC: &str = "zkpot_verification_seconds_count";
 const BACKFILLED_ROUND_METRIC: &str = "zkpot_backfilled_round";
 
@@ -13,6 +16,8 @@ const BACKFILLED_ROUND_METRIC: &str = "zkpot_backfilled_round";
 pub struct BackfillTimeout {
     timeout: Duration,
     end_time: Instant,
+    /// No progress moves `end_time` beyond this.
+    max_end_time: Instant,
     /// The validator's backfilled round, and the proofs that it has verified.
     progress: Option<(u64, u64)>,
     last_round: u64,
@@ -27,6 +32,9 @@ impl BackfillTimeout {
         Self {
             timeout,
             end_time: Instant::now() + timeout,
+            max_end_time: Instant::now()
+                + timeout
+                + MAX_TIME_PER_TRANSACTION.mul_f64(transaction_count as f64),
             progress: None,
             last_round,
             remaining_step_count,
@@ -71,7 +79,7 @@ impl BackfillTimeout {
             round.saturating_sub(previous_round) + proof_count.saturating_sub(previous_count);
         if step_count > 0 && self.remaining_step_count > 0 && previous_round < self.last_round {
             self.remaining_step_count = self.remaining_step_count.saturating_sub(step_count);
-            self.end_time = Instant::now() + self.timeout;
+            self.end_time = self.max_end_time.min(Instant::now() + self.timeout);
         }
     }
 }
@@ -100,6 +108,18 @@ mod tests {
         };
         let mut timeout = BackfillTimeout::new(Duration::from_secs(30), 1, 12_000);
         (timeout.retry_read(read, fetch_metrics).await.is_some(), get_seconds())
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn reports_a_backfill_that_is_slower_than_one_core() {
+        let start_time = Instant::now();
+        let fetch_metrics = || {
+            let count = start_time.elapsed().as_secs();
+            ready(Ok(format!("{BACKFILLED_ROUND_METRIC} 0\n{VERIFIED_PROOFS_METRIC} {count}\n")))
+        };
+        let mut timeout = BackfillTimeout::new(Duration::from_secs(30), 1, 12_000);
+        assert_eq!(timeout.retry_read(|| ready(Err::<(), _>(())), fetch_metrics).await, None);
+        assert_eq!(start_time.elapsed().as_secs(), 246);
     }
 
     #[tokio::test(start_paused = true)]
