@@ -28,6 +28,10 @@ def test_takes_part_for_each_subdirectory_and_repeats_an_unhandled_result(
         host_bank("south")
         unhandled = find_event(agent, bank="south", status="included")
     assert list(agent) == []
+    (receipt,) = (tmp_path / "south").rglob(f"{unhandled['submission_id']}.receipt")
+    bank = fast_devnet.open_bank()
+    assert bank.verify_receipt(receipt)["submission_id"] == unhandled["submission_id"]
+    assert bank.explain_receipt(receipt)["status"] == "included"
 
     events = Agent(config, bank_directory=tmp_path, last_round=unhandled["round"])
     ids = [event["submission_id"] for event in events if event["event"] == "result"]

@@ -143,6 +143,16 @@ class Bank:
         """
         return parse_outcome(self._native.resend(submission_file, timeout))
 
+    def verify_receipt(
+        self, receipt: Receipt | FilePath, *, timeout: float | None = None
+    ) -> dict[str, Any]:
+        """Verifies the signatures of `receipt`, and returns the JSON of `zkpot receipt verify`.
+
+        It needs no validator, unless the receipt names a configuration that this bank lacks.
+        """
+        report: dict[str, Any] = json.loads(self._native.verify_receipt(receipt, timeout))
+        return report
+
     def explain_receipt(
         self, receipt: Receipt | FilePath, *, wait: bool = False, timeout: float | None = None
     ) -> dict[str, Any]:

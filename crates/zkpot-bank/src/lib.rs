@@ -56,7 +56,7 @@ pub use model_store::encrypt_model_copies;
 pub use participation::have_equal_parameters;
 pub use phases::{Phase, PhaseDurations};
 pub use proof_queue::DeadlineWarning;
-pub use receipt_report::{ReceiptReport, confirm_receipt, verify_receipt};
+pub use receipt_report::{ReceiptReport, VerifiedReceipt, confirm_receipt, verify_receipt};
 pub use round_range::{RangeError, RoundRange};
 pub use score_report::ScoreReport;
 pub use send::SendOptions;

@@ -1,11 +1,11 @@
-//! One receipt, as `receipt explain` and the explorer present it.
+//! One receipt, as `receipt verify`, `receipt explain` and the explorer present it.
 
 use std::fmt;
 
 use serde::Serialize;
 use zkpot_api::AdmissionProof;
 use zkpot_client::{LedgerReader, Session, verify_admission};
-use zkpot_ledger::{CertificateError, ChainError, Header};
+use zkpot_ledger::{CertificateError, ChainError, Header, PublicKey, Round, TransactionId};
 
 use crate::{BankError, Explanation, Status, count_signatures, explain_transaction};
 
@@ -32,6 +32,42 @@ pub async fn confirm_receipt<'a>(
         session.confirm_configuration().await?;
     }
     verify_receipt(session.get_reader(), proof)
+}
+
+/// What a valid receipt says by itself.
+#[derive(Serialize)]
+pub struct VerifiedReceipt {
+    round: Round,
+    submission_id: TransactionId,
+    sender: PublicKey,
+    signature_count: usize,
+    has_retired_quorum: bool,
+}
+
+impl VerifiedReceipt {
+    /// Verifies `proof`. It asks the validators only if `proof` names a configuration that `session` lacks.
+    pub async fn verify(session: &Session, proof: &AdmissionProof) -> Result<Self, BankError> {
+        let header = confirm_receipt(session, proof).await?;
+        Ok(Self {
+            round: header.round,
+            submission_id: header.compute_id(),
+            sender: header.sender,
+            signature_count: count_signatures(proof),
+            has_retired_quorum: session.get_reader().has_retired_quorum(header.round),
+        })
+    }
+}
+
+impl fmt::Display for VerifiedReceipt {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let Self { round, submission_id, sender, signature_count, has_retired_quorum } = self;
+        writeln!(formatter, "The receipt is valid: {signature_count} validators signed it.")?;
+        writeln!(formatter, "It covers transaction {submission_id} of {sender} in round {round}.")?;
+        if *has_retired_quorum {
+            writeln!(formatter, "Retired keys can sign for that round, so check its record too.")?;
+        }
+        Ok(())
+    }
 }
 
 /// A verified receipt, and what the record made of its transaction.

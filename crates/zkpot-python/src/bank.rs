@@ -9,8 +9,8 @@ use zkpot_audit::treasury::{ReportKind, write_report};
 use zkpot_bank::creation::ScoringRows;
 use zkpot_bank::{
     AccountScope, BankError, ModelRefusal, ProgressEvent, ReceiptReport, RoundRange, SendOptions,
-    SendReport, build_leaderboard, confirm_receipt, fetch_benchmark, fetch_current_benchmark,
-    fetch_next_schema_benchmark, fetch_record_if_final,
+    SendReport, VerifiedReceipt, build_leaderboard, confirm_receipt, fetch_benchmark,
+    fetch_current_benchmark, fetch_next_schema_benchmark, fetch_record_if_final,
 };
 use zkpot_client::{LedgerReader, SessionError, StoredReceipt};
 use zkpot_files::FileFormat;
@@ -142,6 +142,14 @@ impl Bank {
     fn resend(&self, py: Python, path: PathBuf, timeout: Option<f64>) -> PyResult<String> {
         self.send_transaction(py, timeout, 0.0, |bank, options| async move {
             bank.resend_transaction(&Transaction::read_file(&path)?, &options).await
+        })
+    }
+
+    fn verify_receipt(&self, py: Python, path: PathBuf, timeout: Option<f64>) -> PyResult<String> {
+        let bank = self.bank.clone();
+        run_async(py, timeout, |_| async move {
+            let StoredReceipt(proof) = StoredReceipt::read_file(&path)?;
+            Ok(to_json(&VerifiedReceipt::verify(bank.get_session(), &proof).await?))
         })
     }
 

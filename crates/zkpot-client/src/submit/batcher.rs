@@ -21,7 +21,9 @@ use crate::{
 /// How long a batch collects members after its first. See `journal/batching-submitter.md`.
 const BATCH_WINDOW: Duration = Duration::from_millis(25);
 /// Within [`ON_TIME_MARGIN`], the interval between two batches is the remaining time divided by this.
-const LATE_WINDOW_DIVISOR: u32 = 16;
+const LATE_WINDOW_DIVISOR: u32 = 8;
+/// The lower limit on that interval. A submitter cannot keep up with a batch in each millisecond.
+const MIN_LATE_WINDOW: Duration = Duration::from_millis(5);
 /// Calls share a batch, and its first call's limits, if their own limits differ by at most this.
 const TIMEOUT_TOLERANCE: Duration = Duration::from_millis(250);
 
@@ -101,7 +103,6 @@ impl Batcher {
             (committee.get_round(), BatchMember::measure_length(&call.transaction));
         let state = &mut *self.state.lock().expect("the lock is never held across a panic");
         let now = Instant::now();
-        // The task of an expired batch may not have run yet. Under load, that makes batches larger.
         state.open_batches.retain(|batch| !batch.calls.is_closed());
         loop {
             let is_suitable = |batch: &OpenBatch| {
@@ -110,7 +111,9 @@ impl Batcher {
                     && !batch.member_ids.contains(&id)
             };
             let index = state.open_batches.iter().position(is_suitable).unwrap_or_else(|| {
-                let end_time = plan_window(&committee, state.last_end_time, now);
+                let deadline_ms = committee.get_configuration().timing.get_deadline_ms(round);
+                let remaining = deadline_ms.checked_sub(get_time_ms()).map(Duration::from_millis);
+                let end_time = plan_window(remaining, state.last_end_time, now);
                 state.last_end_time = Some(end_time);
                 state.open_batches.push(self.open_batch(committee.clone(), options, end_time));
                 state.open_batches.len() - 1
@@ -157,20 +160,21 @@ impl Batcher {
     }
 }
 
-/// Returns when a batch that opens at `now` is sent. The wait makes nothing late that starts
-/// [`ON_TIME_MARGIN`] before the deadline. After that a batch waits only if it closely follows another.
-fn plan_window(committee: &Committee, last_end_time: Option<Instant>, now: Instant) -> Instant {
-    let deadline_ms = committee.get_configuration().timing.get_deadline_ms(committee.get_round());
-    let Some(remaining) = deadline_ms.checked_sub(get_time_ms()).map(Duration::from_millis) else {
-        return now + BATCH_WINDOW;
-    };
-    match remaining.checked_sub(ON_TIME_MARGIN) {
-        Some(slack) => now + slack.min(BATCH_WINDOW),
-        None => {
-            let interval = remaining / LATE_WINDOW_DIVISOR;
-            last_end_time.map_or(now, |time| (time + interval).clamp(now, now + interval))
-        }
+/// Returns when a batch that opens at `now` is sent, if the deadline is `remaining` away. The wait makes
+/// nothing late that starts [`ON_TIME_MARGIN`] before the deadline. After that, a batch waits only if it
+/// closely follows another.
+fn plan_window(
+    remaining: Option<Duration>,
+    last_end_time: Option<Instant>,
+    now: Instant,
+) -> Instant {
+    let Some(remaining) = remaining else { return now + BATCH_WINDOW };
+    if let Some(slack) = remaining.checked_sub(ON_TIME_MARGIN) {
+        return now + slack.min(BATCH_WINDOW);
     }
+    let interval = (remaining / LATE_WINDOW_DIVISOR).clamp(MIN_LATE_WINDOW, BATCH_WINDOW);
+    last_end_time
+        .map_or(now, |time| (time + interval).clamp(now, now + interval.min(remaining / 2)))
 }
 
 fn are_limits_alike(first: &SubmitOptions, second: &SubmitOptions) -> bool {
@@ -249,4 +253,28 @@ async fn wait_for_dropped_call(reports: &mut [Option<oneshot::Sender<SubmitRepor
         index.map_or(Poll::Pending, Poll::Ready)
     })
     .await
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_call_in_each_millisecond_makes_few_batches_and_none_crosses_the_margin_or_the_deadline() {
+        let (start_time, mut end_times) = (Instant::now(), Vec::<Instant>::new());
+        let deadline = start_time + Duration::from_millis(1_010);
+        for now in (0..1_010).map(|offset_ms| start_time + Duration::from_millis(offset_ms)) {
+            if end_times.last().is_none_or(|time| *time < now) {
+                let end_time = plan_window(Some(deadline - now), end_times.last().copied(), now);
+                let limit = if now + ON_TIME_MARGIN <= deadline {
+                    deadline - ON_TIME_MARGIN
+                } else {
+                    deadline
+                };
+                assert!(now <= end_time && end_time <= limit, "{:?}", deadline - now);
+                end_times.push(end_time);
+            }
+        }
+        assert!(end_times.len() <= 60, "{}", end_times.len());
+    }
 }

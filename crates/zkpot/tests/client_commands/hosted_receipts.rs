@@ -89,7 +89,12 @@ fn bad_members_cost_a_batch_nothing_and_a_receipt_verifies_alone() {
     cluster.run_command(format!("ledger export {range} --output export")).unwrap();
     cluster.devnet.supervisor.kill_validators(&[0, 1, 2, 3]).unwrap();
     let audit = format!("audit {AUDITOR} --export export --receipt receipt");
-    assert!(cluster.get_failure(&audit).contains("signature"));
+    let verify = format!("receipt verify receipt {}", select_bank(1));
+    for command in [&audit, &verify] {
+        assert!(cluster.get_failure(command).contains("signature"), "{command}");
+    }
     write_receipt(&cluster, *receipt);
     cluster.run_command(audit).unwrap();
+    let id = members[1].1.get_header().compute_id();
+    assert_eq!(cluster.run_command(verify).unwrap()["submission_id"], id.to_string());
 }
