@@ -183,6 +183,12 @@ impl Replica {
         self.run_enabled_steps(now);
     }
 
+    /// Does work ahead of time that a later input would wait for. The host calls it when it has performed
+    /// all effects and is about to wait. It has no effect, and changes no decision.
+    pub fn handle_idle(&mut self) {
+        self.rounds.precompute_record(&self.ledger, &self.context);
+    }
+
     /// Returns the next effect that the host must perform.
     pub fn poll_effect(&mut self) -> Option<Effect> {
         let effect = self.context.effects.poll_effect(self.context.clock.get_time());

@@ -160,6 +160,7 @@ impl Driver {
     fn wait_idle(&mut self, envelopes: &InboxReceiver) -> Option<Envelope> {
         self.perform_effects();
         self.publish_state();
+        self.replica.handle_idle();
         let now = self.inbox.get_clock().get_timestamp().monotonic;
         let envelope = envelopes.wait_for_urgent(self.get_wake_time().saturating_sub(now));
         self.batch_start_time = Instant::now();

@@ -146,6 +146,11 @@ impl ActiveRounds {
         }
     }
 
+    pub fn precompute_record(&mut self, ledger: &LedgerState, context: &Context) {
+        let ActiveRound { scope, store, sealer, decider, .. } = &mut self.rounds[0];
+        decider.precompute_record(ledger, sealer, store, scope, context);
+    }
+
     /// Returns the next round's record and the state after it, once that is decided and held.
     pub fn take_decided_record(
         &mut self,

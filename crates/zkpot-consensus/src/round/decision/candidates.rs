@@ -18,6 +18,7 @@ pub(in crate::round) struct Candidates {
     /// For each validator, an id set that may be the content of a notarized record.
     offers: BTreeMap<PublicKey, Digest>,
     is_own_manifest_offered: bool,
+    has_computed_record: bool,
     /// The record that was computed last, which is usually the one that is decided.
     last_computed: Option<(IdSet, Record, LedgerState)>,
 }
@@ -40,6 +41,18 @@ impl Candidates {
     pub(super) fn offer_own_manifest(&mut self, own_key: PublicKey, content_hash: Digest) {
         if !mem::replace(&mut self.is_own_manifest_offered, true) {
             self.add_offer(own_key, content_hash);
+        }
+    }
+
+    /// Computes the record of the own manifest's `ids`, unless any record has been computed.
+    pub(super) fn precompute_record(
+        &mut self,
+        ids: &IdSet,
+        ledger: &LedgerState,
+        store: &RoundStore,
+    ) {
+        if !mem::replace(&mut self.has_computed_record, true) {
+            self.compute_record(ids, ledger, store);
         }
     }
 
@@ -92,6 +105,7 @@ impl Candidates {
         store: &RoundStore,
     ) -> Option<RecordHash> {
         if self.last_computed.as_ref().is_none_or(|(last_ids, ..)| last_ids != ids) {
+            self.has_computed_record = true;
             let headers = ids.as_slice().iter().map(|id| &store.get_admissions()[id].header);
             let (record, state) = ledger
                 .build_record(headers)

@@ -145,6 +145,25 @@ impl Decider {
         }
     }
 
+    /// Computes the likely record while the manifests are in flight. Usually they are all equal.
+    pub fn precompute_record(
+        &mut self,
+        ledger: &LedgerState,
+        sealer: &Sealer,
+        store: &RoundStore,
+        scope: &RoundScope,
+        context: &Context,
+    ) {
+        // Until the own manifest is durable, the computation would delay its release.
+        if let Some(content_hash) = sealer.get_own_content_hash()
+            && let Some(own_index) = scope.get_committee().find_index(&context.own_key)
+            && sealer.has_manifest(own_index)
+            && let Some(ids) = store.id_sets.get_complete(&content_hash)
+        {
+            self.candidates.precompute_record(ids, ledger, store);
+        }
+    }
+
     /// Returns the record and the state after it, once that is decided and its content is held.
     pub fn take_decided_record(
         &mut self,
