@@ -17,5 +17,7 @@ mod rollback;
 mod sealing;
 mod slow_disks;
 mod state_sync;
+mod submitter_timeout;
 mod support;
 mod timelines;
+mod timeout_model;
