@@ -17,7 +17,7 @@ pub use self::replies::{HistoryPage, find_committee_change};
 use self::replies::{build_history_page, build_snapshot, check_history_page, list_recent_hashes};
 use crate::fork_search::{HeaderComparison, compare_header};
 use crate::storage::{
-    HistoryReader, MAX_RECORDS_PER_READ, MissingIds, collect_reply, list_transactions,
+    HistoryReader, MAX_RECORDS_PER_READ, MissingIds, collect_reply, compute_ids, list_transactions,
     read_round_settings,
 };
 use crate::{Message, StateQuery};
@@ -196,7 +196,8 @@ fn find_next_transactions(
     let mut result = None;
     for round in (first_round..=last_round).take(MAX_RECORDS_PER_READ) {
         let Some(final_record) = history.read_record(round) else { break };
-        let ids = list_transactions(&final_record.record);
+        let record = &final_record.record;
+        let ids: MissingIds = list_transactions(record, &compute_ids(record)).collect();
         if !ids.is_empty() {
             return Some((round, ids));
         }

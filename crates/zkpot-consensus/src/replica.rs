@@ -30,7 +30,7 @@ use crate::recovery::{self, Recovery};
 use crate::reporting::Reporter;
 use crate::requests::{RequestHeader, RequestRouter};
 use crate::rollback::{RollbackGuard, is_resumption_suspected};
-use crate::round::ActiveRounds;
+use crate::round::{ActiveRound, ActiveRounds};
 use crate::sync::{HistoryFetcher, StateFetcher};
 use crate::timeline::TimelineRecorder;
 use crate::verification::Job;
@@ -49,6 +49,8 @@ pub struct Replica {
     context: Context,
     ledger: LedgerState,
     rounds: ActiveRounds,
+    /// The last final round, until it is reported. Freeing its admissions would delay that.
+    closed_round: Option<ActiveRound>,
     /// `None` once the recovery of both active rounds has ended.
     recovery: Option<Recovery>,
     rollback_guard: RollbackGuard,
@@ -85,6 +87,7 @@ impl Replica {
         let context = Context::new(identity, parameters, now);
         let mut replica = Self {
             rounds: ActiveRounds::new(&ledger, &context),
+            closed_round: None,
             recovery: Some(Recovery::default()),
             rollback_guard,
             fork_search: ForkSearch::default(),
@@ -183,9 +186,11 @@ impl Replica {
         self.run_enabled_steps(now);
     }
 
-    /// Does work ahead of time that a later input would wait for. The host calls it when it has performed
-    /// all effects and is about to wait. It has no effect, and changes no decision.
+    /// Does work that would otherwise delay a record. The host calls it when it has performed all effects
+    /// and is about to wait. It emits no effect, and changes no decision.
     pub fn handle_idle(&mut self) {
+        self.closed_round
+            .take_if(|_| self.reporter.stored.reported_round >= self.ledger.get_round());
         self.rounds.precompute_record(&self.ledger, &self.context);
     }
 
@@ -589,9 +594,9 @@ impl Replica {
         if is_due
             && is_stored
             && !(is_seeking_state && context.phase.is_recovering())
-            && let Some((record, state)) = self.rounds.take_decided_record(&self.ledger)
+            && let Some((record, ids, state)) = self.rounds.take_decided_record(&self.ledger)
         {
-            self.apply_record(record, state);
+            self.apply_record(record, ids, state);
             return true;
         }
         let incomplete_count = self.rounds.count_incomplete_rounds();

@@ -194,15 +194,21 @@ pub(crate) fn read_round_settings(history: &dyn HistoryReader, round: Round) -> 
 /// Transactions to verify, each submission with the bank id that its proof is bound to.
 pub(crate) type MissingIds = BTreeMap<TransactionId, Option<BankId>>;
 
-/// Returns the transactions of `record`.
-pub(crate) fn list_transactions(record: &Record) -> MissingIds {
-    let ids = record.entries.iter().map(|entry| match entry.outcome {
-        Outcome::Scored { bank, .. } => (entry.header.compute_id(), Some(bank)),
-        Outcome::Registered { .. } | Outcome::Change(_) | Outcome::Curated { .. } => {
-            (entry.header.compute_id(), None)
-        }
+/// Returns the ids of the entries of `record`.
+pub(crate) fn compute_ids(record: &Record) -> IdSet {
+    record.entries.iter().map(|entry| entry.header.compute_id()).collect()
+}
+
+/// Returns the transactions of the valid `record`, whose entries have `ids` and are in their order.
+pub(crate) fn list_transactions(
+    record: &Record,
+    ids: &IdSet,
+) -> impl Iterator<Item = (TransactionId, Option<BankId>)> {
+    let bank_ids = record.entries.iter().map(|entry| match entry.outcome {
+        Outcome::Scored { bank, .. } => Some(bank),
+        Outcome::Registered { .. } | Outcome::Change(_) | Outcome::Curated { .. } => None,
     });
-    ids.collect()
+    ids.as_slice().iter().copied().zip(bank_ids)
 }
 
 /// Collects `items` until their encoding reaches [`TARGET_REPLY_LENGTH`].

@@ -89,6 +89,9 @@ pub(super) fn encode_value(value: &impl BorshSerialize) -> Vec<u8> {
     borsh::to_vec(value).expect("stored types have a total Borsh encoding")
 }
 
+/// Room after a large value for the small items of the same commit, so that they do not move the frame.
+const SMALL_ITEM_RESERVE_LENGTH: usize = 64 << 10;
+
 /// One commit: the encoded items after room for the header and the tag.
 pub(super) struct Frame(Vec<u8>);
 
@@ -99,6 +102,15 @@ impl Frame {
 
     pub fn add_item(&mut self, key: Key, value: &[u8]) {
         (key, value).serialize(&mut self.0).expect("a value is shorter than 4 GiB");
+    }
+
+    /// Like [`Self::add_item`] with the encoding of `value`. A record has megabytes, and its report would
+    /// wait for the page faults of each copy.
+    pub fn add_value(&mut self, key: Key, value: &impl BorshSerialize) {
+        let length = borsh::object_length(value).expect("stored types have a total Borsh encoding");
+        self.0.reserve(length + SMALL_ITEM_RESERVE_LENGTH);
+        let length = u32::try_from(length).expect("a value is shorter than 4 GiB");
+        (key, length, value).serialize(&mut self.0).expect("the value has been encoded once");
     }
 
     /// Returns the items of a frame that starts at `offset`, without its tag.

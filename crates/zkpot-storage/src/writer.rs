@@ -223,7 +223,7 @@ fn encode_writes(writes: Vec<Write>) -> EncodedWrites {
 
 fn add_record(frame: &mut Frame, record: &FinalRecord, scheduled: Option<Arc<Configuration>>) {
     let (round, final_header) = (record.record.header.round, record.to_final_header());
-    frame.add_item(Key::Record(round), &encode_value(record));
+    frame.add_value(Key::Record(round), record);
     frame.add_item(Key::Header(round), &encode_value(&final_header));
     if let Some(configuration) = scheduled {
         let key = Key::Transition(configuration.activation_round);

@@ -12,7 +12,7 @@ use crate::effects::LocalEvent;
 use crate::fork_search::HeaderComparison;
 use crate::invalid_message::InvalidMessage;
 use crate::reads::Query;
-use crate::storage::{MissingIds, list_transactions};
+use crate::storage::{compute_ids, list_transactions};
 use crate::{Effect, IdSet, Message, Write};
 
 impl Replica {
@@ -56,7 +56,8 @@ impl Replica {
                 break;
             }
             let state = self.ledger.apply_record(&record)?;
-            self.apply_record(FinalRecord { record, certificate }, state);
+            let ids = compute_ids(&record);
+            self.apply_record(FinalRecord { record, certificate }, ids, state);
             self.catch_up.record_progress(
                 peer,
                 self.ledger.get_round(),
@@ -91,8 +92,8 @@ impl Replica {
         }
     }
 
-    /// Makes `record`, which leads to `state`, the last final one.
-    pub(super) fn apply_record(&mut self, record: FinalRecord, state: LedgerState) {
+    /// Makes `record`, which has `ids` and leads to `state`, the last final one.
+    pub(super) fn apply_record(&mut self, record: FinalRecord, ids: IdSet, state: LedgerState) {
         self.record_state(self.context.clock.get_timestamp());
         let get_configuration_hashes = |state: &LedgerState| {
             [state.get_configuration(), state.get_newest_configuration()].map(|c| c.get_hash())
@@ -101,12 +102,11 @@ impl Replica {
             get_configuration_hashes(&state) != get_configuration_hashes(&self.ledger);
         self.ledger = state.clone();
         let (round, context) = (state.get_round(), &mut self.context);
-        let final_round = self.rounds.open_next_round(&state, context);
+        let mut final_round = self.rounds.open_next_round(&state, context);
         self.rollback_guard.handle_record(&final_round.scope, context);
         let committee = final_round.scope.get_committee().clone();
-        let transactions = list_transactions(&record.record);
-        let ids: IdSet = transactions.keys().copied().collect();
         let [stored_ids, verified_ids] = final_round.close_round(&ids, context);
+        self.closed_round = Some(final_round);
         tracing::debug!(round, entry_count = record.record.entries.len(), "the round is final");
 
         let discarded_transactions =
@@ -117,7 +117,7 @@ impl Replica {
             state,
             discarded_transactions,
         });
-        self.finish_round(committee, &record, transactions, &verified_ids);
+        self.finish_round(committee, &record, ids, &verified_ids);
         if is_reconfigured {
             self.update_peers();
         }
@@ -128,15 +128,17 @@ impl Replica {
         &mut self,
         committee: Committee,
         record: &Arc<FinalRecord>,
-        mut transactions: MissingIds,
+        ids: IdSet,
         verified_ids: &BTreeSet<TransactionId>,
     ) {
         let (round, context) = (committee.get_round(), &mut self.context);
         context.effects.notify_when_durable(LocalEvent::RecordStored(round));
-        self.requests
-            .handle_record(transactions.keys().copied().collect(), context.clock.get_time());
-        transactions.retain(|id, _| !verified_ids.contains(id));
-        self.backfill.handle_record(round, transactions);
+        let transactions = list_transactions(&record.record, &ids);
+        self.backfill.handle_record(
+            round,
+            transactions.filter(|(id, _)| !verified_ids.contains(id)).collect(),
+        );
+        self.requests.handle_record(ids, context.clock.get_time());
         let is_needed = |job_round: Round, id: &TransactionId| {
             job_round > round || self.backfill.is_missing(job_round, id)
         };

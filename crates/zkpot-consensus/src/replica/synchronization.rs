@@ -8,7 +8,7 @@ use zkpot_ledger::{CertifiedState, Round};
 
 use super::Replica;
 use crate::Write;
-use crate::storage::list_transactions;
+use crate::storage::compute_ids;
 
 impl Replica {
     /// Seeks a state if this validator is distant, and returns whether it has adopted one.
@@ -60,7 +60,7 @@ impl Replica {
             .get_configuration()
             .list_retired_validators(previous.get_newest_configuration());
         self.reporter.add_retired_validators(leaving.into_iter().chain(retired_validators));
-        self.finish_round(committee, &record, list_transactions(&record.record), &BTreeSet::new());
+        self.finish_round(committee, &record, compute_ids(&record.record), &BTreeSet::new());
         self.update_peers();
     }
 }

@@ -314,7 +314,7 @@ impl ActiveRound {
     /// Ends the round once it is final, and returns the ids of its stored transactions and of its
     /// verified ones.
     pub fn close_round(
-        mut self,
+        &mut self,
         recorded_ids: &IdSet,
         context: &mut Context,
     ) -> [BTreeSet<TransactionId>; 2] {
@@ -327,7 +327,7 @@ impl ActiveRound {
         for id in recorded_ids.as_slice().iter().filter(|id| !self.store.is_admitted(id)) {
             self.admitter.report_if_invalid(*id, &self.scope, context);
         }
-        [self.store.stored_ids, self.store.verified_ids]
+        [&mut self.store.stored_ids, &mut self.store.verified_ids].map(std::mem::take)
     }
 
     /// Ends a round that is final, but whose record this validator lacks.

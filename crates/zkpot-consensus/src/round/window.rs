@@ -12,7 +12,7 @@ use crate::backfill::Backfill;
 use crate::context::Context;
 use crate::reads::Query;
 use crate::timestamp::convert_to_ms;
-use crate::{Effect, InventoryHash, JournalEntry, Read, RoundSummary};
+use crate::{Effect, IdSet, InventoryHash, JournalEntry, Read, RoundSummary};
 
 pub(crate) struct ActiveRounds {
     rounds: [ActiveRound; 2],
@@ -151,11 +151,11 @@ impl ActiveRounds {
         decider.precompute_record(ledger, sealer, store, scope, context);
     }
 
-    /// Returns the next round's record and the state after it, once that is decided and held.
+    /// Returns the next round's record, its ids and the state after it, once that is decided and held.
     pub fn take_decided_record(
         &mut self,
         ledger: &LedgerState,
-    ) -> Option<(FinalRecord, LedgerState)> {
+    ) -> Option<(FinalRecord, IdSet, LedgerState)> {
         let ActiveRound { store, decider, .. } = &mut self.rounds[0];
         decider.take_decided_record(ledger, store)
     }

@@ -398,6 +398,10 @@ impl Cluster {
         // An effect can trigger a crash, which discards the remaining ones.
         while let Some(process) = &mut self.hosts[index].process {
             let Some(effect) = process.replica.poll_effect() else {
+                // A busy host may never call it.
+                if self.setup.seed.is_multiple_of(2) {
+                    process.replica.handle_idle();
+                }
                 self.store_timelines(index);
                 return self.set_timer(index);
             };

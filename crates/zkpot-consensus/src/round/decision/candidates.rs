@@ -85,16 +85,17 @@ impl Candidates {
         }
     }
 
-    /// Returns the record with `record_hash` and the state after it, if its content is held.
+    /// Returns the ids of the record with `record_hash`, that record and the state after it, if its content
+    /// is held.
     pub(super) fn take_record(
         &mut self,
         record_hash: RecordHash,
         ledger: &LedgerState,
         store: &RoundStore,
-    ) -> Option<(Record, LedgerState)> {
+    ) -> Option<(IdSet, Record, LedgerState)> {
         let ids = store.id_sets.get_complete(self.content_hashes.get(&record_hash)?)?;
         self.compute_record(ids, ledger, store).filter(|computed| *computed == record_hash)?;
-        self.last_computed.take().map(|(_, record, state)| (record, state))
+        self.last_computed.take()
     }
 
     /// Computes the record of `ids`, all of which are admitted, and returns its hash.

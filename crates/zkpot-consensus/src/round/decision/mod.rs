@@ -25,7 +25,7 @@ use crate::checker::DecisionInput;
 use crate::context::Context;
 use crate::round_scope::RoundScope;
 use crate::timer::Timer;
-use crate::{Justification, Proposal, RoundMessage, SignedBallot};
+use crate::{IdSet, Justification, Proposal, RoundMessage, SignedBallot};
 
 #[derive(Debug, Default)]
 pub(super) struct Decider {
@@ -164,16 +164,16 @@ impl Decider {
         }
     }
 
-    /// Returns the record and the state after it, once that is decided and its content is held.
+    /// Returns the record, its ids and the state after it, once that is decided and its content is held.
     pub fn take_decided_record(
         &mut self,
         ledger: &LedgerState,
         store: &RoundStore,
-    ) -> Option<(FinalRecord, LedgerState)> {
+    ) -> Option<(FinalRecord, IdSet, LedgerState)> {
         let certificate = self.ballots.find_finality_certificate()?.clone();
-        let (record, state) =
+        let (ids, record, state) =
             self.candidates.take_record(certificate.claim.record_hash, ledger, store)?;
-        Some((FinalRecord { record, certificate }, state))
+        Some((FinalRecord { record, certificate }, ids, state))
     }
 
     /// Proposes in the current view, which this validator entered at `entered_at`.
