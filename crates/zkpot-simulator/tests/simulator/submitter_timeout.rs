@@ -191,3 +191,41 @@ fn certificates_that_wait_unread_at_every_validator_are_recorded() -> TestResult
     assert_eq!(cluster.count_entries(1)?, 1);
     cluster.expect_receipt(process).map(drop)
 }
+
+#[test]
+fn a_validator_gives_a_bank_the_submitter_timeout_after_its_own_delay() -> TestResult {
+    let setup =
+        Setup { round_duration_ms: ROUND_MS, bank_latency_ms: 1_000..=1_000, ..Setup::new(1) };
+    let mut cluster = start_cluster(setup)?;
+    cluster.apply_action(Action::SlowVerifiers(HostSet::ALL, 25_000))?;
+    cluster.run_until(ROUND_MS - 2_000)?;
+    cluster.start_bank(build_submission(0))?;
+    assert_eq!(cluster.count_entries(1)?, 1);
+    Ok(())
+}
+
+/// One crashed validator cannot complete the quorum, so the renewals do not outlast the cutoff.
+#[test]
+fn a_correct_bank_that_reaches_no_quorum_delays_a_record_by_the_submitter_timeout() -> TestResult {
+    for stopped in [HostSet::EMPTY, select_host(6)] {
+        let mut cluster = start_cluster(Setup { round_duration_ms: ROUND_MS, ..Setup::new(7) })?;
+        cluster.stop_hosts(stopped)?;
+        cluster.run_until(ROUND_MS - 500)?;
+        cluster.start_bank(Submission { reachable: HostSet::of(0..3), ..build_submission(0) })?;
+        cluster.wait_until("the record", |cluster| cluster.read_record(0, 1).is_some())?;
+        assert_delay(cluster.get_time_ms() - ROUND_MS, SUBMITTER_TIMEOUT_MS);
+    }
+    Ok(())
+}
+
+#[test]
+fn a_bank_that_has_long_lacked_a_quorum_delays_no_record_further_beside_a_crashed_validator()
+-> TestResult {
+    let mut cluster = start_cluster(build_setup())?;
+    cluster.stop_hosts(select_host(FAULTY_HOST))?;
+    cluster.run_until(ROUND_MS - 20_000)?;
+    cluster.start_bank(Submission { reachable: HostSet::of(0..2), ..build_submission(0) })?;
+    cluster.wait_until("the record", |cluster| cluster.read_record(0, 1).is_some())?;
+    assert_delay(cluster.get_time_ms() - ROUND_MS, SUBMITTER_TIMEOUT_MS);
+    Ok(())
+}
