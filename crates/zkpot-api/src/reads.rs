@@ -1,12 +1,12 @@
 //! The queries and responses of ledger reads.
 
-use std::ops::RangeInclusive;
+use std::ops::{Range, RangeInclusive};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 use utoipa::IntoParams;
 use utoipa::ToSchema;
-use zkpot_ledger::{Balances, FinalHeader, InclusionProof, Record, Round, TransactionId};
+use zkpot_ledger::{Balances, Entry, FinalHeader, InclusionProof, Record, Round, TransactionId};
 
 /// The most record headers in one response.
 pub const MAX_PAGE_LENGTH: u32 = 256;
@@ -16,6 +16,8 @@ pub const MAX_WAIT_MS: u64 = 60_000;
 pub const CONFIGURATION_PAGE_LENGTH: usize = 256 << 10;
 /// A page of transactions stops growing at this many bytes.
 pub const TRANSACTION_PAGE_LENGTH: usize = 1 << 20;
+/// The most `indexes` in a query for transactions. They fit the limit on a request's header.
+pub const MAX_INDEX_COUNT: usize = 1_024;
 
 /// A range of rounds.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize, IntoParams)]
@@ -62,27 +64,77 @@ impl HeaderQuery {
     }
 }
 
-/// Consecutive transactions of one record.
-#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize, IntoParams)]
+/// Some transactions of one record.
+#[derive(Clone, Debug, Default, Serialize, Deserialize, IntoParams)]
 #[into_params(parameter_in = Query)]
 #[serde(default)]
 pub struct TransactionQuery {
     /// Whether submissions are left out, and not counted by `first_index`.
     pub skip_submissions: bool,
-    /// The index of the first entry; by default 0.
+    /// Selects only the entries at these ascending indexes, separated by commas; at most 1,024.
+    /// Releases up to 0.4 ignore it.
+    pub indexes: Option<String>,
+    /// How many of the selected entries are skipped; by default 0.
     pub first_index: usize,
     /// The most transactions.
     pub limit: Option<usize>,
 }
 
+/// Which of a record's entries a [`TransactionQuery`] pages through.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum EntrySelection {
+    /// Every entry.
+    All,
+    /// Those that are not submissions.
+    NonSubmissions,
+    /// Those at these ascending indexes.
+    Indexes(Vec<usize>),
+}
+
+impl EntrySelection {
+    /// Returns the selected entries of `record`.
+    pub fn select_entries<'a>(&self, record: &'a Record) -> Vec<&'a Entry> {
+        let entries = record.entries.iter();
+        match self {
+            Self::All => entries.collect(),
+            Self::NonSubmissions => entries.filter(|e| e.header.get_submission().is_none()).collect(),
+            Self::Indexes(indexes) => indexes.iter().map_while(|i| record.entries.get(*i)).collect(),
+        }
+    }
+
+    /// Returns the query for the selected entries at `positions`, which are at most
+    /// [`MAX_INDEX_COUNT`].
+    pub fn build_query(&self, positions: Range<usize>) -> TransactionQuery {
+        let query = TransactionQuery { limit: Some(positions.len()), ..Default::default() };
+        let Self::Indexes(indexes) = self else {
+            let skip_submissions = *self == Self::NonSubmissions;
+            return TransactionQuery { skip_submissions, first_index: positions.start, ..query };
+        };
+        let indexes: Vec<_> = indexes[positions].iter().map(usize::to_string).collect();
+        TransactionQuery { indexes: Some(indexes.join(",")), ..query }
+    }
+}
+
 impl TransactionQuery {
-    /// Returns the ids of the selected entries of `record`.
-    pub fn select_ids(self, record: &Record) -> impl Iterator<Item = TransactionId> {
-        (record.entries.iter())
-            .filter(move |entry| !self.skip_submissions || entry.header.get_submission().is_none())
-            .skip(self.first_index)
-            .take(self.limit.unwrap_or(usize::MAX))
-            .map(|entry| entry.header.compute_id())
+    /// Returns the selection, or the description of what is wrong with it.
+    pub fn parse_selection(&self) -> Result<EntrySelection, String> {
+        let text = match (&self.indexes, self.skip_submissions) {
+            (None, false) => return Ok(EntrySelection::All),
+            (None, true) => return Ok(EntrySelection::NonSubmissions),
+            (Some(_), true) => return Err("indexes excludes skip_submissions=true".to_owned()),
+            (Some(text), false) => text,
+        };
+        let parse_index = |part: &str| {
+            part.parse().map_err(|_| format!("indexes contains {part:?}, expected a number"))
+        };
+        let indexes: Vec<usize> = text.split(',').map(parse_index).collect::<Result<_, _>>()?;
+        if indexes.len() > MAX_INDEX_COUNT || !indexes.is_sorted_by(|left, right| left < right) {
+            let count = indexes.len();
+            return Err(format!(
+                "indexes has {count} values, expected at most {MAX_INDEX_COUNT} in ascending order"
+            ));
+        }
+        Ok(EntrySelection::Indexes(indexes))
     }
 }
 

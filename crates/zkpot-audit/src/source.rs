@@ -7,7 +7,7 @@ use std::sync::Arc;
 use borsh::{BorshDeserialize, BorshSerialize};
 use futures::{FutureExt, Stream, StreamExt, stream};
 use zkpot_client::tasks::{spawn_blocking_task, spawn_task};
-use zkpot_client::{Downloader, LedgerReader};
+use zkpot_client::{Downloader, EntrySelection, LedgerReader};
 use zkpot_files::FileFormat;
 use zkpot_ledger::{BenchmarkDigest, Body, Configuration, FinalRecord, Header, Round, Transaction};
 use zkpot_model::Benchmark;
@@ -125,7 +125,8 @@ async fn download_round(
     is_in_range: bool,
 ) -> Result<RoundData, AuditErrorKind> {
     let final_record = downloader.fetch_record(round).await?;
-    let transactions = downloader.fetch_transactions(&final_record.record, !is_in_range).await?;
+    let selection = if is_in_range { EntrySelection::All } else { EntrySelection::NonSubmissions };
+    let transactions = downloader.fetch_transactions(&final_record.record, selection).await?;
     Ok(RoundData { final_record, transactions: Some(transactions) }.select_needed(is_in_range))
 }
 

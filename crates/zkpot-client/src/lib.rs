@@ -61,6 +61,7 @@ pub use send_log::{SendLog, TransactionKind};
 pub use session::{Session, SessionError};
 pub use submit::{SubmitReport, Submitter};
 pub use transaction_pages::Downloader;
+pub use zkpot_api::EntrySelection;
 pub use zkpot_submission::{
     Answer, ON_TIME_MARGIN, RequestError, RequestRecord, SubmissionMachine, SubmitOptions,
     SubmitOutcome, is_invalid,

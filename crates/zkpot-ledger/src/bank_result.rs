@@ -1,14 +1,12 @@
 //! One bank's result in one round, proven against the record's header.
 
-use std::sync::OnceLock;
-
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
 use crate::chain::check_hash;
 use crate::{
-    BankId, ChainError, Digest, Entry, FinalRecord, InclusionProof, Outcome, RankedBanks,
+    BankId, ChainError, Digest, Entry, Outcome, RankedBanks,
     RecordHeader, merkle,
 };
 
@@ -47,31 +45,6 @@ impl Entry {
     /// Returns whether this is the best submission of `bank_id` in its round.
     pub fn is_ranked_for(&self, bank_id: BankId) -> bool {
         matches!(self.outcome, Outcome::Scored { bank, rank: Some(_), .. } if bank == bank_id)
-    }
-}
-
-impl FinalRecord {
-    /// Returns the result of `bank_id`. `max_bank_count` is the number of present and former banks
-    /// in this round or any later one.
-    pub fn prove_bank_result(&self, bank_id: BankId, max_bank_count: usize) -> BankResult {
-        let (header, entries) = (self.record.header.clone(), &self.record.entries);
-        let prove_rank = || {
-            let id = entries.iter().find(|entry| entry.is_ranked_for(bank_id))?.header.compute_id();
-            let InclusionProof { entry, entry_index, path, .. } =
-                self.prove_inclusion_with(id, &OnceLock::new())?;
-            Some(BankEvidence::Ranked { entry: Box::new(entry), entry_index, path })
-        };
-        let prove_absence = || {
-            let expected_hash = header.commitments?.ranked_banks_hash;
-            let mut ranked_banks = RankedBanks::from_entries(entries, max_bank_count);
-            // The banks that joined after this round lengthen the bitmap.
-            while ranked_banks.compute_hash() != expected_hash {
-                ranked_banks.0.pop()?;
-            }
-            Some(BankEvidence::Absent(ranked_banks))
-        };
-        let evidence = prove_rank().or_else(prove_absence).unwrap_or(BankEvidence::Unproven);
-        BankResult { header, evidence }
     }
 }
 

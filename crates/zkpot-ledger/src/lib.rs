@@ -34,6 +34,7 @@ mod metric;
 mod period;
 mod ranked_banks;
 mod record;
+mod record_index;
 mod registrations;
 mod restoration;
 mod rewards;
@@ -91,6 +92,7 @@ pub use record::{
     Balances, ChangeResult, Entry, FinalHeader, FinalRecord, HeaderCommitments, InclusionProof,
     Outcome, Record, RecordHeader, UpcomingBenchmarks,
 };
+pub use record_index::{ByteSource, IndexedRecord};
 pub use restoration::Predecessor;
 pub use rewards::RewardRule;
 pub use rolling::{

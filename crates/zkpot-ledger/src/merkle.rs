@@ -11,21 +11,56 @@ pub(crate) fn compute_root(mut leaves: Vec<Digest>) -> Digest {
     leaves.pop().unwrap_or_else(|| compute_hash(Domain::MerkleNode, &()))
 }
 
-/// The levels below a record's root, lowest first. With them, each further path costs no hash.
+/// The levels of a tree one after another, from the leaves to the root. With them, each further path
+/// costs no hash.
 #[derive(Clone, Debug)]
-pub struct MerkleTree(Vec<Vec<Digest>>);
+pub struct MerkleTree {
+    nodes: Vec<Digest>,
+    leaf_count: usize,
+}
 
 impl MerkleTree {
-    pub(crate) fn from_leaves(leaves: Vec<Digest>) -> Self {
-        let levels = std::iter::successors(Some(leaves), |level| Some(compute_parents(level)));
-        Self(levels.take_while(|level| level.len() > 1).collect())
+    pub(crate) fn from_leaves(mut nodes: Vec<Digest>) -> Self {
+        let (leaf_count, mut level_start) = (nodes.len(), 0);
+        while nodes.len() - level_start > 1 {
+            let parents = compute_parents(&nodes[level_start..]);
+            level_start = nodes.len();
+            nodes.extend(parents);
+        }
+        Self { nodes, leaf_count }
+    }
+
+    /// Returns the number of nodes of a tree with `leaf_count` leaves.
+    pub(crate) fn count_nodes(leaf_count: usize) -> usize {
+        iterate_level_lengths(leaf_count).sum()
+    }
+
+    pub(crate) fn iterate_nodes(&self) -> impl Iterator<Item = &Digest> {
+        self.nodes.iter()
+    }
+
+    pub(crate) fn get_root(&self) -> Digest {
+        compute_root(self.nodes.last().copied().into_iter().collect())
     }
 
     /// Returns the siblings of the leaf at `index` and of its ancestors, lowest first.
     pub(crate) fn get_path(&self, index: usize) -> Vec<Digest> {
-        let levels = self.0.iter().enumerate();
-        levels.filter_map(|(height, level)| level.get((index >> height) ^ 1)).copied().collect()
+        list_sibling_positions(index, self.leaf_count).map(|position| self.nodes[position]).collect()
     }
+}
+
+/// Returns where a [`MerkleTree`] with `leaf_count` leaves has the path of the leaf at `index`.
+pub(crate) fn list_sibling_positions(index: usize, leaf_count: usize) -> impl Iterator<Item = usize> {
+    let mut level_end = 0;
+    iterate_level_lengths(leaf_count).enumerate().filter_map(move |(height, length)| {
+        let (level_start, sibling) = (level_end, (index >> height) ^ 1);
+        level_end += length;
+        (sibling < length).then_some(level_start + sibling)
+    })
+}
+
+fn iterate_level_lengths(leaf_count: usize) -> impl Iterator<Item = usize> {
+    std::iter::successors(Some(leaf_count), |length| (*length > 1).then(|| length.div_ceil(2)))
 }
 
 /// Returns the root that `path` leads to, or `None` if it has the wrong length for `index`.

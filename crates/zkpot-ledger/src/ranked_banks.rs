@@ -4,7 +4,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
-use crate::{BankId, Digest, Domain, Entry, Outcome, compute_hash};
+use crate::{BankId, Digest, Domain, Entry, Outcome, Record, compute_hash};
 
 /// A bitmap over a configuration's banks: bit `id % 8` of byte `id / 8` is that of bank `id`.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -24,6 +24,18 @@ impl RankedBanks {
             }
         }
         Self(bitmap)
+    }
+
+    /// Returns the bitmap that the header of `record` commits to, if it commits to one. `max_bank_count`
+    /// is the number of present and former banks in that round or any later one.
+    pub(crate) fn from_record(record: &Record, max_bank_count: usize) -> Option<Self> {
+        let expected_hash = record.header.commitments?.ranked_banks_hash;
+        let mut ranked_banks = Self::from_entries(&record.entries, max_bank_count);
+        // The banks that joined after this round lengthen the bitmap.
+        while ranked_banks.compute_hash() != expected_hash {
+            ranked_banks.0.pop()?;
+        }
+        Some(ranked_banks)
     }
 
     /// Returns whether `bank_id` has a submission in the round.

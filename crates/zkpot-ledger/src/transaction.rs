@@ -150,10 +150,25 @@ impl Transaction {
 
     /// Returns whether this is the transaction `id`, with its sender's signature and its proof.
     pub fn is_authentic(&self, id: TransactionId, scheme: &dyn SignatureScheme) -> bool {
+        self.get_signature_of(id).is_some_and(|s| scheme.is_valid(&s.digest, &s.key, &s.signature))
+    }
+
+    /// Like [`Self::is_authentic`] for each of `ids`, with the signatures in one batch.
+    pub fn are_authentic(
+        transactions: &[Self],
+        ids: &[TransactionId],
+        scheme: &dyn SignatureScheme,
+    ) -> bool {
+        let signatures = transactions.iter().zip(ids).map(|(transaction, id)| transaction.get_signature_of(*id));
+        transactions.len() == ids.len()
+            && signatures.collect::<Option<Vec<_>>>().is_some_and(|all| scheme.are_all_valid(&all))
+    }
+
+    /// Returns the sender's signature, unchecked, if the header and the proof are those of `id`.
+    fn get_signature_of(&self, id: TransactionId) -> Option<crate::SignedDigest> {
         let SignedHeader { header, signature } = &self.signed_header;
-        header.compute_id() == id
-            && header.matches_proof(&self.proof)
-            && scheme.is_valid(&Digest(id.0), &header.sender, signature)
+        let signed = crate::SignedDigest { digest: Digest(id.0), key: header.sender, signature: *signature };
+        (header.compute_id() == id && header.matches_proof(&self.proof)).then_some(signed)
     }
 }
 

@@ -123,6 +123,11 @@ impl DataDirectory {
         self.path.join("timelines")
     }
 
+    /// Returns the directory of the records' indexes, which may not exist.
+    pub fn get_record_index_directory(&self) -> PathBuf {
+        self.path.join("record-indexes")
+    }
+
     /// Returns the directory of the benchmark files.
     pub fn get_benchmark_directory(&self) -> PathBuf {
         self.path.join(BENCHMARK_DIRECTORY)

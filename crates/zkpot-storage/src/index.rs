@@ -34,6 +34,9 @@ use super::panic_guard::GuardedThread;
 use super::pruning::PruningState;
 
 const CACHE_LENGTH: usize = 8 << 20;
+/// One for each thread that reads transactions. With fewer, each of their look-ups would decode the
+/// locations of a whole round.
+const CACHED_ROUND_COUNT: usize = 8;
 /// A file is compacted once it exceeds this many bytes, and this multiple of its values' length.
 const COMPACTION_THRESHOLD: (u64, u64) = (4 << 20, 8);
 /// Keyed by round first, so that new rounds go to the end of the tree.
@@ -108,8 +111,8 @@ pub(super) struct Index {
     file: Arc<dyn DiskFile>,
     thread: GuardedThread,
     is_damaged: Arc<AtomicBool>,
-    /// Audits and catch-up read one round's transactions after another.
-    last_read_transactions: Mutex<Option<(Round, TransactionLocations)>>,
+    /// Audits and catch-up read one round's transactions after another. The last read is last.
+    last_read_transactions: Mutex<Vec<(Round, TransactionLocations)>>,
 }
 
 impl Index {
@@ -235,11 +238,16 @@ impl Index {
         id: TransactionId,
     ) -> Result<Option<Location>, StorageError> {
         let mut last_read = self.last_read_transactions.lock();
-        let (_, transactions) = match &mut *last_read {
-            Some(cached) if cached.0 == round => cached,
-            other => other.insert((round, self.read_required(round, Kind::Transactions)?)),
+        let entry = match last_read.iter().position(|(other, _)| *other == round) {
+            Some(index) => last_read.remove(index),
+            None => (round, self.read_required(round, Kind::Transactions)?),
         };
-        Ok(transactions.get(&id).copied())
+        let location = entry.1.get(&id).copied();
+        last_read.push(entry);
+        if last_read.len() > CACHED_ROUND_COUNT {
+            last_read.remove(0);
+        }
+        Ok(location)
     }
 
     /// Atomically stores `changes` and the snapshot that they lead to.
@@ -312,7 +320,7 @@ impl Index {
             drop(table);
             Ok(transaction.commit()?)
         })?;
-        *self.last_read_transactions.lock() = None;
+        self.last_read_transactions.lock().clear();
         Ok(())
     }
 

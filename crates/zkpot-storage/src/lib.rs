@@ -22,6 +22,7 @@ mod panic_guard;
 mod pruning;
 mod replay;
 mod stop_file;
+mod stored_record;
 #[cfg(any(test, feature = "test-support"))]
 pub mod testing;
 #[cfg(test)]
@@ -51,6 +52,7 @@ pub use self::origin::{Origin, OriginFile};
 pub use self::packs::{PACK_NAME, PackedRound, Packs, ShardWriter};
 pub use self::pruning::PruningHost;
 use self::pruning::PruningState;
+pub use self::stored_record::StoredRecord;
 pub use self::writer::{Repair, StoreWriter};
 
 /// The readable side of the storage. It shows every completed commit.

@@ -57,7 +57,7 @@ pub(super) enum Key {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub(super) struct Location {
     pub offset: u64,
-    length: u32,
+    pub length: u32,
     /// Covers the key too, so a damaged index cannot substitute another value.
     checksum: u32,
 }

@@ -2,6 +2,7 @@
 
 use std::ops::RangeInclusive;
 use std::sync::Arc;
+use std::time::Duration;
 
 use futures::{StreamExt, TryStreamExt, stream};
 use zkpot_api::MAX_PAGE_LENGTH;
@@ -14,8 +15,10 @@ use crate::records::{UNLINKED_RECORD, find_unlinked_header};
 use crate::{Endpoint, ReadError, RequestError};
 
 const CONCURRENT_REQUEST_COUNT: usize = 8;
-/// A validator reads and hashes this many entries in about a tenth of [`BULK_HEDGE_DELAY`].
-const ENTRIES_PER_PAGE: usize = 1 << 16;
+/// A month of ten-minute rounds has this many pages.
+const CONCURRENT_PAGE_COUNT: usize = 18;
+/// A validator without the records' indexes takes this long for a page.
+const WHOLE_PAGE_HEDGE_DELAY: Duration = Duration::from_secs(3);
 
 /// What a final record says about one bank.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -61,22 +64,21 @@ impl LedgerReader {
             return Ok(Vec::new());
         }
         let mut expected_hash = self.fetch_record_hash(*rounds.end()).await?;
-        let bank_count = self.get_configuration(*rounds.end()).banks.len();
-        let page_length = (ENTRIES_PER_PAGE / bank_count.max(1)).clamp(1, MAX_PAGE_LENGTH as usize);
+        let page_length = MAX_PAGE_LENGTH as usize;
         let first_round = *rounds.start();
         // A page's hash is known only after the later page, so its first download is not linked.
         let mut pages = stream::iter(rounds.clone().rev().step_by(page_length))
             .map(|last_round| async move {
                 let page_start = last_round.saturating_sub(page_length as Round - 1);
                 let rounds = page_start.max(first_round)..=last_round;
-                (rounds.clone(), self.fetch_result_page(bank_id, rounds, None).await)
+                (rounds.clone(), self.fetch_unlinked_page(bank_id, rounds).await)
             })
-            .buffered(CONCURRENT_REQUEST_COUNT);
+            .buffered(CONCURRENT_PAGE_COUNT);
         let mut results = Vec::new();
         while let Some((rounds, page)) = pages.next().await {
             let mut page = page?;
             if !is_linked(&page, expected_hash) {
-                page = self.fetch_result_page(bank_id, rounds, Some(expected_hash)).await?;
+                page = self.fetch_linked_page(bank_id, rounds, expected_hash).await?;
             }
             for BankResult { header, evidence } in page.into_iter().rev() {
                 expected_hash = header.previous_hash;
@@ -95,30 +97,57 @@ impl LedgerReader {
         Ok(results)
     }
 
-    /// Returns the results of `rounds`, whose headers form a hash chain that ends in any `last_hash`.
-    async fn fetch_result_page(
+    /// Returns the results of `rounds`. Each part is a query of its own, so that a validator which
+    /// answers in short parts causes no repeated work.
+    async fn fetch_unlinked_page(
         &self,
         bank_id: BankId,
         rounds: RangeInclusive<Round>,
-        last_hash: Option<RecordHash>,
+    ) -> Result<Vec<BankResult>, ReadError> {
+        let (validators, rounds, mut page) = (self.get_validators(), &rounds, Vec::new());
+        while let Some(next_round) = rounds.clone().nth(page.len()) {
+            let fetch = |endpoint| fetch_results(endpoint, bank_id, next_round..=*rounds.end());
+            page.extend(validators.query_any(describe_page(rounds), BULK_HEDGE_DELAY, fetch).await?);
+        }
+        Ok(page)
+    }
+
+    /// Returns the results of `rounds`, whose headers form a hash chain that ends in `last_hash`.
+    async fn fetch_linked_page(
+        &self,
+        bank_id: BankId,
+        rounds: RangeInclusive<Round>,
+        last_hash: RecordHash,
     ) -> Result<Vec<BankResult>, ReadError> {
         let rounds = &rounds;
         let fetch = |endpoint: Arc<Endpoint>| async move {
             let mut page = Vec::new();
             while let Some(next_round) = rounds.clone().nth(page.len()) {
-                let part = endpoint.fetch_bank_results(bank_id, next_round..=*rounds.end()).await?;
-                check_answer(!part.is_empty(), "an empty page")?;
-                page.extend(part);
+                let remaining_rounds = next_round..=*rounds.end();
+                page.extend(fetch_results(Arc::clone(&endpoint), bank_id, remaining_rounds).await?);
             }
-            let has_rounds = page.iter().map(|result| result.header.round).eq(rounds.clone());
-            check_answer(has_rounds, "the results of other rounds")?;
-            check_answer(last_hash.is_none_or(|hash| is_linked(&page, hash)), UNLINKED_RECORD)?;
-            let checked = page.iter().try_for_each(|result| result.check_evidence(bank_id));
-            checked.map(|()| page).map_err(RequestError::from_invalid)
+            check_answer(is_linked(&page, last_hash), UNLINKED_RECORD).map(|()| page)
         };
-        let resource = format!("the results of rounds {} to {}", rounds.start(), rounds.end());
-        self.get_validators().query_any(resource, BULK_HEDGE_DELAY, fetch).await
+        self.get_validators().query_any(describe_page(rounds), WHOLE_PAGE_HEDGE_DELAY, fetch).await
     }
+}
+
+/// Returns the results of a prefix of `rounds` that is not empty, each checked against its own header.
+async fn fetch_results(
+    endpoint: Arc<Endpoint>,
+    bank_id: BankId,
+    rounds: RangeInclusive<Round>,
+) -> Result<Vec<BankResult>, RequestError> {
+    let part = endpoint.fetch_bank_results(bank_id, rounds.clone()).await?;
+    check_answer(!part.is_empty(), "an empty page")?;
+    let has_rounds = part.iter().map(|result| result.header.round).eq(rounds.take(part.len()));
+    check_answer(has_rounds, "the results of other rounds")?;
+    let checked = part.iter().try_for_each(|result| result.check_evidence(bank_id));
+    checked.map(|()| part).map_err(RequestError::from_invalid)
+}
+
+fn describe_page(rounds: &RangeInclusive<Round>) -> String {
+    format!("the results of rounds {} to {}", rounds.start(), rounds.end())
 }
 
 fn is_linked(page: &[BankResult], last_hash: RecordHash) -> bool {

@@ -64,7 +64,7 @@ impl LedgerReader {
     }
 
     /// Returns the record of `round`, whose linked hash is `hash`, from one validator.
-    pub(super) async fn fetch_whole_record(
+    pub(crate) async fn fetch_whole_record(
         &self,
         round: Round,
         hash: RecordHash,

@@ -27,13 +27,12 @@ use super::request::{PathParameters, QueryParameters, refuse_malformed};
 use super::response::{ApiResult, Encoding, Failure, Responder};
 use super::{Api, ApiState, check_recovered};
 
-/// The newest record that was read. Every bank asks for it at the same moment.
+/// The newest record that was read whole. Many clients ask for it at the same moment.
 #[derive(Default)]
 pub(super) struct RecordCache(Mutex<Option<Arc<CachedRecord>>>);
 
 struct CachedRecord {
     final_record: FinalRecord,
-    tree: std::sync::OnceLock<zkpot_ledger::MerkleTree>,
     /// Indexed by [`Encoding`].
     encodings: [std::sync::OnceLock<Bytes>; 2],
     manifest: std::sync::OnceLock<Manifest>,
@@ -53,7 +52,6 @@ impl Api {
             let final_record = record.ok_or_else(|| refuse_round(round))?;
             Ok(Arc::new(CachedRecord {
                 final_record,
-                tree: Default::default(),
                 encodings: Default::default(),
                 manifest: Default::default(),
             }))
@@ -81,8 +79,10 @@ impl Api {
         round: Round,
         id: TransactionId,
     ) -> ApiResult<Option<InclusionProof>> {
-        let (record, _) = self.load_record(round)?;
-        Ok(record.final_record.prove_inclusion_with(id, &record.tree))
+        let read = self.read_indexed(round, |record| {
+            record.find_id(id)?.map_or(Ok(None), |index| record.prove_entry(index))
+        });
+        Ok(read?.value)
     }
 
     /// Parses a round number or `latest`, and waits as the query asks until that round is reported.
@@ -314,17 +314,16 @@ pub(super) async fn get_adjacent_entries(
     responder: Responder,
 ) -> ApiResult<Response> {
     api.run_read(&client, move |api| {
-        let (record, _) = api.load_record(round)?;
-        let entries = &record.final_record.record.entries;
-        let prove_entry = |index: usize| {
-            let id = entries.get(index)?.header.compute_id();
-            record.final_record.prove_inclusion_with(id, &record.tree)
-        };
-        let lower_count = entries.partition_point(|entry| entry.header.compute_id() < id);
-        Ok(responder.build_response(&AdjacentEntries {
-            previous: lower_count.checked_sub(1).and_then(prove_entry),
-            next: prove_entry(entries.partition_point(|entry| entry.header.compute_id() <= id)),
-        }))
+        let read = api.read_indexed(round, |record| {
+            let (lower_count, next_index) = match record.find_id(id)? {
+                Ok(index) => (index, index + 1),
+                Err(index) => (index, index),
+            };
+            let previous = lower_count.checked_sub(1).map(|index| record.prove_entry(index));
+            let previous = previous.transpose()?.flatten();
+            Ok(AdjacentEntries { previous, next: record.prove_entry(next_index)? })
+        });
+        Ok(responder.build_response(&read?.value))
     })
     .await
 }
@@ -418,7 +417,7 @@ pub(super) async fn list_changes(
     api.run_read(&client, move |api| {
         let (mut changes, mut page_length) = (Vec::new(), 0);
         for round in rounds {
-            let change = api.load_record(round)?.0.final_record.prove_applied_change();
+            let change = api.read_indexed(round, |record| record.prove_applied_change())?.value;
             page_length += borsh::object_length(&change).unwrap_or(CONFIGURATION_PAGE_LENGTH);
             changes.extend(change);
             if page_length >= CONFIGURATION_PAGE_LENGTH {

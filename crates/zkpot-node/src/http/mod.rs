@@ -10,6 +10,7 @@ mod handshake_queue;
 mod ledger;
 mod operations;
 mod parse_failure;
+mod record_indexes;
 mod registrations;
 mod request;
 mod response;
@@ -23,6 +24,7 @@ mod transactions;
 mod upload;
 
 use std::num::NonZeroU32;
+use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Instant;
 
@@ -48,6 +50,7 @@ use self::client::Client;
 use self::downloads::DownloadPacer;
 use self::former_members::{FormerMemberCache, require_present_or_former_member};
 use self::ledger::RecordCache;
+use self::record_indexes::RecordIndexes;
 use self::response::{ApiResult, Failure};
 pub(crate) use self::server::ApiListener;
 use self::upload::UploadBudgets;
@@ -94,6 +97,7 @@ pub(crate) struct ApiSettings {
     pub view: Arc<ReplicaView>,
     pub genesis: Arc<Configuration>,
     pub store: Arc<Store>,
+    pub record_index_directory: PathBuf,
     pub states: Arc<PeriodStates>,
     pub benchmarks: Arc<BenchmarkStore>,
     pub archive: Arc<ArchiveReader>,
@@ -126,6 +130,7 @@ struct Api {
     background_read_slots: Arc<Semaphore>,
     member_quotas: Arc<MemberQuotas>,
     record_cache: RecordCache,
+    record_indexes: RecordIndexes,
     manifest_cache: ManifestCache,
     download_pacer: DownloadPacer,
     former_members: FormerMemberCache,
@@ -145,6 +150,7 @@ struct ApiDocument;
 pub(crate) async fn serve_api(settings: ApiSettings, listener: ApiListener) {
     let api = Arc::new(Api {
         download_pacer: DownloadPacer::new(settings.uplink_mbit_s),
+        record_indexes: RecordIndexes::new(settings.record_index_directory.clone()),
         public_key: PublicKey(settings.identity.get_public_key()),
         settings,
         connections: EvictingBudget::new(acceptor::MIN_CONNECTION_LIMIT),

@@ -1,15 +1,16 @@
 //! Reads of recorded transactions: from the store, or from shards once their round is pruned.
 
+use std::io;
 use std::sync::Arc;
 
 use axum::extract::State;
 use axum::response::Response;
-use zkpot_api::{ApiError, ErrorCode, TRANSACTION_PAGE_LENGTH, TransactionQuery, WaitQuery, paths};
-use zkpot_ledger::{Round, Transaction, TransactionId};
+use zkpot_api::{ApiError, EntrySelection, ErrorCode, TRANSACTION_PAGE_LENGTH, TransactionQuery, WaitQuery, paths};
+use zkpot_ledger::{IndexedRecord, Round, Transaction, TransactionId};
 
 use super::client::Client;
 use super::ledger::{ReportedRound, RoundPath, TransactionPath, refuse_round};
-use super::request::{PathParameters, QueryParameters};
+use super::request::{PathParameters, QueryParameters, refuse_malformed};
 use super::response::{ApiResult, Encoding, Failure, Responder};
 use super::{Api, ApiState};
 use crate::StorageError;
@@ -36,10 +37,11 @@ impl Api {
         self: &Arc<Self>,
         client: &Client,
         round: Round,
-        read: impl Fn(&Self, Loader) -> Result<T, LoadError> + Copy + Send + 'static,
+        read: impl Fn(&Self, Loader) -> Result<T, LoadError> + Clone + Send + 'static,
     ) -> ApiResult<T> {
         let mut restored = None;
         loop {
+            let read = read.clone();
             let result = self.run_read(client, move |api| {
                 Ok(read(api, &|id| api.load_transaction(round, id, restored.as_deref())))
             });
@@ -121,22 +123,39 @@ pub(super) async fn list_transactions(
     ReportedRound(round): ReportedRound,
     responder: Responder,
 ) -> ApiResult<Response> {
-    api.read_transactions(&client, round, move |api, load| {
-        let (mut transactions, mut page_length) = (Vec::new(), 0);
-        let record = api.check_read(api.store.read_record(round))?;
-        for id in query.select_ids(&record.ok_or_else(|| refuse_round(round))?.record) {
-            let transaction = match load(id) {
-                Err(LoadError::Failed(_)) if !transactions.is_empty() => break,
-                result => result?,
-            };
-            page_length += borsh::object_length(&transaction).unwrap_or(TRANSACTION_PAGE_LENGTH);
-            transactions.push(transaction);
-            if page_length >= TRANSACTION_PAGE_LENGTH {
-                break;
-            }
+    let selection = Arc::new(query.parse_selection().map_err(refuse_malformed)?);
+    let read = move |api: &Api, load: Loader| {
+        api.read_indexed(round, |record| encode_page(record, &selection, &query, load))?.value
+    };
+    let bytes = api.read_transactions(&client, round, read).await?;
+    Ok(responder.wrap_bytes(Encoding::Borsh, bytes))
+}
+
+/// Returns the Borsh list of the first few transactions that `query` selects.
+fn encode_page(
+    record: &mut IndexedRecord,
+    selection: &EntrySelection,
+    query: &TransactionQuery,
+    load: Loader,
+) -> io::Result<Result<Vec<u8>, LoadError>> {
+    let (mut page, mut count) = (vec![0; size_of::<u32>()], 0_u32);
+    for position in (query.first_index..usize::MAX).take(query.limit.unwrap_or(usize::MAX)) {
+        let index = match selection {
+            EntrySelection::All => Some(position),
+            EntrySelection::NonSubmissions => record.find_non_submission(position)?,
+            EntrySelection::Indexes(indexes) => indexes.get(position).copied(),
+        };
+        let Some(entry) = record.read_entry(index.unwrap_or(usize::MAX))? else { break };
+        match load(entry.header.compute_id()) {
+            Ok(transaction) => borsh::to_writer(&mut page, &transaction)?,
+            Err(LoadError::Failed(_)) if count > 0 => break,
+            Err(error) => return Ok(Err(error)),
         }
-        Ok(borsh::to_vec(&transactions).expect("a Vec accepts every write"))
-    })
-    .await
-    .map(|bytes| responder.wrap_bytes(Encoding::Borsh, bytes))
+        count += 1;
+        if page.len() >= TRANSACTION_PAGE_LENGTH {
+            break;
+        }
+    }
+    page[..size_of::<u32>()].copy_from_slice(&count.to_le_bytes());
+    Ok(Ok(page))
 }

@@ -286,6 +286,7 @@ impl Assembly<'_> {
             view: Arc::clone(&self.view),
             genesis: Arc::clone(self.store.get_genesis()),
             store: Arc::clone(&self.store),
+            record_index_directory: node.directory.get_record_index_directory(),
             benchmarks: Arc::clone(&self.benchmarks),
             timelines: Arc::clone(&self.timelines),
             transport: transport.clone(),

@@ -13,9 +13,9 @@ use zkpot_ledger::{
     Transaction, TransactionId,
 };
 
-use super::values::{ValueFileWriter, read_file_value};
+use super::values::{ValueFileWriter, open_file_value, read_file_value};
 use super::{Packs, format_file_name};
-use crate::StorageError;
+use crate::{StorageError, StoredRecord};
 use crate::log::encode_value;
 
 /// The name of a pack among its period's files.
@@ -150,6 +150,14 @@ impl Packs {
 
     pub(crate) fn read_record(&self, round: Round) -> Result<FinalRecord, StorageError> {
         self.read_round_value(round, RoundValue::Record)
+    }
+
+    pub(crate) fn open_record(&self, round: Round) -> io::Result<StoredRecord> {
+        let (period, index) = self.locate_round(round);
+        let index = index * VALUES_PER_ROUND + RoundValue::Record as u64;
+        let (file, slot) =
+            open_file_value(&*self.directory, &format_file_name(period, PACK_NAME), index)?;
+        Ok(StoredRecord { file, offset: slot.offset, length: slot.length })
     }
 
     pub(crate) fn read_header(&self, round: Round) -> Result<FinalHeader, StorageError> {

@@ -10,17 +10,32 @@ use borsh::{BorshDeserialize, BorshSerialize};
 
 use super::directory::DiskDirectory;
 use super::staged::StagedFile;
-use crate::StorageError;
+use crate::{DiskFile, StorageError};
 use crate::log::{compute_checksum, encode_value, is_missing_data};
 
 const SLOT_LENGTH: u64 = 16;
 
 #[derive(BorshSerialize, BorshDeserialize)]
-struct Slot {
-    offset: u64,
-    length: u32,
+pub(super) struct Slot {
+    pub offset: u64,
+    pub length: u32,
     /// Also covers the file's name and the value's index, so a misplaced file or slot is detected.
     checksum: u32,
+}
+
+/// Returns the file `name` with the slot at `index`, which lies within the file.
+pub(super) fn open_file_value(
+    directory: &dyn DiskDirectory,
+    name: &str,
+    index: u64,
+) -> io::Result<(Arc<dyn DiskFile>, Slot)> {
+    let (file, mut bytes) = (directory.open_file(name)?, [0; SLOT_LENGTH as usize]);
+    file.read_at(index * SLOT_LENGTH, &mut bytes)?;
+    let slot: Slot = borsh::from_slice(&bytes)?;
+    if slot.offset.saturating_add(slot.length.into()) > file.get_length()? {
+        return Err(io::ErrorKind::UnexpectedEof.into());
+    }
+    Ok((file, slot))
 }
 
 /// Returns the value at `index` of the file `name`, or `None` if the file does not exist.
@@ -30,12 +45,7 @@ pub(super) fn read_file_value(
     index: u64,
 ) -> Result<Option<Vec<u8>>, StorageError> {
     let read = || {
-        let (file, mut bytes) = (directory.open_file(name)?, [0; SLOT_LENGTH as usize]);
-        file.read_at(index * SLOT_LENGTH, &mut bytes)?;
-        let slot: Slot = borsh::from_slice(&bytes)?;
-        if slot.offset.saturating_add(slot.length.into()) > file.get_length()? {
-            return Err(io::ErrorKind::UnexpectedEof.into());
-        }
+        let (file, slot) = open_file_value(directory, name, index)?;
         let mut value = vec![0; slot.length as usize];
         file.read_at(slot.offset, &mut value)?;
         // A slot of zeros is invalid even if its name and index have the checksum 0.
