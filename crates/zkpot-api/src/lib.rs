@@ -18,8 +18,9 @@ pub use conflict::{ClaimSubject, Conflict, InvalidConflict, RoundClaim, SignedCl
 pub use former_members::{FormerMember, FormerMembers};
 pub use manifest::Manifest;
 pub use reads::{
-    AdjacentEntries, BalancesResponse, CONFIGURATION_PAGE_LENGTH, ConfigurationQuery, HeaderQuery,
-    EntrySelection, MAX_INDEX_COUNT, MAX_PAGE_LENGTH, MAX_WAIT_MS, PageQuery, TRANSACTION_PAGE_LENGTH, TransactionQuery, WaitQuery,
+    AdjacentEntries, BalancesResponse, CONFIGURATION_PAGE_LENGTH, ConfigurationQuery,
+    EntrySelection, HeaderQuery, MAX_INDEX_COUNT, MAX_PAGE_LENGTH, MAX_WAIT_MS, PageQuery,
+    TRANSACTION_PAGE_LENGTH, TransactionQuery, WaitQuery,
 };
 pub use status::{Availability, GatewayStatus, HistoryMargin, HistoryStatus, PeerStatus, Status};
 pub use stream::{ClientFrame, SPARE_ALPN_ENTRY, STREAM_PROTOCOL, ServerFrame};

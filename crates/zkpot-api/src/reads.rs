@@ -97,8 +97,12 @@ impl EntrySelection {
         let entries = record.entries.iter();
         match self {
             Self::All => entries.collect(),
-            Self::NonSubmissions => entries.filter(|e| e.header.get_submission().is_none()).collect(),
-            Self::Indexes(indexes) => indexes.iter().map_while(|i| record.entries.get(*i)).collect(),
+            Self::NonSubmissions => {
+                entries.filter(|e| e.header.get_submission().is_none()).collect()
+            }
+            Self::Indexes(indexes) => {
+                indexes.iter().map_while(|i| record.entries.get(*i)).collect()
+            }
         }
     }
 

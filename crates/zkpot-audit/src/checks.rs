@@ -8,28 +8,31 @@ use rayon::prelude::*;
 use zkpot_client::tasks::spawn_blocking_task;
 use zkpot_client::{SubmissionError, obtain_table};
 use zkpot_ledger::{
-    Body, ChainError, Ed25519, HeaderError, LedgerState, Outcome, Record, RoundContext,
-    Transaction, TransactionId, Verified,
+    BenchmarkDigest, Body, ChainError, Configuration, Ed25519, HeaderError, LedgerState, Outcome,
+    Record, RoundContext, Transaction, TransactionId, Verified,
 };
 use zkpot_model::Benchmark;
 use zkpot_proof::{PREFERRED_BATCH_SIZE, Statement, TableKind, Verifier};
 
-use crate::source::{RoundData, Source, needs_transaction};
-use crate::{AuditErrorKind, UnverifiedRegistration};
+use crate::scope::{RoundRules, select_entries};
+use crate::source::{RoundData, Source, find_required_benchmark};
+use crate::{AuditErrorKind, ProofScope, UnverifiedRegistration};
 
 /// A round whose record is confirmed, and whose transactions are not yet.
 pub(crate) struct ReplayedRound {
     pub context: Arc<RoundContext>,
+    pub next_configuration: Arc<Configuration>,
     pub record: Record,
     pub unverified_registrations: Vec<UnverifiedRegistration>,
     transactions: Vec<Transaction>,
 }
 
-/// Checks the record that follows `state`, and advances `state` past it.
+/// Checks the record that follows `state`, and advances `state` past it. `scope` is `None` before
+/// the audited range.
 pub(crate) fn replay_round(
     state: &mut LedgerState,
     RoundData { final_record, transactions }: RoundData,
-    is_in_range: bool,
+    scope: Option<ProofScope>,
 ) -> Result<ReplayedRound, AuditErrorKind> {
     let context = state
         .get_round_context(state.get_round() + 1, &Ed25519)
@@ -41,10 +44,17 @@ pub(crate) fn replay_round(
     }
     let record = context.get_committee().verify_record(final_record)?.into_inner().record;
     *state = state.apply_record(&record)?;
-    let headers = record.entries.iter().map(|entry| &entry.header);
-    let (mut signed_headers, other_headers): (Vec<_>, Vec<_>) =
-        headers.partition(|header| needs_transaction(header, is_in_range));
-    for header in other_headers {
+    let next_configuration = Arc::clone(state.get_configuration());
+    let rules = RoundRules {
+        configuration: context.get_configuration(),
+        next_configuration: &next_configuration,
+    };
+    let select_headers = |scope| -> Vec<_> {
+        let indexes = select_entries(&record, scope, rules).into_iter();
+        indexes.map(|index| &record.entries[index].header).collect()
+    };
+    let mut signed_headers = select_headers(scope);
+    for header in record.entries.iter().map(|entry| &entry.header).filter(|_| scope.is_none()) {
         if let Body::Change(change) = &header.body {
             let result = change.verify_approvals(context.get_configuration(), &Ed25519);
             result
@@ -54,7 +64,7 @@ pub(crate) fn replay_round(
     let mut unverified_registrations = Vec::new();
     if transactions.is_none() && !signed_headers.is_empty() {
         // Release 0.1 wrote such files only before the range, and knows only rules version 1.
-        if is_in_range || context.get_configuration().rules_version > 1 {
+        if scope.is_some() || context.get_configuration().rules_version > 1 {
             return Err(AuditErrorKind::MissingTransactions);
         }
         unverified_registrations.extend(signed_headers.drain(..).map(|header| {
@@ -65,11 +75,28 @@ pub(crate) fn replay_round(
             }
         }));
     }
-    let transactions = transactions.unwrap_or_default();
-    if !signed_headers.into_iter().eq(transactions.iter().map(Transaction::get_header)) {
-        return Err(AuditErrorKind::WrongTransactions);
+    let mut transactions = transactions.unwrap_or_default();
+    if scope != Some(ProofScope::All) {
+        // An export may have more than this audit checks.
+        let ids: BTreeSet<_> = signed_headers.iter().map(|header| header.compute_id()).collect();
+        transactions.retain(|transaction| ids.contains(&transaction.get_header().compute_id()));
     }
-    Ok(ReplayedRound { context, record, unverified_registrations, transactions })
+    let has_headers =
+        |headers: Vec<_>| headers.into_iter().eq(transactions.iter().map(Transaction::get_header));
+    if !has_headers(signed_headers) {
+        return Err(match has_headers(select_headers(Some(ProofScope::Payments))) {
+            true => AuditErrorKind::PaymentsExport,
+            false if scope == Some(ProofScope::Payments) => AuditErrorKind::MissingTransactions,
+            false => AuditErrorKind::WrongTransactions,
+        });
+    }
+    Ok(ReplayedRound {
+        context,
+        next_configuration,
+        record,
+        unverified_registrations,
+        transactions,
+    })
 }
 
 /// A submission whose proof is still to be verified.
@@ -138,6 +165,18 @@ impl SharedVerifier {
 }
 
 impl ReplayedRound {
+    /// Returns the round's benchmark, if there is a proof to verify against it.
+    pub fn get_required_benchmark(&self) -> Option<BenchmarkDigest> {
+        find_required_benchmark(&self.record, &self.transactions)
+    }
+
+    /// Returns the indexes of the entries that an audit of `scope` checks.
+    pub fn select_entries(&self, scope: ProofScope) -> Vec<usize> {
+        let (configuration, next_configuration) =
+            (self.context.get_configuration(), &self.next_configuration);
+        select_entries(&self.record, Some(scope), RoundRules { configuration, next_configuration })
+    }
+
     /// Checks each transaction's signature, admission rules and proof, on the global rayon pool.
     /// It blocks, and must not run on that pool, which builds the verifier's keys.
     pub fn check_transactions(

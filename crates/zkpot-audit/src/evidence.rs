@@ -269,8 +269,8 @@ impl Evidence {
             && !(self.facts.is_empty() && self.hashes_without_round.is_empty())
         {
             *round += 1;
-            let data = read_round(export.get_round_path(*round), false).await?;
-            let replayed = replay_round(&mut state, data, false)?;
+            let data = read_round(export.get_round_path(*round)).await?;
+            let replayed = replay_round(&mut state, data, None)?;
             self.check_record(replayed.context.get_configuration(), &replayed.record)?;
         }
         Ok(())

@@ -4,7 +4,8 @@
 //! manifest.zkm             the range; written last, so an interrupted export has none
 //! export.incomplete        written first, locked, and removed last; lets another run continue
 //! state.zks                the state before the range, unless the export starts at the genesis
-//! round-R.zkr              each later round, with its registrations; in the range, all transactions
+//! round-R.zkr              each later round, with its registrations; in the range, the transactions
+//!                          of the export's scope
 //! benchmark-DIGEST.zkb     each benchmark that a proof in the range is about, and the other uploaded
 //!                          ones of these or later rounds, which a restored chain uses or must avoid
 //! ```
@@ -33,7 +34,8 @@ use crate::source::RoundData;
 use crate::start::{ExportedState, Start};
 use crate::unproved_benchmarks::{BenchmarkFetcher, ListedBenchmarks, list_readable_benchmarks};
 use crate::{
-    AuditError, AuditErrorKind, Source, StartPoint, check_genesis, compute_concurrent_round_count,
+    AuditError, AuditErrorKind, ProofScope, Source, StartPoint, check_genesis,
+    compute_concurrent_round_count,
 };
 
 /// Each file takes two `fsync` calls, which the file system merges if they are concurrent.
@@ -267,14 +269,15 @@ impl Export {
 struct ExportPlan {
     genesis_hash: ConfigurationHash,
     manifest: ExportManifest,
+    scope: ProofScope,
 }
 
 impl ExportPlan {
     /// Returns whether this export has all files of `earlier`. By default a range ends with the
     /// latest round, so a second run may have more.
     fn continues_plan(&self, earlier: &Self) -> bool {
-        let get_start = |Self { genesis_hash, manifest }: &Self| {
-            (*genesis_hash, manifest.state_round, manifest.first_round)
+        let get_start = |Self { genesis_hash, manifest, scope }: &Self| {
+            (*genesis_hash, *scope, manifest.state_round, manifest.first_round)
         };
         get_start(self) == get_start(earlier)
             && self.manifest.last_round >= earlier.manifest.last_round
@@ -333,13 +336,15 @@ fn has_prefix(path: &Path, prefix: &str) -> bool {
 pub struct ExportOptions {
     /// How the export includes the earlier rounds, on which balances and registrations depend.
     pub start_point: StartPoint,
+    /// Which proofs of the range the export has.
+    pub scope: ProofScope,
     /// Whether to leave out a holdout with a recorded release that no validator supplies.
     pub allows_lost_holdouts: bool,
 }
 
 impl From<StartPoint> for ExportOptions {
     fn from(start_point: StartPoint) -> Self {
-        Self { start_point, allows_lost_holdouts: false }
+        Self { start_point, scope: ProofScope::All, allows_lost_holdouts: false }
     }
 }
 
@@ -354,14 +359,14 @@ pub async fn export_rounds(
     options: impl Into<ExportOptions>,
     report_progress: impl Fn(Round),
 ) -> Result<Export, ExportError> {
-    let ExportOptions { start_point, allows_lost_holdouts } = options.into();
+    let ExportOptions { start_point, scope, allows_lost_holdouts } = options.into();
     check_genesis(reader.get_chain().get_trusted())?;
     let (first_round, last_round) = rounds.into_inner();
     let start = Start::fetch_before(reader, first_round, start_point).await?;
     let state_round = start.as_ref().map_or(0, |start| start.state.get_round());
     let manifest = ExportManifest { first_round, last_round, state_round };
     let genesis_hash = reader.get_chain().get_trusted().get_hash();
-    let _lock = prepare_directory(directory, ExportPlan { genesis_hash, manifest })?;
+    let _lock = prepare_directory(directory, ExportPlan { genesis_hash, manifest, scope })?;
     if let Some(Start { state, .. }) = start {
         let exported = ExportedState::fetch_evidence(reader, state).await;
         let exported = exported.map_err(|error| AuditError::new(state_round, error))?;
@@ -374,7 +379,7 @@ pub async fn export_rounds(
     let fetcher = BenchmarkFetcher::new(reader, allows_lost_holdouts);
     let previous = Mutex::new(export.read_listed_benchmarks(reader, kept_round)?);
     let writes = source
-        .load_rounds(kept_round + 1..=last_round, first_round, round_count)
+        .load_rounds(kept_round + 1..=last_round, first_round, scope, round_count)
         .then(async |(round, data)| {
             (
                 round,
@@ -403,7 +408,7 @@ mod tests {
 
     fn build_plan(first_round: Round, last_round: Round) -> ExportPlan {
         let manifest = ExportManifest { first_round, last_round, state_round: 0 };
-        ExportPlan { genesis_hash: ConfigurationHash([1; 32]), manifest }
+        ExportPlan { genesis_hash: ConfigurationHash([1; 32]), manifest, scope: ProofScope::All }
     }
 
     #[test]
@@ -429,6 +434,7 @@ mod tests {
             (build_plan(1, 5), false),
             (build_plan(2, 5), false),
             (other_chain, false),
+            (ExportPlan { scope: ProofScope::Payments, ..other_chain }, false),
         ] {
             fs::write(&round_path, "").unwrap();
             fs::write(path.join(".tmpAb12Cd"), "").unwrap();

@@ -3,12 +3,14 @@
 //! An audit starts from the certified state before its range, or from the genesis. For every later
 //! round it checks the finality certificate, the operators' approvals and the registrations, and
 //! recomputes the record from the previous one: hash link, configuration, ranks, rewards and balances.
-//! For the rounds in its range it also checks each submission and its proof.
+//! For the rounds in its range it also checks each submission and its proof, or only those that can
+//! affect a payment.
 
 mod checks;
 mod evidence;
 mod export;
 mod log;
+mod scope;
 mod source;
 mod start;
 mod summary;
@@ -33,6 +35,7 @@ use self::checks::{ReplayedRound, SharedVerifier, replay_round};
 pub use self::evidence::{Evidence, EvidenceError, TrustedRecord};
 pub use self::export::{Export, ExportError, ExportOptions, export_rounds};
 use self::log::AuditLog;
+pub use self::scope::ProofScope;
 pub use self::source::Source;
 use self::start::Start;
 pub use self::start::StartPoint;
@@ -76,6 +79,11 @@ pub enum AuditErrorKind {
     WrongTransactions,
     #[error("the export lacks signed transactions that the audit checks; export the range again")]
     MissingTransactions,
+    #[error(
+        "the export has only the proofs that can affect a payment; audit it with --payments-only, or \
+         export the range again without that option"
+    )]
+    PaymentsExport,
     #[error("the export starts from the state after this round; export with --from-genesis")]
     MissingRounds,
     #[error("a configuration change before the range is not authentic: {0}")]
@@ -125,6 +133,7 @@ impl AuditError {
         match &self.kind {
             AuditErrorKind::Read(error) => !matches!(error, ReadError::Fork { .. }),
             AuditErrorKind::MissingTransactions
+            | AuditErrorKind::PaymentsExport
             | AuditErrorKind::MissingRounds
             | AuditErrorKind::LostHoldout(_)
             | AuditErrorKind::UnreadableLog(_) => true,
@@ -149,6 +158,8 @@ pub struct Audit {
     pub source: Source,
     /// The rounds whose submissions are checked.
     pub rounds: RangeInclusive<Round>,
+    /// Which of their proofs are verified.
+    pub scope: ProofScope,
     /// What the ledger must agree with.
     pub evidence: Evidence,
     /// Where the replay starts. An export that has every round is replayed from the genesis.
@@ -168,10 +179,10 @@ pub async fn audit_rounds(
 }
 
 impl Audit {
-    /// Returns an audit from the state before `rounds`, without evidence or a log.
+    /// Returns a full audit from the state before `rounds`, without evidence or a log.
     pub fn new(genesis: Arc<Configuration>, source: Source, rounds: RangeInclusive<Round>) -> Self {
-        let (evidence, start_point, log_path) = Default::default();
-        Self { genesis, source, rounds, evidence, start_point, log_path }
+        let (scope, evidence, start_point, log_path) = Default::default();
+        Self { genesis, source, rounds, scope, evidence, start_point, log_path }
     }
 
     /// Replays the ledger, verifying proofs on the global rayon pool. `accept_round` gets each
@@ -190,8 +201,8 @@ impl Audit {
     ) -> Result<(AuditSummary, LedgerState), AuditError> {
         check_genesis(&self.genesis)?;
         let (path, genesis_hash) = (self.log_path.take(), self.genesis.get_hash());
-        let mut log =
-            AuditLog::open(path, genesis_hash, &self.source, &self.rounds).map_err(|error| {
+        let mut log = AuditLog::open(path, genesis_hash, &self.source, &self.rounds, self.scope)
+            .map_err(|error| {
                 AuditError::new(*self.rounds.start(), AuditErrorKind::UnreadableLog(error))
             })?;
         let mut result = self.replay_with_log(&mut log, accept_round).await;
@@ -211,7 +222,7 @@ impl Audit {
         log: &mut AuditLog,
         mut accept_round: impl FnMut(&AuditSummary, &Arc<Configuration>, &Record),
     ) -> Result<(AuditSummary, LedgerState), AuditError> {
-        let Self { genesis, source, rounds, mut evidence, start_point, .. } = self;
+        let Self { genesis, source, rounds, scope, mut evidence, start_point, .. } = self;
         let start = source.load_start(&genesis, *rounds.start(), start_point).await?;
         evidence.check_start(&start)?;
         let Start { mut state, .. } = start;
@@ -222,6 +233,7 @@ impl Audit {
             first_round: *rounds.start(),
             last_round: start.round,
             record_hash: start.hash,
+            scope,
             transaction_count: 0,
             proof_count: 0,
             total_rewards: 0,
@@ -231,6 +243,7 @@ impl Audit {
                 audited_since_round: log.get_audited_since_round(),
                 record: None,
                 resumed_round: log.get_resumed_round(),
+                unverified_proof_count: (scope == ProofScope::Payments).then_some(0),
             },
             unverified_registrations: UnverifiedRegistrations::default(),
             log_error: None,
@@ -239,20 +252,26 @@ impl Audit {
         let mut last_verifier: Option<(BenchmarkDigest, Arc<OnceCell<SharedVerifier>>)> = None;
         let start_checks = |(round, data): (Round, Result<source::RoundData, _>)| {
             let started = data.and_then(|data| {
-                let verifier = data.get_required_benchmark().map(|digest| {
+                let scope = (round >= first_unchecked).then_some(scope);
+                let replayed = replay_round(&mut state, data, scope)?;
+                let verifier = replayed.get_required_benchmark().map(|digest| {
                     last_verifier.take_if(|(last_digest, _)| *last_digest != digest);
                     last_verifier.get_or_insert_with(|| (digest, Arc::default())).clone()
                 });
-                let replayed = replay_round(&mut state, data, round >= first_unchecked)?;
                 Ok(spawn_task(check_transactions(source.clone(), replayed, verifier)))
             });
             async move { started?.await }
                 .map(move |result| result.map_err(|kind| AuditError::new(round, kind)))
         };
-        let loaded_rounds =
-            source.load_rounds(start.round + 1..=*rounds.end(), first_unchecked, round_count);
+        let loaded_rounds = source.load_rounds(
+            start.round + 1..=*rounds.end(),
+            first_unchecked,
+            scope,
+            round_count,
+        );
         let mut checked_rounds = Box::pin(loaded_rounds.map(start_checks).buffered(round_count));
         while let Some(checked) = checked_rounds.try_next().await? {
+            let checked_indexes = checked.select_entries(scope);
             let ReplayedRound { context, record, unverified_registrations, .. } = checked;
             summary.unverified_registrations.0.extend(unverified_registrations);
             let (round, configuration) = (context.get_round(), context.get_configuration());
@@ -262,7 +281,7 @@ impl Audit {
             log.check_record(RecordReference { round, hash: summary.record_hash })?;
             if rounds.contains(&round) {
                 log.add_round(&record.header).map_err(|kind| AuditError::new(round, kind))?;
-                summary.add_record(&record);
+                summary.add_record(&record, &checked_indexes);
             }
             accept_round(&summary, configuration, &record);
         }

@@ -15,18 +15,22 @@ use zkpot_ledger::{ConfigurationHash, LedgerState, RecordHash, RecordHeader, Rou
 
 use crate::checks::replay_round;
 use crate::source::read_round;
-use crate::{AuditError, AuditErrorKind, Source};
+use crate::{AuditError, AuditErrorKind, ProofScope, Source};
 
 /// The most work that a killed audit repeats.
 const WRITE_INTERVAL: Duration = Duration::from_secs(5);
+/// Keeps a full audit from resuming one of [`ProofScope::Payments`]. No path contains its last byte.
+const PAYMENTS_PREFIX: &str = "payments\0";
 
-/// An audit's first round, and the directory of its export or nothing.
+/// An audit's first round, and the directory of its export or nothing. [`PAYMENTS_PREFIX`] may precede
+/// that.
 type AuditKey = (Round, String);
 
 #[derive(Debug, BorshSerialize, BorshDeserialize)]
 struct LogFile {
     genesis_hash: ConfigurationHash,
-    /// By last round: its hash, and the first round of the consecutive audits that end with it.
+    /// By last round: its hash, and the first round of the consecutive full audits that end with it,
+    /// or a later round if there is none.
     passed: BTreeMap<Round, (RecordHash, Round)>,
     /// The last round whose transactions have passed.
     unfinished: BTreeMap<AuditKey, (Round, RecordHash)>,
@@ -43,6 +47,7 @@ pub(crate) struct AuditLog {
     path: Option<PathBuf>,
     genesis_hash: ConfigurationHash,
     key: AuditKey,
+    scope: ProofScope,
     /// [`LogFile::passed`] at the start of this audit.
     passed: BTreeMap<Round, (RecordHash, Round)>,
     /// Where an earlier run of this audit stopped.
@@ -58,6 +63,7 @@ impl AuditLog {
         genesis_hash: ConfigurationHash,
         source: &Source,
         rounds: &RangeInclusive<Round>,
+        scope: ProofScope,
     ) -> Result<Self, FileError> {
         let is_foreign = |file: LogFile| file.genesis_hash != genesis_hash;
         let path = path.map(|path| select_owned_path(path, genesis_hash, is_foreign));
@@ -65,10 +71,12 @@ impl AuditLog {
             Source::Network(_) => PathBuf::new(),
             Source::Export(export) => export.get_absolute_path(),
         };
+        let prefix = if scope == ProofScope::Payments { PAYMENTS_PREFIX } else { "" };
         let mut log = Self {
             path,
             genesis_hash,
-            key: (*rounds.start(), directory.display().to_string()),
+            key: (*rounds.start(), format!("{prefix}{}", directory.display())),
+            scope,
             passed: BTreeMap::new(),
             resumed: None,
             unwritten: None,
@@ -86,9 +94,10 @@ impl AuditLog {
         self.resumed.map(|(round, _)| round)
     }
 
-    /// Returns the first round of the consecutive passed audits that end just before this one.
+    /// Returns the first round of the consecutive passed full audits that end just before this one.
     pub fn get_audited_since_round(&self) -> Option<Round> {
-        self.passed.get(&self.key.0.saturating_sub(1)).map(|(_, first_round)| *first_round)
+        let (_, first_round) = self.passed.get(&self.key.0.saturating_sub(1))?;
+        Some(*first_round).filter(|first_round| *first_round < self.key.0)
     }
 
     /// Fails if an earlier audit ended with another hash than `record`.
@@ -130,8 +139,8 @@ impl AuditLog {
                 let Some(last_round) = last_round else { return Ok(()) };
                 let mut state = state.clone();
                 for round in state.get_round() + 1..=last_round {
-                    let data = read_round(export.get_round_path(round), false).await;
-                    data.and_then(|data| replay_round(&mut state, data, false))
+                    let data = read_round(export.get_round_path(round)).await;
+                    data.and_then(|data| replay_round(&mut state, data, None))
                         .map_err(|kind| AuditError::new(round, kind))?;
                 }
                 self.check_record(RecordReference {
@@ -161,7 +170,10 @@ impl AuditLog {
     /// Ends the audit, so that the next run starts again. `passed` is its last record if it passed.
     pub fn finish_audit(mut self, passed: Option<(Round, RecordHash)>) -> Result<(), FileError> {
         self.unwritten = None;
-        let first_round = self.get_audited_since_round().unwrap_or(self.key.0);
+        let first_round = match self.scope {
+            ProofScope::All => self.get_audited_since_round().unwrap_or(self.key.0),
+            ProofScope::Payments => Round::MAX,
+        };
         self.update_file(|file| {
             file.unfinished.remove(&self.key);
             let Some((round, hash)) = passed else { return };

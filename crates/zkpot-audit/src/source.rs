@@ -9,11 +9,12 @@ use futures::{FutureExt, Stream, StreamExt, stream};
 use zkpot_client::tasks::{spawn_blocking_task, spawn_task};
 use zkpot_client::{Downloader, EntrySelection, LedgerReader};
 use zkpot_files::FileFormat;
-use zkpot_ledger::{BenchmarkDigest, Body, Configuration, FinalRecord, Header, Round, Transaction};
+use zkpot_ledger::{BenchmarkDigest, Body, Configuration, FinalRecord, Record, Round, Transaction};
 use zkpot_model::Benchmark;
 
+use crate::scope::{RoundRules, select_entries};
 use crate::start::Start;
-use crate::{AuditError, AuditErrorKind, Export, StartPoint};
+use crate::{AuditError, AuditErrorKind, Export, ProofScope, StartPoint};
 
 /// The origin of records, transactions and benchmarks.
 #[derive(Clone, Debug)]
@@ -28,7 +29,7 @@ pub enum Source {
 #[derive(Debug, BorshSerialize, BorshDeserialize)]
 pub(crate) struct RoundData {
     pub(crate) final_record: FinalRecord,
-    /// The transactions that [`needs_transaction`] selects, in the order of the entries. Release 0.1
+    /// The transactions that [`select_entries`] selects, in the order of the entries. Release 0.1
     /// exported none for the rounds before the range.
     pub(crate) transactions: Option<Vec<Transaction>>,
 }
@@ -40,26 +41,19 @@ impl FileFormat for RoundData {
 }
 
 impl RoundData {
-    fn select_needed(mut self, is_in_range: bool) -> Self {
-        if let Some(transactions) = &mut self.transactions {
-            transactions
-                .retain(|transaction| needs_transaction(transaction.get_header(), is_in_range));
-        }
-        self
-    }
-
     /// Returns the round's benchmark, if there is a proof to verify against it.
     pub(crate) fn get_required_benchmark(&self) -> Option<BenchmarkDigest> {
-        let mut transactions = self.transactions.iter().flatten();
-        transactions.find_map(|transaction| transaction.get_header().get_submission())?;
-        Some(self.final_record.record.header.benchmark?.digest)
+        find_required_benchmark(&self.final_record.record, self.transactions.as_deref()?)
     }
 }
 
-/// Returns whether an audit checks the signed transaction of `header`. Before the audited range a
-/// submission affects no later reward, and a change has its approvals in the header.
-pub(crate) fn needs_transaction(header: &Header, is_in_range: bool) -> bool {
-    is_in_range || !matches!(header.body, Body::Submission(_) | Body::Change(_))
+/// Returns the benchmark of `record`, if any of `transactions` has a proof.
+pub(crate) fn find_required_benchmark(
+    record: &Record,
+    transactions: &[Transaction],
+) -> Option<BenchmarkDigest> {
+    transactions.iter().find_map(|transaction| transaction.get_header().get_submission())?;
+    Some(record.header.benchmark?.digest)
 }
 
 impl Source {
@@ -77,28 +71,27 @@ impl Source {
         Ok(start.unwrap_or_else(|| Start::from_genesis(Arc::clone(genesis))))
     }
 
-    /// Yields `rounds`, with all transactions from `first_whole_round` on, and loads `round_count` of
+    /// Yields `rounds`, with the transactions of `scope` from `first_audited_round` on, and loads `round_count` of
     /// them at once.
     pub(crate) fn load_rounds(
         &self,
         rounds: RangeInclusive<Round>,
-        first_whole_round: Round,
+        first_audited_round: Round,
+        scope: ProofScope,
         round_count: usize,
     ) -> impl Stream<Item = (Round, Result<RoundData, AuditErrorKind>)> + use<> {
         let (source, mut downloader) = (self.clone(), None);
-        let mut load_round = move |round, is_in_range| match &source {
+        let mut load_round = move |round, scope| match &source {
             Self::Network(reader) => {
                 let create_downloader = || Arc::new(Downloader::new(reader.clone()));
                 let downloader = Arc::clone(downloader.get_or_insert_with(create_downloader));
-                download_round(downloader, round, is_in_range).left_future()
+                download_round(reader.clone(), downloader, round, scope).left_future()
             }
-            Self::Export(export) => {
-                read_round(export.get_round_path(round), is_in_range).right_future()
-            }
+            Self::Export(export) => read_round(export.get_round_path(round)).right_future(),
         };
         stream::iter(rounds)
             .map(move |round| {
-                spawn_task(load_round(round, round >= first_whole_round))
+                spawn_task(load_round(round, (round >= first_audited_round).then_some(scope)))
                     .map(move |data| (round, data))
             })
             .buffered(round_count)
@@ -120,20 +113,29 @@ impl Source {
 }
 
 async fn download_round(
+    reader: LedgerReader,
     downloader: Arc<Downloader>,
     round: Round,
-    is_in_range: bool,
+    scope: Option<ProofScope>,
 ) -> Result<RoundData, AuditErrorKind> {
     let final_record = downloader.fetch_record(round).await?;
-    let selection = if is_in_range { EntrySelection::All } else { EntrySelection::NonSubmissions };
-    let transactions = downloader.fetch_transactions(&final_record.record, selection).await?;
-    Ok(RoundData { final_record, transactions: Some(transactions) }.select_needed(is_in_range))
+    let record = &final_record.record;
+    let selection = match scope {
+        None => EntrySelection::NonSubmissions,
+        Some(ProofScope::All) => EntrySelection::All,
+        Some(ProofScope::Payments) => {
+            let [configuration, next_configuration] =
+                &[round, round + 1].map(|round| reader.get_configuration(round));
+            let rules = RoundRules { configuration, next_configuration };
+            EntrySelection::Indexes(select_entries(record, scope, rules))
+        }
+    };
+    let mut transactions = downloader.fetch_transactions(record, selection).await?;
+    // No query leaves out the changes.
+    transactions.retain(|t| scope.is_some() || !matches!(t.get_header().body, Body::Change(_)));
+    Ok(RoundData { final_record, transactions: Some(transactions) })
 }
 
-pub(crate) async fn read_round(
-    path: PathBuf,
-    is_in_range: bool,
-) -> Result<RoundData, AuditErrorKind> {
-    let data = spawn_blocking_task(move || RoundData::read_file(&path)).await?;
-    Ok(data.select_needed(is_in_range))
+pub(crate) async fn read_round(path: PathBuf) -> Result<RoundData, AuditErrorKind> {
+    Ok(spawn_blocking_task(move || RoundData::read_file(&path)).await?)
 }

@@ -8,6 +8,8 @@ use zkpot_ledger::{
     ConfigurationHash, Entry, Outcome, PublicKey, Record, RecordHash, Round, TransactionId,
 };
 
+use crate::ProofScope;
+
 /// What an audit has confirmed.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize)]
 pub struct AuditSummary {
@@ -17,6 +19,8 @@ pub struct AuditSummary {
     pub last_round: Round,
     /// The hash of that round's record.
     pub record_hash: RecordHash,
+    /// Which proofs were verified.
+    pub scope: ProofScope,
     /// The transactions that were checked.
     pub transaction_count: u64,
     /// The proofs among them.
@@ -34,12 +38,15 @@ pub struct AuditSummary {
 }
 
 impl AuditSummary {
-    pub(crate) fn add_record(&mut self, record: &Record) {
-        for Entry { outcome, .. } in &record.entries {
-            self.transaction_count += 1;
-            if let Outcome::Scored { reward, .. } = outcome {
-                self.proof_count += 1;
-                self.total_rewards += u128::from(*reward);
+    /// `checked_indexes` are the entries whose transactions were checked, in ascending order.
+    pub(crate) fn add_record(&mut self, record: &Record, checked_indexes: &[usize]) {
+        self.transaction_count += checked_indexes.len() as u64;
+        for (index, Entry { outcome, .. }) in record.entries.iter().enumerate() {
+            let Outcome::Scored { reward, .. } = outcome else { continue };
+            self.total_rewards += u128::from(*reward);
+            match checked_indexes.binary_search(&index) {
+                Ok(_) => self.proof_count += 1,
+                Err(_) => *self.trusted.unverified_proof_count.get_or_insert(0) += 1,
             }
         }
     }
@@ -92,13 +99,16 @@ pub struct Trust {
     /// The certified record whose state the audit started from, or `None` for the genesis. The
     /// balances and registrations in that state were not recomputed.
     pub state: Option<RecordReference>,
-    /// The first round of this auditor's consecutive earlier audits, which end just before the range.
+    /// The first round of this auditor's consecutive earlier full audits, which end just before the range.
     pub audited_since_round: Option<Round>,
     /// The newest of the record hashes that the auditor gave. It determines all earlier records, and
     /// later ones rest on the validators' certificates.
     pub record: Option<RecordReference>,
     /// The last round whose transactions an interrupted run of this audit had checked.
     pub resumed_round: Option<Round>,
+    /// With [`ProofScope::Payments`], the submissions whose signatures and proofs were not checked.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub unverified_proof_count: Option<u64>,
 }
 
 impl fmt::Display for Trust {
@@ -112,6 +122,13 @@ impl fmt::Display for Trust {
         }
         if let Some(round) = self.resumed_round {
             writeln!(formatter, "  an interrupted run's checks of the proofs up to round {round}")?;
+        }
+        if let Some(count) = self.unverified_proof_count {
+            writeln!(
+                formatter,
+                "  the signatures and scores of {count} submissions that cannot affect a payment, \
+                 whose proofs were not verified"
+            )?;
         }
         match self.record {
             Some(record) => writeln!(formatter, "  the given record {record}"),

@@ -69,7 +69,7 @@ pub async fn write_report(
     if let Some(bank_id) = selected_bank {
         writer.selection = Some(BankSelection::Id(bank_id));
         let bank_rounds = reader.fetch_bank_rounds(bank_id, rounds, report_progress).await?;
-        for BankRound { header, ranked_entry } in bank_rounds {
+        for BankRound { header, ranked_entry, .. } in bank_rounds {
             writer.add_entries(&reader.get_configuration(header.round), &header, &ranked_entry)?;
         }
         return writer.finish_report();

@@ -83,7 +83,8 @@ impl Downloader {
         let (mut pages, guard) = (FuturesOrdered::new(), self.round_lock.lock().await);
         let mut remaining = transactions.len()..count;
         while !remaining.is_empty() {
-            let (slot, positions) = (self.acquire_slot().await, self.select_page(remaining.clone()));
+            let (slot, positions) =
+                (self.acquire_slot().await, self.select_page(remaining.clone()));
             let (downloader, download) = (Arc::clone(self), Arc::clone(&download));
             remaining.start = positions.end;
             pages.push_back(spawn_task(async move {
@@ -99,7 +100,8 @@ impl Downloader {
     }
 
     fn select_page(&self, remaining: Range<usize>) -> Range<usize> {
-        remaining.start..remaining.end.min(remaining.start + self.lock_page_sizer().get_page_length())
+        remaining.start
+            ..remaining.end.min(remaining.start + self.lock_page_sizer().get_page_length())
     }
 
     async fn acquire_slot(&self) -> OwnedSemaphorePermit {
@@ -160,7 +162,8 @@ impl PageSizer {
         self.record_first_page(sample);
         let scale = (self.round_trip + TARGET_QUEUE_TIME).div_duration_f64(sample.duration);
         // The validator would split a page that exceeds its limit.
-        let estimate = ((sample.size as f64 * scale) as usize).min(TRANSACTION_PAGE_LENGTH * 15 / 16);
+        let estimate =
+            ((sample.size as f64 * scale) as usize).min(TRANSACTION_PAGE_LENGTH * 15 / 16);
         // A round's last page can be short, and says nothing about a longer one unless it was slow.
         self.page_size = match scale < 1.0 {
             true => self.page_size.min(estimate),
@@ -187,7 +190,8 @@ impl RoundDownload {
         let mut transactions = Vec::new();
         while !positions.is_empty() {
             let fetch = |endpoint| self.fetch_page(endpoint, positions.clone());
-            let resource = format!("transaction {} of round {}", self.ids[positions.start], self.round);
+            let resource =
+                format!("transaction {} of round {}", self.ids[positions.start], self.round);
             let page = self.source.query_pinned(resource, hedge_delay, fetch).await?;
             positions.start += page.len();
             transactions.extend(page);
@@ -202,7 +206,8 @@ impl RoundDownload {
         positions: Range<usize>,
     ) -> Result<Vec<Transaction>, RequestError> {
         let ids = self.ids[positions.clone()].to_vec();
-        let page = endpoint.fetch_transactions(self.round, self.selection.build_query(positions)).await?;
+        let page =
+            endpoint.fetch_transactions(self.round, self.selection.build_query(positions)).await?;
         let check = spawn_blocking_task(move || {
             let is_authentic = (1..=ids.len()).contains(&page.len())
                 && Transaction::are_authentic(&page, &ids[..page.len()], &Ed25519);
@@ -216,10 +221,10 @@ impl RoundDownload {
 mod tests {
     use super::*;
 
-    /// Returns the share of the link that the pages use after six round trips, and their duration.
+    /// Returns the share of the link that the pages use after eight round trips, and their duration.
     fn simulate_link(mbit_s: f64, round_trip_ms: u64, transaction_size: usize) -> (f64, Duration) {
         let (mut sizer, mut result) = (PageSizer::default(), Default::default());
-        for _ in 0..6 {
+        for _ in 0..8 {
             let transaction_count = sizer.get_page_length();
             let size = transaction_count * transaction_size;
             let transfer_seconds = (CONCURRENT_REQUEST_COUNT * size * 8) as f64 / mbit_s / 1e6;

@@ -5,10 +5,7 @@ use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
 use crate::chain::check_hash;
-use crate::{
-    BankId, ChainError, Digest, Entry, Outcome, RankedBanks,
-    RecordHeader, merkle,
-};
+use crate::{BankId, ChainError, Digest, Entry, Outcome, RankedBanks, RecordHeader, merkle};
 
 /// A header, and the evidence of what its record says about one bank. It has no certificate, because
 /// the next header's `previous_hash` authenticates it.

@@ -45,12 +45,17 @@ impl MerkleTree {
 
     /// Returns the siblings of the leaf at `index` and of its ancestors, lowest first.
     pub(crate) fn get_path(&self, index: usize) -> Vec<Digest> {
-        list_sibling_positions(index, self.leaf_count).map(|position| self.nodes[position]).collect()
+        list_sibling_positions(index, self.leaf_count)
+            .map(|position| self.nodes[position])
+            .collect()
     }
 }
 
 /// Returns where a [`MerkleTree`] with `leaf_count` leaves has the path of the leaf at `index`.
-pub(crate) fn list_sibling_positions(index: usize, leaf_count: usize) -> impl Iterator<Item = usize> {
+pub(crate) fn list_sibling_positions(
+    index: usize,
+    leaf_count: usize,
+) -> impl Iterator<Item = usize> {
     let mut level_end = 0;
     iterate_level_lengths(leaf_count).enumerate().filter_map(move |(height, length)| {
         let (level_start, sibling) = (level_end, (index >> height) ^ 1);

@@ -43,6 +43,11 @@ impl RankedBanks {
         self.0.get(bank_id as usize / 8).is_some_and(|byte| byte >> (bank_id % 8) & 1 == 1)
     }
 
+    /// Returns the number of banks that have a submission in the round.
+    pub fn count_banks(&self) -> usize {
+        self.0.iter().map(|byte| byte.count_ones() as usize).sum()
+    }
+
     /// Returns the hash that a header of rules version 3 commits to.
     pub fn compute_hash(&self) -> Digest {
         compute_hash(Domain::RankedBanks, self)

@@ -159,7 +159,8 @@ impl Transaction {
         ids: &[TransactionId],
         scheme: &dyn SignatureScheme,
     ) -> bool {
-        let signatures = transactions.iter().zip(ids).map(|(transaction, id)| transaction.get_signature_of(*id));
+        let signatures =
+            transactions.iter().zip(ids).map(|(transaction, id)| transaction.get_signature_of(*id));
         transactions.len() == ids.len()
             && signatures.collect::<Option<Vec<_>>>().is_some_and(|all| scheme.are_all_valid(&all))
     }
@@ -167,7 +168,8 @@ impl Transaction {
     /// Returns the sender's signature, unchecked, if the header and the proof are those of `id`.
     fn get_signature_of(&self, id: TransactionId) -> Option<crate::SignedDigest> {
         let SignedHeader { header, signature } = &self.signed_header;
-        let signed = crate::SignedDigest { digest: Digest(id.0), key: header.sender, signature: *signature };
+        let signed =
+            crate::SignedDigest { digest: Digest(id.0), key: header.sender, signature: *signature };
         (header.compute_id() == id && header.matches_proof(&self.proof)).then_some(signed)
     }
 }

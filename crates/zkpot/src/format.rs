@@ -87,3 +87,11 @@ pub fn describe_edit(edit: &Edit) -> String {
         Edit::SetRulesVersion(version) => format!("Activate rules version {version}"),
     }
 }
+
+/// Returns the words between "the audit of" and its rounds.
+pub fn describe_scope(scope: zkpot_audit::ProofScope) -> &'static str {
+    match scope {
+        zkpot_audit::ProofScope::All => "",
+        zkpot_audit::ProofScope::Payments => "only the payments of ",
+    }
+}

@@ -400,7 +400,7 @@ async fn an_export_requires_a_holdout_with_a_recorded_release_and_no_other() {
     for last_round in [2, 3, 7] {
         let directory = tempfile::tempdir().unwrap();
         let export = async |allows_lost_holdouts| {
-            let options = ExportOptions { start_point: StartPoint::Genesis, allows_lost_holdouts };
+            let options = ExportOptions { allows_lost_holdouts, ..StartPoint::Genesis.into() };
             export_rounds(&reader, directory.path(), 1..=last_round, options, drop).await
         };
         if last_round == 2 {

@@ -6,7 +6,9 @@ use std::time::Duration;
 
 use futures::{StreamExt, TryStreamExt, stream};
 use zkpot_api::MAX_PAGE_LENGTH;
-use zkpot_ledger::{BankEvidence, BankId, BankResult, Entry, RecordHash, RecordHeader, Round};
+use zkpot_ledger::{
+    BankEvidence, BankId, BankResult, Entry, Outcome, RecordHash, RecordHeader, Round,
+};
 
 use super::LedgerReader;
 use crate::query::BULK_HEDGE_DELAY;
@@ -27,6 +29,8 @@ pub struct BankRound {
     pub header: RecordHeader,
     /// The bank's best submission, if it has any.
     pub ranked_entry: Option<Entry>,
+    /// The banks with a submission. The proof of a ranked entry does not show them.
+    pub ranked_bank_count: Option<usize>,
 }
 
 impl LedgerReader {
@@ -45,9 +49,12 @@ impl LedgerReader {
                 return Ok(proven);
             }
             let record = self.fetch_record(round).await?.into_inner().record;
+            let is_ranked =
+                |entry: &&Entry| matches!(entry.outcome, Outcome::Scored { rank: Some(_), .. });
+            let ranked_bank_count = Some(record.entries.iter().filter(is_ranked).count());
             let ranked_entry = record.entries.into_iter().find(|e| e.is_ranked_for(bank_id));
             report_progress(round);
-            Ok(BankRound { header: record.header, ranked_entry })
+            Ok(BankRound { header: record.header, ranked_entry, ranked_bank_count })
         };
         let results = stream::iter(results).map(complete_result);
         results.buffered(CONCURRENT_REQUEST_COUNT).try_collect().await
@@ -82,14 +89,15 @@ impl LedgerReader {
             }
             for BankResult { header, evidence } in page.into_iter().rev() {
                 expected_hash = header.previous_hash;
-                let ranked_entry = match evidence {
-                    BankEvidence::Ranked { entry, .. } => Some(Some(*entry)),
-                    BankEvidence::Absent(_) => Some(None),
-                    BankEvidence::Unproven => None,
+                let (round, is_proven) = (header.round, evidence != BankEvidence::Unproven);
+                let (ranked_entry, ranked_bank_count) = match evidence {
+                    BankEvidence::Ranked { entry, .. } => (Some(*entry), None),
+                    BankEvidence::Absent(banks) => (None, Some(banks.count_banks())),
+                    BankEvidence::Unproven => (None, None),
                 };
-                let round = header.round;
-                ranked_entry.iter().for_each(|_| report_progress(round));
-                let proven = ranked_entry.map(|ranked_entry| BankRound { header, ranked_entry });
+                let proven =
+                    is_proven.then_some(BankRound { header, ranked_entry, ranked_bank_count });
+                proven.iter().for_each(|_| report_progress(round));
                 results.push((round, proven));
             }
         }
@@ -107,7 +115,9 @@ impl LedgerReader {
         let (validators, rounds, mut page) = (self.get_validators(), &rounds, Vec::new());
         while let Some(next_round) = rounds.clone().nth(page.len()) {
             let fetch = |endpoint| fetch_results(endpoint, bank_id, next_round..=*rounds.end());
-            page.extend(validators.query_any(describe_page(rounds), BULK_HEDGE_DELAY, fetch).await?);
+            page.extend(
+                validators.query_any(describe_page(rounds), BULK_HEDGE_DELAY, fetch).await?,
+            );
         }
         Ok(page)
     }

@@ -147,8 +147,13 @@ impl TestConsortium {
 impl FinalRecord {
     /// Returns the result of `bank_id` as a validator does. `max_bank_count` is that of
     /// [`Record::build_index`].
-    pub fn prove_bank_result(&self, bank_id: crate::BankId, max_bank_count: usize) -> crate::BankResult {
-        let (final_header, index) = (self.to_final_header(), self.record.build_index(max_bank_count));
+    pub fn prove_bank_result(
+        &self,
+        bank_id: crate::BankId,
+        max_bank_count: usize,
+    ) -> crate::BankResult {
+        let (final_header, index) =
+            (self.to_final_header(), self.record.build_index(max_bank_count));
         let prove = || {
             crate::IndexedRecord::new(&final_header, &borsh::to_vec(self)?, &index?)
                 .prove_bank_result(bank_id)

@@ -16,12 +16,16 @@ fn build_record(entry_count: usize) -> FinalRecord {
     let consortium = TestConsortium::new(1, 4, entry_count + 2);
     let genesis = consortium.build_genesis();
     let sign = |index: usize| {
-        let transaction = consortium.sign_submission(index & !1, 1, index as u32 % 100, Bytes::new());
+        let transaction =
+            consortium.sign_submission(index & !1, 1, index as u32 % 100, Bytes::new());
         if !index.is_multiple_of(5) {
             return transaction.get_header().clone();
         }
         let submission = transaction.get_header().get_submission().unwrap();
-        let body = Body::Registration(Registration { commitment: submission.commitment });
+        let body = Body::Registration(Registration {
+            sequence_number: 1,
+            commitment: submission.commitment,
+        });
         let key = &consortium.bank_keys[index];
         Transaction::sign(key, genesis.chain_id, 1, body, Bytes::new()).get_header().clone()
     };

@@ -5,7 +5,10 @@ use std::sync::Arc;
 
 use axum::extract::State;
 use axum::response::Response;
-use zkpot_api::{ApiError, EntrySelection, ErrorCode, TRANSACTION_PAGE_LENGTH, TransactionQuery, WaitQuery, paths};
+use zkpot_api::{
+    ApiError, EntrySelection, ErrorCode, TRANSACTION_PAGE_LENGTH, TransactionQuery, WaitQuery,
+    paths,
+};
 use zkpot_ledger::{IndexedRecord, Round, Transaction, TransactionId};
 
 use super::client::Client;

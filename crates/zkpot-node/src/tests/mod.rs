@@ -19,6 +19,7 @@ mod holdout;
 mod limits;
 mod peer_addresses;
 mod reads;
+mod record_indexes;
 mod repair;
 mod restore;
 mod saturation;

@@ -15,8 +15,8 @@ use zkpot_ledger::{
 
 use super::values::{ValueFileWriter, open_file_value, read_file_value};
 use super::{Packs, format_file_name};
-use crate::{StorageError, StoredRecord};
 use crate::log::encode_value;
+use crate::{StorageError, StoredRecord};
 
 /// The name of a pack among its period's files.
 pub const PACK_NAME: &str = "pack";

@@ -10,8 +10,8 @@ use borsh::{BorshDeserialize, BorshSerialize};
 
 use super::directory::DiskDirectory;
 use super::staged::StagedFile;
-use crate::{DiskFile, StorageError};
 use crate::log::{compute_checksum, encode_value, is_missing_data};
+use crate::{DiskFile, StorageError};
 
 const SLOT_LENGTH: u64 = 16;
 

@@ -5,7 +5,7 @@ use std::path::PathBuf;
 use std::sync::Arc;
 
 use clap::Args;
-use zkpot_audit::{Audit, Evidence, Export, Source, StartPoint, TrustedRecord};
+use zkpot_audit::{Audit, Evidence, Export, ProofScope, Source, StartPoint, TrustedRecord};
 use zkpot_client::{Session, StoredReceipt};
 use zkpot_files::FileFormat;
 use zkpot_ledger::Round;
@@ -27,11 +27,26 @@ impl StartArgument {
 }
 
 #[derive(Args)]
+pub struct ScopeArgument {
+    /// Include every record, but only the proofs that can affect a payment.
+    #[arg(long)]
+    payments_only: bool,
+}
+
+impl ScopeArgument {
+    pub fn get_scope(&self) -> ProofScope {
+        if self.payments_only { ProofScope::Payments } else { ProofScope::All }
+    }
+}
+
+#[derive(Args)]
 pub struct AuditArguments {
     #[command(flatten)]
     range: RangeArguments,
     #[command(flatten)]
     start: StartArgument,
+    #[command(flatten)]
+    scope: ScopeArgument,
     /// Audit this directory from `ledger export`, without a network.
     #[arg(long, value_name = "DIRECTORY")]
     export: Option<PathBuf>,
@@ -47,6 +62,7 @@ impl AuditArguments {
     /// Returns whether any option besides the range is given.
     pub fn needs_audit(&self) -> bool {
         self.start.from_genesis
+            || self.scope.payments_only
             || self.export.is_some()
             || !self.trusted_records.is_empty()
             || !self.receipts.is_empty()
@@ -81,6 +97,7 @@ impl AuditArguments {
         evidence.add_verified_history(reader, last_round);
         let (start_point, log_path) =
             (self.start.get_start_point(), Some(session.get_chain_path("audits.zka")));
-        Ok(Audit { genesis, source, rounds, evidence, start_point, log_path })
+        let scope = self.scope.get_scope();
+        Ok(Audit { genesis, source, rounds, scope, evidence, start_point, log_path })
     }
 }

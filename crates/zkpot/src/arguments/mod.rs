@@ -12,6 +12,6 @@ pub use self::config::ConfigArgument;
 pub use self::passphrase::{EncryptArgument, PassphraseArgument, get_keyring, read_model_file};
 pub use self::range::RangeArguments;
 pub use self::table::TableArguments;
-pub use audit::{AuditArguments, StartArgument};
+pub use audit::{AuditArguments, ScopeArgument, StartArgument};
 pub use comparison::ComparisonArgument;
 pub use send::SendArguments;

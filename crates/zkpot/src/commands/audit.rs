@@ -11,6 +11,7 @@ use zkpot_ledger::Round;
 use zkpot_output::{Output, get_exit_code};
 
 use crate::arguments::{AuditArguments, ConfigArgument};
+use crate::format::describe_scope;
 use crate::runtime::block_on;
 use crate::terminal::{track_rounds, warn_if_unlogged};
 
@@ -73,9 +74,10 @@ impl fmt::Display for Report {
                 let AuditSummary {
                     first_round, last_round, transaction_count, proof_count, ..
                 } = &**summary;
+                let subject = describe_scope(summary.scope);
                 writeln!(
                     formatter,
-                    "The audit of rounds {first_round} to {last_round} passed in {seconds:.1} s"
+                    "The audit of {subject}rounds {first_round} to {last_round} passed in {seconds:.1} s"
                 )?;
                 writeln!(
                     formatter,

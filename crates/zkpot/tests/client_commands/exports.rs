@@ -81,3 +81,25 @@ fn a_restore_from_an_export_refuses_a_rules_version_that_this_release_lacks() {
     assert!(failure.contains("has rules version 1000"), "{failure}");
     assert!(!cluster.get_path("refused").exists());
 }
+
+#[test]
+fn each_report_of_an_audit_of_the_payments_says_so() {
+    let workspace = extract_archive("format-3.tar.gz");
+    let options = "--config auditor.toml --export range-export";
+    let full = workspace.run_command(format!("audit {options}")).unwrap();
+    assert!(full["scope"] == "all" && full["trusted"].get("unverified_proof_count").is_none());
+    for command in ["audit", "ledger payouts --output payouts.csv"] {
+        let command = format!("{command} {options} --payments-only");
+        let report = workspace.run_command(&command).unwrap();
+        assert!(
+            report["scope"] == "payments" && report["trusted"]["unverified_proof_count"].is_u64()
+        );
+        assert_eq!(report["total_rewards"], full["total_rewards"]);
+
+        let mut process = Command::new(PROGRAM);
+        process.args(command.replace("payouts.csv", "text.csv").split(' '));
+        let text = process.current_dir(workspace.get_path("")).output().unwrap().stdout;
+        let text = String::from_utf8(text).unwrap();
+        assert!(text.contains("only the payments") && text.contains("were not verified"), "{text}");
+    }
+}

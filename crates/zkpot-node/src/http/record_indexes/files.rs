@@ -32,7 +32,12 @@ impl IndexFiles {
 
     /// Overwrites the file in place. A truncation or a replacement by renaming would force a write for
     /// which the log's next `fsync` could have to wait.
-    pub fn write_index(&self, round: Round, record_hash: RecordHash, index: &[u8]) -> io::Result<()> {
+    pub fn write_index(
+        &self,
+        round: Round,
+        record_hash: RecordHash,
+        index: &[u8],
+    ) -> io::Result<()> {
         match DirBuilder::new().mode(0o700).create(&self.directory) {
             Err(error) if error.kind() != io::ErrorKind::AlreadyExists => return Err(error),
             _ => {}

@@ -52,7 +52,8 @@ impl Api {
             && header.header.entry_count >= MIN_STORED_ENTRY_COUNT
         {
             let (hash, guard) = (header.header.compute_hash(), is_newest.then(|| newest.lock()));
-            let cached = guard.as_deref().and_then(Option::as_ref).filter(|(other, _)| *other == hash);
+            let cached =
+                guard.as_deref().and_then(Option::as_ref).filter(|(other, _)| *other == hash);
             let index: Option<Arc<dyn ByteSource>> = match cached {
                 Some((_, index)) => Some(index.clone()),
                 None if is_newest => None,
@@ -84,6 +85,9 @@ impl Api {
         }
         let bytes = borsh::to_vec(record).map_err(describe_failure)?;
         let value = read(&mut IndexedRecord::new(&header, &bytes, &*index));
-        Ok(IndexedRead { value: value.map_err(describe_failure)?, decoded_count: record.entries.len() })
+        Ok(IndexedRead {
+            value: value.map_err(describe_failure)?,
+            decoded_count: record.entries.len(),
+        })
     }
 }

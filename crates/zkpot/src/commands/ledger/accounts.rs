@@ -42,6 +42,7 @@ impl Arguments {
         };
         write_atomically(&self.output, &csv, Access::OwnerOnly, IfExists::Fail)?;
         let predecessor = session.get_reader().get_configuration(0).predecessor.clone();
+        let scope = audit.as_ref().map(|audit| audit.scope);
         let (trusted, unverified_registrations) =
             audit.map(|audit| (audit.trusted, audit.unverified_registrations)).unzip();
         output.print_report(&Report {
@@ -50,6 +51,7 @@ impl Arguments {
             record_hash: totals.record_hash,
             newest_record: session.get_reader().get_newest_record().filter(|_| !is_audited),
             is_audited,
+            scope,
             trusted,
             unverified_registrations: unverified_registrations.unwrap_or_default(),
             output: self.output,

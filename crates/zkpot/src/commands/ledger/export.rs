@@ -6,14 +6,15 @@ use std::path::PathBuf;
 use clap::Args;
 use serde::Serialize;
 use zkpot_audit::treasury::Totals;
-use zkpot_audit::{ExportOptions, Trust, UnverifiedRegistrations, export_rounds};
+use zkpot_audit::{ExportOptions, ProofScope, Trust, UnverifiedRegistrations, export_rounds};
 use zkpot_client::{RecordReference, prepare_output_path};
 use zkpot_files::{FileFormat, IfExists};
 use zkpot_ledger::{RecordHash, Round};
 use zkpot_output::Output;
 
-use crate::arguments::{ConfigArgument, RangeArguments, StartArgument};
+use crate::arguments::{ConfigArgument, RangeArguments, ScopeArgument, StartArgument};
 use crate::configuration_report::ConfigurationReport;
+use crate::format::describe_scope;
 use crate::terminal::{accept_read, track_rounds};
 
 #[derive(Args)]
@@ -24,6 +25,8 @@ pub struct RoundsArguments {
     range: RangeArguments,
     #[command(flatten)]
     start: StartArgument,
+    #[command(flatten)]
+    scope: ScopeArgument,
     /// Continue although no validator supplies a holdout that has a recorded release. A restored chain
     /// then cannot recognize its rows.
     #[arg(long)]
@@ -40,8 +43,9 @@ impl RoundsArguments {
         let rounds = self.range.resolve_range(&session).await?;
         let (first_round, last_round) = rounds.clone().into_inner();
         let (reader, report_progress) = (session.get_reader(), track_rounds(&rounds));
-        let start_point = self.start.get_start_point();
-        let options = ExportOptions { start_point, allows_lost_holdouts: self.allow_lost_holdouts };
+        let (start_point, scope) = (self.start.get_start_point(), self.scope.get_scope());
+        let options =
+            ExportOptions { start_point, scope, allows_lost_holdouts: self.allow_lost_holdouts };
         export_rounds(reader, &self.output, rounds, options, report_progress).await?;
         let record_hash = match last_round {
             0 => None,
@@ -53,6 +57,7 @@ impl RoundsArguments {
             record_hash,
             newest_record: reader.get_newest_record(),
             is_audited: false,
+            scope: Some(scope),
             trusted: None,
             unverified_registrations: UnverifiedRegistrations::default(),
             output: self.output,
@@ -93,6 +98,9 @@ pub struct Report {
     /// The record that it was linked to.
     pub newest_record: Option<RecordReference>,
     pub is_audited: bool,
+    /// The proofs of the export or of the audit.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub scope: Option<ProofScope>,
     #[serde(skip_serializing_if = "Option::is_none")]
     pub trusted: Option<Trust>,
     #[serde(skip_serializing_if = "UnverifiedRegistrations::is_empty")]
@@ -110,8 +118,14 @@ impl fmt::Display for Report {
         let Self { first_round, last_round, record_hash, newest_record, output, totals, .. } = self;
         writeln!(formatter, "Wrote rounds {first_round} to {last_round} to {}", output.display())?;
         if let Some(trusted) = &self.trusted {
-            writeln!(formatter, "The audit of these rounds passed")?;
+            let subject = describe_scope(self.scope.unwrap_or_default());
+            writeln!(formatter, "The audit of {subject}these rounds passed")?;
             write!(formatter, "{trusted}{}", self.unverified_registrations)?;
+        } else if self.scope == Some(ProofScope::Payments) {
+            writeln!(
+                formatter,
+                "It has only the proofs that can affect a payment, so it cannot restore a ledger"
+            )?;
         }
         if let Some(totals) = totals {
             writeln!(
