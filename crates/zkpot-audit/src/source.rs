@@ -80,21 +80,25 @@ impl Source {
         scope: ProofScope,
         round_count: usize,
     ) -> impl Stream<Item = (Round, Result<RoundData, AuditErrorKind>)> + use<> {
-        let (source, mut downloader) = (self.clone(), None);
-        let mut load_round = move |round, scope| match &source {
-            Self::Network(reader) => {
-                let create_downloader = || Arc::new(Downloader::new(reader.clone()));
-                let downloader = Arc::clone(downloader.get_or_insert_with(create_downloader));
-                download_round(reader.clone(), downloader, round, scope).left_future()
+        let reader = match self.clone() {
+            Self::Network(reader) => reader,
+            Self::Export(export) => {
+                let start_read = move |round| {
+                    spawn_task(read_round(export.get_round_path(round)))
+                        .map(move |data| (round, data))
+                };
+                return stream::iter(rounds).map(start_read).buffered(round_count).left_stream();
             }
-            Self::Export(export) => read_round(export.get_round_path(round)).right_future(),
         };
-        stream::iter(rounds)
-            .map(move |round| {
-                spawn_task(load_round(round, (round >= first_audited_round).then_some(scope)))
-                    .map(move |data| (round, data))
-            })
-            .buffered(round_count)
+        let downloader = Arc::new(Downloader::new(reader.clone()));
+        let records = downloader.stream_records(rounds);
+        let start_download = move |(round, record): (Round, Result<_, _>)| {
+            let (reader, downloader) = (reader.clone(), Arc::clone(&downloader));
+            let scope = (round >= first_audited_round).then_some(scope);
+            let download = async move { download_round(reader, downloader, record?, scope).await };
+            spawn_task(download).map(move |data| (round, data))
+        };
+        records.map(start_download).buffered(round_count).right_stream()
     }
 
     pub(crate) async fn load_benchmark(
@@ -115,11 +119,10 @@ impl Source {
 async fn download_round(
     reader: LedgerReader,
     downloader: Arc<Downloader>,
-    round: Round,
+    final_record: FinalRecord,
     scope: Option<ProofScope>,
 ) -> Result<RoundData, AuditErrorKind> {
-    let final_record = downloader.fetch_record(round).await?;
-    let record = &final_record.record;
+    let (record, round) = (&final_record.record, final_record.record.header.round);
     let selection = match scope {
         None => EntrySelection::NonSubmissions,
         Some(ProofScope::All) => EntrySelection::All,

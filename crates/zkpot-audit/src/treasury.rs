@@ -4,14 +4,13 @@ use std::io::Write;
 use std::ops::RangeInclusive;
 use std::sync::Arc;
 
-use futures::{StreamExt, stream};
+use futures::StreamExt;
 use serde::Serialize;
-use zkpot_client::{BankRound, LedgerReader, ReadError, format_time};
+use zkpot_client::{BankRound, Downloader, LedgerReader, ReadError, format_time};
 use zkpot_ledger::{
     BankId, Configuration, Entry, Outcome, Record, RecordHash, RecordHeader, Round,
 };
 
-const CONCURRENT_DOWNLOAD_COUNT: usize = 8;
 const STATEMENT_COLUMNS: [&str; 7] =
     ["round", "deadline", "bank_id", "bank", "submission_id", "rank", "reward"];
 const PAYOUT_COLUMNS: [&str; 3] = ["bank_id", "bank", "payout"];
@@ -74,10 +73,8 @@ pub async fn write_report(
         }
         return writer.finish_report();
     }
-    let mut records = stream::iter(rounds)
-        .map(|round| reader.fetch_record(round))
-        .buffered(CONCURRENT_DOWNLOAD_COUNT);
-    while let Some(final_record) = records.next().await {
+    let mut records = Arc::new(Downloader::new(reader.clone())).stream_records(rounds);
+    while let Some((_, final_record)) = records.next().await {
         let record = &final_record?.record;
         writer.add_record(&reader.get_configuration(record.header.round), record)?;
         report_progress(record.header.round);

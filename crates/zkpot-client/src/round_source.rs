@@ -36,7 +36,15 @@ struct Order {
 
 impl RoundSource {
     pub fn new(validators: &ValidatorGroup, transaction_count: usize) -> Self {
-        let endpoints = validators.order_endpoints().into();
+        Self::with_order(validators.order_endpoints().into(), transaction_count)
+    }
+
+    /// Returns the source of another round, which starts with this one's present validator.
+    pub fn create_successor(&self, transaction_count: usize) -> Self {
+        Self::with_order(self.lock_order().endpoints.clone(), transaction_count)
+    }
+
+    fn with_order(endpoints: VecDeque<Arc<Endpoint>>, transaction_count: usize) -> Self {
         let order = Mutex::new(Order { endpoints, turn_start: None, has_answered: false });
         let turn_duration = MIN_TURN + TURN_PER_TRANSACTION.mul_f64(transaction_count as f64);
         Self { turn_duration, order }

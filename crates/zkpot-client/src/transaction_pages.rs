@@ -1,12 +1,12 @@
 //! Downloads records and transactions in bulk, as fast as the link and the validators allow. See
 //! `journal/record-indexes.md`.
 
-use std::ops::Range;
+use std::ops::{Range, RangeInclusive};
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
 
-use futures::TryStreamExt;
-use futures::stream::FuturesOrdered;
+use futures::stream::{self, FuturesOrdered};
+use futures::{Stream, StreamExt, TryStreamExt};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::time::Instant;
 use zkpot_api::{EntrySelection, MAX_INDEX_COUNT, TRANSACTION_PAGE_LENGTH};
@@ -21,6 +21,8 @@ use crate::{Endpoint, LedgerReader, ReadError, RequestError};
 /// Full pages in this many requests fill 1 Gbit/s at a round trip of 250 ms, and fit a validator's
 /// budget for unsent responses.
 const CONCURRENT_REQUEST_COUNT: usize = 48;
+/// The records that are downloaded at once have about this many entries, or 45 MB.
+const PREFETCHED_ENTRY_COUNT: usize = 200_000;
 /// The transactions in the first page. Their sizes are not known before it.
 const INITIAL_PAGE_LENGTH: usize = 2;
 /// The bytes of each page after the first are low enough for a link of 10 Mbit/s.
@@ -31,6 +33,11 @@ const TARGET_QUEUE_TIME: Duration = Duration::from_millis(500);
 const MAX_ROUND_TRIP: Duration = Duration::from_millis(500);
 /// The hedge delay of a round's first page, for which a validator may have to decode its shards.
 const RECONSTRUCTION_HEDGE_DELAY: Duration = Duration::from_secs(3);
+/// Consecutive rounds with this many transactions use one validator, because its connections have left
+/// TCP's slow start. Smaller rounds are read many at once, and each may need a reconstruction.
+const MIN_LARGE_ROUND_LENGTH: usize = 1_000;
+/// The time after which large rounds get another random validator, so that a slow one has few of them.
+const SOURCE_LIFETIME: Duration = Duration::from_secs(60);
 
 /// The request slots that all rounds of one audit or export share, in the order of their requests.
 #[derive(Debug)]
@@ -38,6 +45,8 @@ pub struct Downloader {
     reader: LedgerReader,
     request_slots: Arc<Semaphore>,
     page_sizer: Mutex<PageSizer>,
+    /// The source of the last large round, and when the first of its predecessors was created.
+    last_source: Mutex<Option<(Arc<RoundSource>, Instant)>>,
     /// Held while a round starts its pages, so that one round completes before the next.
     round_lock: tokio::sync::Mutex<()>,
 }
@@ -46,11 +55,26 @@ impl Downloader {
     /// Creates a downloader that reads through `reader`.
     pub fn new(reader: LedgerReader) -> Self {
         let request_slots = Arc::new(Semaphore::new(CONCURRENT_REQUEST_COUNT));
-        Self { reader, request_slots, page_sizer: Mutex::default(), round_lock: Default::default() }
+        let (page_sizer, last_source, round_lock) = Default::default();
+        Self { reader, request_slots, page_sizer, last_source, round_lock }
     }
 
-    /// Returns the verified record of the final `round`.
-    pub async fn fetch_record(&self, round: Round) -> Result<FinalRecord, ReadError> {
+    /// Yields the verified records of the final `rounds`, and downloads the next few meanwhile.
+    pub fn stream_records(
+        self: &Arc<Self>,
+        rounds: RangeInclusive<Round>,
+    ) -> impl Stream<Item = (Round, Result<FinalRecord, ReadError>)> + use<> {
+        let bank_count = self.reader.get_chain().get_newest().banks.len().max(1);
+        let round_count = (PREFETCHED_ENTRY_COUNT / bank_count).clamp(3, CONCURRENT_REQUEST_COUNT);
+        let downloader = Arc::clone(self);
+        let start_download = move |round| {
+            let downloader = Arc::clone(&downloader);
+            spawn_task(async move { (round, downloader.fetch_record(round).await) })
+        };
+        stream::iter(rounds).map(start_download).buffered(round_count)
+    }
+
+    async fn fetch_record(&self, round: Round) -> Result<FinalRecord, ReadError> {
         let _slot = self.acquire_slot().await;
         let hash = self.reader.fetch_record_hash(round).await?;
         Ok(self.reader.fetch_whole_record(round, hash).await?.into_inner())
@@ -72,7 +96,7 @@ impl Downloader {
             EntrySelection::NonSubmissions => BULK_HEDGE_DELAY,
             _ => RECONSTRUCTION_HEDGE_DELAY,
         };
-        let source = RoundSource::new(&self.reader.get_validators(), count);
+        let source = self.create_source(count);
         let download = Arc::new(RoundDownload { round, selection, ids, source });
         let (slot, positions) = (self.acquire_slot().await, self.select_page(0..count));
         let start_time = Instant::now();
@@ -97,6 +121,21 @@ impl Downloader {
         drop(guard);
         transactions.extend(pages.try_concat().await?);
         Ok(transactions)
+    }
+
+    fn create_source(&self, transaction_count: usize) -> Arc<RoundSource> {
+        let draw_source = || RoundSource::new(&self.reader.get_validators(), transaction_count);
+        if transaction_count < MIN_LARGE_ROUND_LENGTH {
+            return Arc::new(draw_source());
+        }
+        let mut last = self.last_source.lock().expect("the lock is never held across a panic");
+        let (source, start_time) = match last.take() {
+            Some((source, start_time)) if start_time.elapsed() < SOURCE_LIFETIME => {
+                (source.create_successor(transaction_count), start_time)
+            }
+            _ => (draw_source(), Instant::now()),
+        };
+        Arc::clone(&last.insert((Arc::new(source), start_time)).0)
     }
 
     fn select_page(&self, remaining: Range<usize>) -> Range<usize> {
@@ -177,7 +216,7 @@ struct RoundDownload {
     round: Round,
     selection: EntrySelection,
     ids: Vec<TransactionId>,
-    source: RoundSource,
+    source: Arc<RoundSource>,
 }
 
 impl RoundDownload {

@@ -53,6 +53,8 @@ pub(super) struct Scheduler<'a> {
     requests: Vec<Request>,
     /// The start and the end of the last successful request.
     last_success: Range<Instant>,
+    /// That of the fastest successful request.
+    min_duration: Duration,
 }
 
 impl<'a> Scheduler<'a> {
@@ -67,6 +69,7 @@ impl<'a> Scheduler<'a> {
             idle_sources: (0..source_count).map(create_source).collect(),
             requests: Vec::new(),
             last_success: now..now,
+            min_duration: Duration::MAX,
         }
     }
 
@@ -102,7 +105,9 @@ impl<'a> Scheduler<'a> {
         let first_index = first_index.expect("the download is incomplete");
         let following = (first_index + 1..).take_while(|&index| self.is_unrequested(index));
         let chunk_duration = source.chunk_duration.unwrap_or(Duration::MAX);
-        let chunk_count = (self.hedge_delay / 3).div_duration_f64(chunk_duration) as usize;
+        // A round trip is part of each request's time, however few chunks it has.
+        let duration = self.hedge_delay / 3 + self.min_duration.min(self.hedge_delay / 3);
+        let chunk_count = duration.div_duration_f64(chunk_duration) as usize;
         let chunk_count = chunk_count.clamp(1, MAX_CHUNKS_PER_REQUEST.min(1 + following.count()));
         let chunk_indexes = first_index..first_index + chunk_count;
         let cancellation = CancellationToken::new();
@@ -136,6 +141,7 @@ impl<'a> Scheduler<'a> {
                 IdleSource { index, chunk_duration: Some(chunk_duration), ready_time: now };
             self.idle_sources.insert(faster_count, source);
             self.last_success = request.start_time..now;
+            self.min_duration = self.min_duration.min(now - request.start_time);
             return Ok(());
         };
         if !matches!(cause, RequestError::InvalidAnswer(_)) {

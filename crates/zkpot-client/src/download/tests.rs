@@ -92,6 +92,18 @@ async fn ten_faulty_validators_add_at_most_a_fifth_to_the_traffic_of_a_burst() {
     }
 }
 
+#[tokio::test(start_paused = true)]
+async fn a_long_round_trip_does_not_limit_requests_to_one_chunk() {
+    let file = vec![1; 2_700_000];
+    let (manifest, start_time) =
+        (Manifest::from_reader(&file[..], 2_700_000).unwrap(), Instant::now());
+    let fetch_range = |_, range: Range<usize>| {
+        sleep(Duration::from_millis(260)).map(|()| Ok(file[range].to_vec()))
+    };
+    download_chunks(&manifest, VALIDATOR_COUNT, fetch_range).await.unwrap();
+    assert!(start_time.elapsed() < Duration::from_secs(3), "{:?}", start_time.elapsed());
+}
+
 #[test]
 fn a_trickled_chunk_does_not_postpone_the_second_request_for_a_stalled_one() {
     let (file, start_time) = (vec![1; 3 * (32 << 10)], Instant::now());

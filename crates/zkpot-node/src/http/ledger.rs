@@ -181,7 +181,7 @@ pub(super) fn refuse_round(round: Round) -> Failure {
     Failure::new(ErrorCode::Recovering, message)
 }
 
-fn refuse_transaction(round: Round, id: TransactionId) -> Failure {
+pub(super) fn refuse_transaction(round: Round, id: TransactionId) -> Failure {
     Failure::new(ErrorCode::NotFound, format!("round {round} is final without transaction {id}"))
 }
 

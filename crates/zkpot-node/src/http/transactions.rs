@@ -12,7 +12,8 @@ use zkpot_api::{
 use zkpot_ledger::{IndexedRecord, Round, Transaction, TransactionId};
 
 use super::client::Client;
-use super::ledger::{ReportedRound, RoundPath, TransactionPath, refuse_round};
+use super::ledger::{ReportedRound, RoundPath, TransactionPath, refuse_round, refuse_transaction};
+use super::record_indexes::IndexedRead;
 use super::request::{PathParameters, QueryParameters, refuse_malformed};
 use super::response::{ApiResult, Encoding, Failure, Responder};
 use super::{Api, ApiState};
@@ -101,7 +102,12 @@ pub(super) async fn get_transaction(
     if round == 0 {
         return Err(refuse_round(round));
     }
-    let transaction = api.read_transactions(&client, round, move |_, load| load(id)).await?;
+    let read = move |api: &Api, load: Loader| match api.read_indexed(round, |r| r.find_id(id)) {
+        // The store would decode the whole record to tell that from damage.
+        Ok(IndexedRead { value: Err(_), .. }) => Err(refuse_transaction(round, id).into()),
+        _ => load(id),
+    };
+    let transaction = api.read_transactions(&client, round, read).await?;
     Ok(responder.wrap_bytes(
         Encoding::Borsh,
         borsh::to_vec(&transaction).expect("a Vec accepts every write"),
