@@ -10,6 +10,8 @@ use super::{Endpoint, RequestError};
 
 /// For this long, a validator that has answered a probe is preferred to those with older answers.
 const PROBE_LIFETIME: Duration = Duration::from_secs(10);
+/// For this long, the validator that has ended a wait is preferred to all others.
+const REPORT_LIFETIME: Duration = Duration::from_secs(1);
 
 #[derive(Debug, Default)]
 pub(super) struct ReadHistory {
@@ -17,11 +19,15 @@ pub(super) struct ReadHistory {
     /// When it last answered a probe. Other reads do not set it, so that a series of them does not
     /// converge on one validator.
     probe_time: Option<Instant>,
+    /// When it last reported a round that the client waited for.
+    report_time: Option<Instant>,
 }
 
 /// How likely a validator is to answer a read, most likely first.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) enum Responsiveness {
+    /// It has just reported a round, so it has that round and an open connection.
+    Reported,
     /// It has answered a probe within [`PROBE_LIFETIME`], and has failed no read since.
     Probed,
     /// It has answered its last read.
@@ -33,6 +39,9 @@ pub(crate) enum Responsiveness {
 impl Endpoint {
     pub(crate) fn get_responsiveness(&self) -> Responsiveness {
         match *self.lock_read_history() {
+            ReadHistory { report_time: Some(time), .. } if time.elapsed() < REPORT_LIFETIME => {
+                Responsiveness::Reported
+            }
             ReadHistory { probe_time: Some(time), .. } if time.elapsed() < PROBE_LIFETIME => {
                 Responsiveness::Probed
             }
@@ -53,6 +62,11 @@ impl Endpoint {
     /// Makes the validator [`Responsiveness::Probed`].
     pub(crate) fn record_probe_answer(&self) {
         self.lock_read_history().probe_time = Some(Instant::now());
+    }
+
+    /// Makes the validator [`Responsiveness::Reported`].
+    pub(crate) fn record_report(&self) {
+        self.lock_read_history().report_time = Some(Instant::now());
     }
 
     /// Returns whether the validator answers a ping on an open stream. Without a stream it returns
@@ -95,6 +109,7 @@ impl Drop for Measurement<'_> {
         if let Ok(mut history) = self.endpoint.read_history.lock() {
             history.response_time = self.response_time;
             history.probe_time = self.response_time.and(history.probe_time);
+            history.report_time = self.response_time.and(history.report_time);
         }
     }
 }

@@ -186,8 +186,7 @@ impl LedgerReader {
 
 fn finish_poll(endpoint: &Endpoint, failure: Option<&RequestError>) {
     match failure.map(RequestError::get_code) {
-        // The reads that follow the wait can use its connection.
-        None => endpoint.record_probe_answer(),
+        None => endpoint.record_report(),
         // A long wait would otherwise leave a connection of every bank at most validators.
         Some(Some(ErrorCode::NotFinal)) => endpoint.close_idle_connections(),
         Some(_) => {}

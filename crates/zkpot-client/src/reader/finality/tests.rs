@@ -120,3 +120,14 @@ async fn ten_silent_validators_delay_the_read_of_an_old_round_by_under_a_second(
     reader.poll_validators(1, poll).await.unwrap();
     assert!(start_time.elapsed() < Duration::from_secs(1), "{:?}", start_time.elapsed());
 }
+
+#[tokio::test(start_paused = true)]
+async fn the_read_after_a_wait_asks_the_validator_that_has_answered_it() {
+    let reader = create_reader(&TestConsortium::new(1, 31, 1).build_genesis());
+    reader.get_endpoints().iter().for_each(|endpoint| endpoint.record_probe_answer());
+    for _ in 0..5 {
+        let answering = reader.poll_validators(1, async |endpoint, _| Ok(endpoint)).await.unwrap();
+        assert!(Arc::ptr_eq(&reader.get_validators().order_endpoints()[0], &answering));
+        sleep(Duration::from_secs(1)).await;
+    }
+}
