@@ -31,6 +31,7 @@ use zkpot_ledger::{Committee, Ed25519, Transaction};
 use self::stream_server::StreamServer;
 
 const USAGE: &str = "expected connected|new|processor VALIDATORS PROOF_BYTES RATE COUNT";
+const ROUND_DURATION_MS: u64 = 600_000;
 const WORKER_COUNT: usize = 3;
 const HANDSHAKE_TIME: Duration = Duration::from_millis(500);
 
@@ -50,6 +51,7 @@ fn main() {
 
     let mut consortium = TestConsortium::new(1, validator_count, count);
     consortium.settings.timing.start_time_ms = get_time_ms();
+    consortium.settings.timing.round_duration_ms = ROUND_DURATION_MS;
     let mut listeners = Vec::new();
     for validator in &mut consortium.settings.validators {
         let listener = servers.block_on(TcpListener::bind("127.0.0.1:0")).unwrap();

@@ -14,7 +14,7 @@ use zkpot_ledger::{
     Round, Signer, Threshold, TransactionId,
 };
 use zkpot_submission::{
-    Action, Event, REQUEST_TIMEOUT, RequestKind, SubmissionMachine, is_invalid,
+    Action, Event, ON_TIME_MARGIN, REQUEST_TIMEOUT, RequestKind, SubmissionMachine, is_invalid,
 };
 
 use crate::connection::{Attachment, Link, Message, Repetitions};
@@ -22,6 +22,9 @@ use crate::{Endpoint, LedgerReader, SubmitOptions, SubmitOutcome, SubmitReport};
 
 /// The uploads of a longer proof could delay the last validators' notices, so all notices go first.
 const MAX_SHORT_PROOF_LENGTH: usize = 16 << 10;
+/// That costs a packet for each validator, and is needless if the uploads end before the deadline even at
+/// this many bytes a second.
+const MIN_UPLOAD_RATE: usize = 16_000;
 /// The limit on writing a withdrawal.
 const FLUSH_TIMEOUT: Duration = Duration::from_millis(500);
 /// The sender signs a handshake, a vote request and a renewal.
@@ -48,7 +51,6 @@ struct OpenLink {
 pub(super) struct Driver {
     reader: LedgerReader,
     machine: SubmissionMachine,
-    is_proof_long: bool,
     /// The reader's newest configuration when the machine's committee was last updated.
     newest_configuration_hash: ConfigurationHash,
     start_time: Instant,
@@ -75,7 +77,6 @@ impl Driver {
         Self {
             repetitions: Repetitions::new(machine.get_committee().get_validator_count()).into(),
             newest_configuration_hash: machine.get_committee().get_configuration_hash(),
-            is_proof_long: machine.get_proof_length() > MAX_SHORT_PROOF_LENGTH,
             reader,
             machine,
             start_time: Instant::now(),
@@ -216,6 +217,16 @@ impl Driver {
         });
     }
 
+    /// Returns whether a notice is sent at once, and not with its request.
+    fn is_notice_early(&self) -> bool {
+        let proof_length = self.machine.get_proof_length();
+        let upload_length = proof_length * self.machine.get_committee().get_validator_count();
+        let upload_time = Duration::from_secs(upload_length.div_ceil(MIN_UPLOAD_RATE) as u64);
+        proof_length > MAX_SHORT_PROOF_LENGTH
+            && self.start_time.elapsed() + upload_time + ON_TIME_MARGIN
+                > self.machine.get_deadline()
+    }
+
     fn open_link(&mut self, validator: PublicKey, notice: Option<Notice>) {
         let committee = self.machine.get_committee();
         let index = committee.find_index(&validator).expect("connections go to members");
@@ -228,7 +239,7 @@ impl Driver {
             messages: self.message_sender.clone(),
             link_number: self.link_count,
             notice,
-            is_notice_early: self.is_proof_long,
+            is_notice_early: self.is_notice_early(),
             deadline: self.start_time + self.machine.get_deadline(),
             repetitions: Arc::clone(&self.repetitions),
         });

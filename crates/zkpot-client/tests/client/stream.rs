@@ -504,6 +504,23 @@ async fn submit_with_slow_signer(
 }
 
 #[tokio::test(start_paused = true)]
+async fn the_notices_of_a_long_proof_precede_its_requests_only_near_the_deadline() {
+    for (remaining_ms, expected_count) in [(ROUND_DURATION_MS, 0), (5_000, VALIDATOR_COUNT)] {
+        let (network, submitter) = Network::connect_before_deadline(remaining_ms).await;
+        let transaction = network.consortium.sign_submission(0, 1, 1, vec![0; 50_000].into());
+        // The submission stops once it has its connections, before it signs a request.
+        let poll_count = AtomicUsize::new(0);
+        let should_stop = |_: &_| poll_count.fetch_add(1, Relaxed) > VALIDATOR_COUNT;
+        let key = &network.consortium.bank_keys[0];
+        submitter.submit_until(key, &transaction, &COMMAND_OPTIONS, should_stop).await.unwrap();
+        sleep(Duration::from_millis(1)).await;
+        let connections = network.lock_connections();
+        let frames = connections.iter().flat_map(|connection| &connection.frames);
+        assert_eq!(frames.filter(|f| matches!(f, ClientFrame::Notice(_))).count(), expected_count);
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn the_renewal_of_a_vote_is_signed_once() {
     let (_, signature_count) =
         submit_with_slow_signer(2, Duration::ZERO, Duration::from_secs(9)).await;

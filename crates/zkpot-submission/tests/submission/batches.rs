@@ -168,6 +168,8 @@ fn votes_that_are_disjoint_in_opposite_orders_certify_both_members() {
     let network = create_network(2);
     let run = network.run_batch(|call| match call.index {
         0..10 => Vec::new(),
+        // Its one vote completes the quorums of both members at once.
+        30 if call.time < 3 * ROUND_TRIP => call.answer_members(|_| Demote(Duration::from_secs(2))),
         _ if call.time >= 3 * ROUND_TRIP => call.answer_members(|_| ACCEPT),
         validator => call.answer_members(|index| {
             if index == validator % 2 { ACCEPT } else { Refuse(ErrorCode::Overloaded) }
