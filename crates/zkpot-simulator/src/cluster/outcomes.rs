@@ -10,6 +10,9 @@ use crate::consortium::find_validator;
 use crate::scenario::MAX_CLOCK_ERROR_MS;
 use crate::{Counter, HostSet, Submission, Violation};
 
+/// How long a member's certificate may wait for those of the other members of its batch.
+const PARTIAL_CERTIFICATE_INTERVAL_MS: u64 = 20;
+
 impl Cluster {
     pub(super) fn check_outcome(
         &mut self,
@@ -57,7 +60,9 @@ impl Cluster {
             (
                 (is_owed && is_receipt && self.is_path_clear(bank), Counter::BankLatencyChecked),
                 self.get_time_ms() - bank.started_at_ms
-                    > self.compute_max_receipt_ms(&bank.submission, false) + repetition_ms,
+                    > self.compute_max_receipt_ms(&bank.submission, false)
+                        + repetition_ms
+                        + u64::from(bank.is_hosted) * PARTIAL_CERTIFICATE_INTERVAL_MS,
                 "it waited for a timeout",
             ),
             (
