@@ -73,6 +73,7 @@ pub(crate) fn build_genesis(setup: &Setup) -> Arc<Configuration> {
         Timing { start_time_ms: START_TIME_MS, round_duration_ms: setup.round_duration_ms };
     settings.rules_version = setup.genesis_rules_version;
     settings.settlement_interval_seconds = setup.settlement_interval_seconds;
+    settings.submitter_timeout_seconds = setup.submitter_timeout_seconds;
     if settings.rules_version == 1 {
         settings.model_limit = ModelLimit::MaxHiddenUnits(128);
     }

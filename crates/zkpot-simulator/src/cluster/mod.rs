@@ -70,6 +70,8 @@ pub struct Setup {
     pub old_wire_hosts: HostSet,
     /// The ledger's setting of that name, which needs rules version 3.
     pub settlement_interval_seconds: Option<u32>,
+    /// The ledger's setting of that name, which needs rules version 4.
+    pub submitter_timeout_seconds: Option<u32>,
     /// The time between two deadlines.
     pub round_duration_ms: u64,
     /// The one round with a holdout benchmark, at least 3. Its cut-off is two rounds earlier.
@@ -106,6 +108,7 @@ impl Setup {
             genesis_rules_version: NEWEST_RULES_VERSION,
             old_wire_hosts: HostSet::EMPTY,
             settlement_interval_seconds: None,
+            submitter_timeout_seconds: None,
             round_duration_ms: 10_000,
             holdout_round: None,
             has_curator: false,

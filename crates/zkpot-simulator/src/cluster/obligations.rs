@@ -212,7 +212,7 @@ impl Cluster {
         let verdict_at_ms = sent_at_ms
             + self.compute_max_vote_ms(submission)
             + 2 * self.setup.bank_latency_ms.end();
-        let is_excused = (verdict_at_ms >= self.compute_earliest_settlement_ms(header.round)
+        let is_excused = (verdict_at_ms >= self.compute_earliest_cutoff_ms(header.round)
             || !self.has_enough_witnesses(header))
             && *error == Refusal::Sealed { round: header.round }.into()
             || self.is_overloaded(header.round, sent_at_ms, ADMISSION_MARGIN_MS)
@@ -247,12 +247,12 @@ impl Cluster {
         hosts.map(|index| self.hosts[index].clock_offset_ms.unsigned_abs()).max().unwrap_or(0)
     }
 
-    /// Returns whether the requests of `bank`, or a backlog in front of them, can last until T + S.
+    /// Returns whether the requests of `bank` can last until T + U, or a backlog in front of them until T + S.
     pub(super) fn is_out_of_time(&self, bank: &BankProcess, needs_witnesses: bool) -> bool {
         let BankProcess { ref submission, started_at_ms, .. } = *bank;
         let witness_ms = u64::from(needs_witnesses) * self.compute_max_vote_ms(submission);
         started_at_ms + self.compute_max_receipt_ms(submission, needs_witnesses)
-            >= self.compute_earliest_settlement_ms(submission.round)
+            >= self.compute_earliest_cutoff_ms(submission.round)
             || self.is_overloaded(submission.round, started_at_ms, ADMISSION_MARGIN_MS + witness_ms)
     }
 
@@ -263,6 +263,14 @@ impl Cluster {
         end_ms > sent_at_ms
             && end_ms + self.setup.max_verification_delay_ms + margin_ms
                 >= self.compute_earliest_settlement_ms(round)
+    }
+
+    /// Returns T + U on the fastest healthy clock.
+    fn compute_earliest_cutoff_ms(&self, round: Round) -> u64 {
+        self.monitor.get_round(round).map_or(0, |log| {
+            (log.get_deadline_ms() + log.get_submitter_timeout_ms())
+                .saturating_sub(self.get_clock_error_ms())
+        })
     }
 
     /// Returns T + S on the fastest healthy clock.

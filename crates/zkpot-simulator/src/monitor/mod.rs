@@ -82,6 +82,12 @@ impl RoundLog {
         self.context.get_configuration().get_settlement_interval_ms()
     }
 
+    /// Returns how long after the deadline the round waits at least for a submitter (rule S7).
+    pub fn get_submitter_timeout_ms(&self) -> u64 {
+        let timeout_ms = self.context.get_configuration().get_submitter_timeout_ms();
+        timeout_ms.unwrap_or(self.get_settlement_interval_ms())
+    }
+
     /// Returns the proposer of `view`, once the previous round is final.
     pub fn get_proposer(&self, view: View) -> Option<HostIndex> {
         let position = (view as usize).checked_rem(self.proposer_order.len())?;

@@ -12,7 +12,7 @@ mod workload;
 use enumset::EnumSet;
 use rand::seq::IndexedRandom;
 use rand::{RngExt, SeedableRng};
-use zkpot_ledger::{NEWEST_RULES_VERSION, Round, get_fault_limit};
+use zkpot_ledger::{NEWEST_RULES_VERSION, Round, VOTE_TIMEOUT, get_fault_limit};
 
 use self::banks::BankMix;
 pub(crate) use self::faults::MAX_CLOCK_ERROR_MS;
@@ -66,6 +66,7 @@ impl Scenario {
         generator.add_workload(changes);
         generator.add_faults();
         generator.add_processors();
+        generator.draw_submitter_timeout();
         let mut scenario = generator.scenario;
         scenario.actions.retain(|(time_ms, _)| *time_ms < scenario.end_time_ms);
         scenario
@@ -166,6 +167,17 @@ impl Generator {
             if self.round_count > 4 && random.random_bool(0.4) {
                 setup.behaviors = Behavior::LieInCatchUp.into();
             }
+        }
+    }
+
+    /// The default is not below the settlement interval of a short round, and so has no effect there.
+    fn draw_submitter_timeout(&mut self) {
+        let timeout_seconds = VOTE_TIMEOUT.as_secs();
+        if self.scenario.setup.genesis_rules_version >= 4
+            && self.get_settlement_interval_ms() > 1_000 * timeout_seconds
+            && self.random.random_bool(0.7)
+        {
+            self.scenario.setup.submitter_timeout_seconds = Some(timeout_seconds as u32);
         }
     }
 

@@ -308,12 +308,15 @@ pub const FULL_SCENARIOS: &[NamedScenario] = &[
         },
     ),
     (
-        "two submitters share a member, around the deadline",
-        VERIFIED_UNSEALED.set_batches(build_batch(BOTH), build_batch(A)),
+        "two submitters share a member, the second after the deadline",
+        VERIFIED_UNSEALED.set_batches(build_batch(A), build_late_batch(build_batch(BOTH))),
     ),
     (
-        "two submitters share a member, on time",
-        VERIFIED_ON_TIME
-            .set_batches(build_guaranteed_batch(BOTH, BOTH), build_guaranteed_batch(A, A)),
+        "two submitters share a member, on time, a crash",
+        Scenario {
+            is_fault_a_crash: true,
+            ..VERIFIED_ON_TIME
+                .set_batches(build_guaranteed_batch(BOTH, BOTH), build_guaranteed_batch(A, A))
+        },
     ),
 ];
