@@ -110,6 +110,17 @@ fn a_cancelled_member_is_unknown_and_may_be_recorded() -> TestResult {
 }
 
 #[test]
+fn the_round_does_not_wait_for_a_batch_whose_last_member_is_cancelled() -> TestResult {
+    let mut cluster = start_healthy_cluster(Setup { bank_latency_ms: 100..=100, ..Setup::new(4) })?;
+    cluster.run_until(ROUND_MS - 500)?;
+    start_batch(&mut cluster, [Submission { cancel_delay_ms: Some(150), ..build_submission(0) }])?;
+    assert_eq!(cluster.count_entries(1)?, 0);
+    let delay_ms = cluster.get_time_ms() - ROUND_MS;
+    assert!(delay_ms < 1_000, "the report took {delay_ms} ms");
+    Ok(())
+}
+
+#[test]
 fn a_restarted_processor_saves_the_on_time_member_and_not_the_late_one() -> TestResult {
     for (seed, behavior) in
         (0..8).zip([Behavior::SkipChecks, Behavior::AnswerLate].into_iter().cycle())

@@ -74,6 +74,8 @@ pub struct SubmissionMachine {
     delivered: MemberSet,
     /// Until when slower validators get those certificates.
     delivery_end_time: Duration,
+    /// Whether a member has been abandoned since the last poll.
+    has_abandoned_member: bool,
     /// The actions that have been decided and not polled.
     actions: VecDeque<Action>,
     /// The pass over the recipients that is in progress: its context, and the next index. An event ends it.
@@ -151,6 +153,7 @@ impl SubmissionMachine {
             awaiting_record: MemberSet::EMPTY,
             delivered: MemberSet::EMPTY,
             delivery_end_time: Duration::ZERO,
+            has_abandoned_member: false,
             actions: VecDeque::new(),
             scan: None,
             attempt,
@@ -166,7 +169,10 @@ impl SubmissionMachine {
     /// arrived, until [`Self::is_finished`]. `submitter` holds the key of the attempt.
     pub fn poll_action(&mut self, submitter: &dyn Signer, now: Duration) -> Action {
         self.starvation.observe_poll(&mut self.schedule, now);
-        if let Some(action) = self.pop_action().or_else(|| self.continue_scan(Some(submitter), now))
+        // After the last `Finish`, no submitter key could sign the withdrawal of an abandoned member.
+        if !std::mem::take(&mut self.has_abandoned_member)
+            && let Some(action) =
+                self.pop_action().or_else(|| self.continue_scan(Some(submitter), now))
         {
             return action;
         }

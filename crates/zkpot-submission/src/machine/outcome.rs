@@ -44,6 +44,7 @@ impl SubmissionMachine {
     /// Gives up the member at `member_index`, and withdraws its votes. Its outcome is unknown, because the
     /// other members' certificates may still certify it.
     pub fn abandon_member(&mut self, member_index: usize, now: Duration) {
+        self.has_abandoned_member = true;
         self.set_outcome(member_index, SubmitOutcome::Unknown { refusal: None }, now);
     }
 
