@@ -39,7 +39,8 @@ impl Generator {
 
     fn add_batch(&mut self, time_ms: u64, mut members: Vec<Submission>) {
         let (round, bank) = (members[0].round, self.random.random_range(0..BANK_COUNT));
-        if self.random.random_ratio(1, 20) {
+        // A spike's backlog follows from its number of banks, so it gets no further members.
+        if self.random.random_ratio(1, 20) && !self.has_spike() {
             let limit = self.scenario.setup.parameters.max_transactions_per_sender as u32;
             let kinds = (40..=40 + limit).map(TransactionKind::Submission);
             members.extend(kinds.map(|kind| Submission::new(bank, round, kind)));

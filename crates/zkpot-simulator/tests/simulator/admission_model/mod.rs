@@ -87,7 +87,7 @@ fn admission_keeps_every_promise_in_the_large_scenarios() {
 }
 
 #[test]
-#[ignore = "explores over a hundred million states, so CI skips it"]
+#[ignore = "explores 22 million states, so CI skips it"]
 fn admission_keeps_every_promise_in_the_full_scenarios() {
     check_scenarios(FULL_SCENARIOS);
 }

@@ -280,7 +280,7 @@ pub const LARGE_SCENARIOS: &[NamedScenario] = &[
     ),
 ];
 
-/// Scenarios that take up to an hour each.
+/// The scenarios that CI omits.
 pub const FULL_SCENARIOS: &[NamedScenario] = &[
     (
         "an invalid member, unverified votes",
@@ -302,6 +302,7 @@ pub const FULL_SCENARIOS: &[NamedScenario] = &[
     (
         "two members, asynchronous",
         Scenario {
+            latest_stamps: [Some(BeforeDeadline); CORRECT_COUNT],
             has_unverified_votes: false,
             may_lose_power: false,
             ..ASYNCHRONOUS.set_batch(build_batch(BOTH))
