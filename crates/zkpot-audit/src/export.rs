@@ -273,6 +273,14 @@ struct ExportPlan {
 }
 
 impl ExportPlan {
+    /// A marker of releases up to 0.4 ends before the scope, and is that of a full export.
+    fn decode_marker(mut content: Vec<u8>) -> Option<Self> {
+        borsh::from_slice(&content).ok().or_else(|| {
+            ProofScope::All.serialize(&mut content).ok()?;
+            borsh::from_slice(&content).ok()
+        })
+    }
+
     /// Returns whether this export has all files of `earlier`. By default a range ends with the
     /// latest round, so a second run may have more.
     fn continues_plan(&self, earlier: &Self) -> bool {
@@ -310,7 +318,8 @@ fn prepare_directory(directory: &Path, plan: ExportPlan) -> Result<File, ExportE
     })?;
     let mut content = Vec::new();
     marker.read_to_end(&mut content).map_err(describe_io(&marker_path))?;
-    let is_resumed = borsh::from_slice(&content).is_ok_and(|old| plan.continues_plan(&old));
+    let is_resumed =
+        ExportPlan::decode_marker(content).is_some_and(|old| plan.continues_plan(&old));
     // The lock's previous holder may have written more files, or the manifest.
     for path in list_leftovers(is_resumed)? {
         if !is_resumed || has_prefix(&path, TEMPORARY_PREFIX) || path.ends_with(MANIFEST_FILE) {
