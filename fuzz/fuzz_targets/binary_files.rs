@@ -12,11 +12,11 @@ use zkpot_archive::{
 use zkpot_client::{StoredReceipt, follow_change};
 use zkpot_consensus::HistoryPage;
 use zkpot_files::FileFormat;
-use zkpot_fuzz::{AcceptAll, GENESIS, PREFIX_LENGTH, decode_canonical, seeds};
+use zkpot_fuzz::{AcceptAll, BATCH_COMMITTEE, GENESIS, PREFIX_LENGTH, decode_canonical, seeds};
 use zkpot_ledger::{
-    BankResult, Configuration, ConfigurationChain, Digest, Domain, FinalHeader, FinalRecord,
-    LedgerState, Period, SecretKey, SignedChange, StateSnapshot, Transaction, TransactionId,
-    compute_hash,
+    BankResult, BatchCertificate, BatchReceipt, BatchRequest, BatchVote, Configuration,
+    ConfigurationChain, Digest, DirectRequest, Domain, FinalHeader, FinalRecord, LedgerState,
+    Period, SecretKey, SignedChange, StateSnapshot, Transaction, TransactionId, compute_hash,
 };
 use zkpot_model::Benchmark;
 use zkpot_train::ModelFile;
@@ -51,6 +51,43 @@ fn check_ledger_evidence(bytes: &[u8]) {
     }
     if let Some(entries) = decode_canonical::<AdjacentEntries>(bytes) {
         entries.excludes_id(TransactionId([128; 32]), 3);
+    }
+}
+
+/// The checks of a request's structure run before those of its signatures.
+fn check_client_frame(bytes: &[u8]) {
+    let committee = &*BATCH_COMMITTEE;
+    if let Some(receipt) = decode_canonical::<BatchReceipt>(bytes) {
+        drop(receipt.verify(committee));
+    }
+    let Some(ClientFrame::Request(_, request)) = decode_canonical(bytes) else { return };
+    let is_lone = !matches!(request, DirectRequest::Batch(_));
+    let converted = BatchRequest::from(request.clone());
+    assert!(!is_lone || DirectRequest::from(converted.clone()) == request);
+    let batch = converted.get_batch().clone();
+    match converted {
+        BatchRequest::Vote(request) => {
+            assert!(
+                request
+                    .check_indices()
+                    .ok()
+                    .is_none_or(|set| batch.get_members().contains_all(set))
+            );
+            drop(BatchVote::extract_witnesses(&request.witnesses, committee, &batch));
+        }
+        BatchRequest::Admission(request) => {
+            for admission in request.admissions.iter() {
+                drop(admission.extract_signatures(&admission.compute_ids(), committee));
+                let BatchCertificate { batch, votes, .. } = &*admission.certificate;
+                let Ok(members) = admission.certificate.verify(committee, &AcceptAll) else {
+                    continue;
+                };
+                let (selection, _) =
+                    BatchCertificate::assemble(committee, batch, members, votes.clone()).unwrap();
+                assert!(selection.verify(committee, &AcceptAll).unwrap().contains_all(members));
+            }
+        }
+        BatchRequest::Intent(signed) => _ = signed.extract_signature(),
     }
 }
 
@@ -120,7 +157,7 @@ fuzz_target!(init: seeds::write_seeds(), |bytes: &[u8]| {
     decode_canonical::<HistoryPage>(bytes);
     decode_canonical::<ShardId>(bytes);
     decode_canonical::<Status>(bytes);
-    decode_canonical::<ClientFrame>(bytes);
+    check_client_frame(bytes);
     check_ledger_evidence(bytes);
     check_download_manifest(bytes);
     check_shard_manifest(bytes);

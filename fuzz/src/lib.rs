@@ -5,7 +5,8 @@ use std::sync::{Arc, LazyLock};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use zkpot_files::FileFormat;
-use zkpot_ledger::{Configuration, Digest, PublicKey, Signature, SignatureScheme};
+use zkpot_ledger::testing::TestConsortium;
+use zkpot_ledger::{Committee, Configuration, Digest, PublicKey, Signature, SignatureScheme};
 
 pub mod seeds;
 
@@ -15,6 +16,14 @@ pub const PREFIX_LENGTH: usize = 12;
 /// The genesis of the fixture of format 3.
 pub static GENESIS: LazyLock<Arc<Configuration>> =
     LazyLock::new(|| Configuration::read_file(&get_fixture_path("genesis.zkc")).unwrap().into());
+
+/// A consortium whose rules admit batches.
+pub static BATCH_CONSORTIUM: LazyLock<TestConsortium> =
+    LazyLock::new(|| TestConsortium::new(1, 4, 3));
+
+/// Its committee of round 1.
+pub static BATCH_COMMITTEE: LazyLock<Committee> =
+    LazyLock::new(|| Committee::new(1, BATCH_CONSORTIUM.build_genesis(), &AcceptAll));
 
 /// Makes every signature valid, so that an input reaches the code after the signature checks.
 #[derive(Debug)]

@@ -7,18 +7,22 @@ use zkpot_api::{AdjacentEntries, ClientFrame, Manifest, ServerFrame};
 use zkpot_archive::{Blob, Code, Inventory, ShardId};
 use zkpot_consensus::HistoryPage;
 use zkpot_files::FileFormat;
+use zkpot_ledger::testing::batches::TestBatch;
 use zkpot_ledger::{
-    CommitteeChange, Digest, DirectRequest, DirectResponse, Domain, FinalRecord, LedgerState,
-    Nonce, SecretKey, Settings, Signer, StateSnapshot, Transaction, VoteRequest, compute_hash,
+    ApiError, BatchAck, BatchReceipt, BatchResponse, BatchVote, CommitteeChange, Digest,
+    DirectRequest, DirectResponse, Domain, ErrorCode, FinalRecord, Intent, LedgerState,
+    MemberRefusal, Nonce, SecretKey, Settings, Signer, StateSnapshot, Transaction, VoteRequest,
+    compute_hash,
 };
 
-use crate::{GENESIS, PREFIX_LENGTH, get_fixture_path};
+use crate::{BATCH_COMMITTEE, BATCH_CONSORTIUM, GENESIS, PREFIX_LENGTH, get_fixture_path};
 
 /// Adds the seeds to the corpus of `binary_files`.
 pub fn write_seeds() {
     let key = SecretKey::decode_file(&read_fixture_file("validator-0.key")).unwrap();
     write_round_seeds(&key);
     write_archive_seeds(&key);
+    write_batch_seeds();
     let benchmark = read_fixture_file("public.zkb");
     write_seed(Manifest::from_reader(&benchmark[..], benchmark.len() as u64).unwrap());
 }
@@ -64,6 +68,36 @@ fn write_frame_seeds(key: &dyn Signer, record: &FinalRecord, transaction: &Trans
     let inclusion = record.prove_inclusion(transaction.get_header().compute_id()).unwrap();
     write_seed(AdjacentEntries { previous: None, next: Some(inclusion.clone()) });
     write_seed(ServerFrame::Response(0, Ok(DirectResponse::Included(inclusion.into()))));
+}
+
+fn write_batch_seeds() {
+    let (consortium, committee) = (&*BATCH_CONSORTIUM, &*BATCH_COMMITTEE);
+    let sign_submission = |index| consortium.sign_submission(index, 1, 50, vec![1; 8].into());
+    let mut batch = TestBatch::new(consortium, 0, (0..3).map(sign_submission));
+    let (content, keys) = (batch.get_batch().clone(), &consortium.validator_keys);
+    let (all, validator) = (content.get_members(), keys[0].get_public_key());
+    batch.witnesses =
+        keys.iter().flat_map(|key| BatchVote::sign(key, committee, &content, all, all)).collect();
+    let admission = batch.build_admission(committee, all, batch.witnesses.clone()).unwrap();
+    let acks =
+        Vec::from_iter(keys.iter().flat_map(|key| BatchAck::sign(key, committee, &content, all)));
+    let error = ApiError::new(ErrorCode::Late, "late");
+    let response = BatchResponse {
+        vote: Some(batch.witnesses[0]),
+        ack: Some(acks[0]),
+        certificates: vec![admission.certificate.clone()],
+        refusals: vec![MemberRefusal { members: all, error }],
+        ..BatchResponse::default()
+    };
+    write_seed(ServerFrame::Response(0, Ok(DirectResponse::Batch(response.into()))));
+    write_seed(BatchReceipt::assemble(committee, &content, batch.get_header(2), acks).unwrap());
+    for request in [
+        batch.build_vote_request(validator),
+        batch.build_admission_request(&[admission]),
+        batch.build_intent(validator, all, Intent::Renew),
+    ] {
+        write_seed(ClientFrame::Request(0, request));
+    }
 }
 
 fn write_archive_seeds(key: &dyn Signer) {

@@ -3,11 +3,11 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use sha2::{Digest as _, Sha256};
 use zkpot_files::FileFormat;
-use zkpot_ledger::claims::Ack;
+use zkpot_ledger::claims::{Ack, MemberAcks, MemberVotes};
 use zkpot_ledger::{
-    AdmissionCertificate, Attempt, Balances, Body, Certificate, Claim, Digest, Domain, Edit,
-    FinalRecord, LedgerState, Nonce, RecordError, Registration, SecretKey, Settings, Signer,
-    Transaction, compute_hash,
+    AdmissionCertificate, Attempt, Balances, BatchAttempt, BatchMember, Body, Certificate, Claim,
+    Digest, Domain, Edit, FinalRecord, LedgerState, MemberSet, Nonce, RecordError, Registration,
+    SecretKey, Settings, Signer, Transaction, compute_claim_digest, compute_hash,
 };
 use zkpot_model::Benchmark;
 
@@ -37,9 +37,19 @@ fn the_manual_has_the_right_test_vectors() {
     let digest = committee.extract_signature(&signed.unwrap()).unwrap().digest;
     assert_eq!(digest, compute_hash(Domain::Ack, &fields));
     let empty_root = ledger.settle_round(&[]).record.header.entries_root;
+    let ids = vec![[8; 32].into(), [9; 32].into(), id];
+    let batch = BatchAttempt::new(key.get_public_key(), attempt.nonce, ids).unwrap();
+    let (batch_id, all, last) = (batch.get_batch().get_id(), MemberSet(7), MemberSet(4));
+    let authorization = BatchMember::sign_authorization(&key, id, key.get_public_key());
+    let votes = MemberVotes { batch_id, stored: all, verified: last };
+    let batch_vote = compute_claim_digest([6; 32].into(), 7, &votes);
+    let batch_ack =
+        compute_claim_digest([6; 32].into(), 7, &MemberAcks { batch_id, members: last });
     let table = format!(
         "| transaction id | `{id}` |\n| its signature | `{signature}` |\n| attempt id | `{}` |\n\
-         | hash of the `Ack` | `{ack}` |\n| root of no entries | `{empty_root}` |\n",
+         | hash of the `Ack` | `{ack}` |\n| root of no entries | `{empty_root}` |\n\
+         | batch id | `{batch_id}` |\n| authorization | `{authorization}` |\n\
+         | hash of the `BatchVote` | `{batch_vote}` |\n| hash of the `BatchAck` | `{batch_ack}` |\n",
         attempt.compute_claim().attempt_id
     );
     assert!(include_str!("../../../../docs/encoding.md").ends_with(&table), "expected\n{table}");
