@@ -131,16 +131,36 @@ impl Replica {
     ///
     /// The messages of one connection must stay in order. A host that lets anything overtake a
     /// client's request calls [`set_request_backlog`](Self::set_request_backlog) first.
-    pub fn handle_checked_event(&mut self, arrival: Timestamp, CheckedEvent(input): CheckedEvent) {
-        self.set_time(arrival);
-        let sender = input.get_sender();
-        if sender != Some(self.context.own_key) {
-            if let Some(peer) = sender {
-                self.context.peers.record_arrival(peer, self.context.clock.get_time());
+    pub fn handle_checked_event(&mut self, arrival: Timestamp, event: CheckedEvent) {
+        self.handle_checked_events([(arrival, event)]);
+    }
+
+    /// Handles `events` in order, and only then takes the steps that they enable. Those cost more than a
+    /// request or a verdict itself.
+    pub fn handle_checked_events(
+        &mut self,
+        events: impl IntoIterator<Item = (Timestamp, CheckedEvent)>,
+    ) {
+        let mut last_arrival = None;
+        for (arrival, CheckedEvent(input)) in events {
+            self.set_time(arrival);
+            let sender = input.get_sender();
+            if sender != Some(self.context.own_key) {
+                if let Some(peer) = sender {
+                    self.context.peers.record_arrival(peer, self.context.clock.get_time());
+                }
+                self.handle_input(input, arrival);
             }
-            self.handle_input(input, arrival);
+            last_arrival = Some(arrival);
         }
-        self.run_enabled_steps(arrival);
+        last_arrival.inspect(|arrival| self.run_enabled_steps(*arrival));
+    }
+
+    /// Handles an [`Event::ProofVerified`] for each of `verdicts`, like [`Self::handle_checked_events`].
+    pub fn handle_verdicts(&mut self, arrival: Timestamp, verdicts: Vec<(TransactionId, Verdict)>) {
+        let build_event =
+            |(id, verdict)| CheckedEvent(Input::Other(Event::ProofVerified(id, verdict)));
+        self.handle_checked_events(verdicts.into_iter().map(|entry| (arrival, build_event(entry))));
     }
 
     /// Sets a lower bound on the arrival times of the client requests that the host has yet to pass.

@@ -45,8 +45,8 @@ pub trait SignatureScheme: fmt::Debug + Send + Sync {
         signatures.iter().all(|entry| self.is_valid(&entry.digest, &entry.key, &entry.signature))
     }
 
-    /// Equals [`are_all_valid`](Self::are_all_valid), for the votes of admission certificates. A
-    /// validator overrides it with faster arithmetic.
+    /// Equals [`are_all_valid`](Self::are_all_valid), for the votes of admission certificates and the
+    /// signatures of requests. A validator overrides it with faster arithmetic.
     fn are_votes_valid(&self, votes: &[SignedDigest]) -> bool {
         self.are_all_valid(votes)
     }

@@ -14,8 +14,8 @@ use crate::process::threads::CorePinning;
 use crate::verification::WorkerSettings;
 use crate::{NodeError, TrustedProxies};
 
-/// More threads would outrun the single consensus thread.
-const MAX_DEFAULT_THREAD_COUNT: usize = 8;
+/// More threads would outrun the single consensus and storage threads. See `journal/batched-admission.md`.
+const MAX_DEFAULT_THREAD_COUNT: usize = 16;
 /// A verifier then has a tenth of the weight of a thread that receives requests.
 const DEFAULT_VERIFIER_NICENESS: u8 = 10;
 const DEFAULT_UPLINK_MBIT_S: NonZeroU32 = NonZeroU32::new(1_000).unwrap();

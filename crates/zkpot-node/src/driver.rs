@@ -32,7 +32,10 @@ use crate::timelines::TimelinePublisher;
 use crate::verification::{Candidate, TableService, WorkerPool};
 use crate::view::ReplicaView;
 
-/// During a backlog, the status is published at this interval; otherwise before every wait.
+/// The most requests that the replica gets at once, before a peer's message has its turn.
+const MAX_REQUESTS_PER_TURN: usize = 16;
+/// During a backlog or after a client's request, the status is published at this interval; otherwise before
+/// every wait.
 const STATUS_INTERVAL: Duration = Duration::from_millis(20);
 /// While inputs are queued, effects accumulate for this long. A batch of verdicts then takes one
 /// commit instead of two.
@@ -76,6 +79,7 @@ pub(crate) struct Driver {
     /// The last round whose deadline the verifiers know to have passed.
     closed_round: Round,
     last_publication: Instant,
+    has_unpublished_request: bool,
     /// When the oldest effect that has not been performed can have arisen.
     batch_start_time: Instant,
     /// Whether the watermark has advanced since the replica last got it.
@@ -103,6 +107,7 @@ impl Driver {
             deferred_ids: Vec::new(),
             closed_round: 0,
             last_publication: Instant::now(),
+            has_unpublished_request: false,
             batch_start_time: Instant::now(),
             has_new_watermark: false,
         }
@@ -128,10 +133,11 @@ impl Driver {
                 self.has_new_watermark |= self.services.watermark.try_advance();
             }
             // The two queues take turns, so that neither peers nor clients can starve the others.
-            let request = envelopes.try_receive_request();
-            let is_idle = request.is_none();
-            if let Some(request) = request {
-                self.handle_request(request);
+            let requests = std::iter::from_fn(|| envelopes.try_receive_request());
+            let requests: Vec<_> = requests.take(MAX_REQUESTS_PER_TURN).collect();
+            let is_idle = requests.is_empty();
+            if !is_idle {
+                self.handle_requests(requests);
             }
             let envelope = envelopes.try_receive();
             let envelope = envelope.or_else(|| is_idle.then(|| self.wait_idle(envelopes))?);
@@ -159,10 +165,15 @@ impl Driver {
     /// Returns the next envelope, or `None` if the wait ends without one.
     fn wait_idle(&mut self, envelopes: &InboxReceiver) -> Option<Envelope> {
         self.perform_effects();
-        self.publish_state();
+        let mut max_wait = STATUS_INTERVAL.saturating_sub(self.last_publication.elapsed());
+        if !self.has_unpublished_request || max_wait.is_zero() {
+            self.publish_state();
+            max_wait = Duration::MAX;
+        }
         self.replica.handle_idle();
         let now = self.inbox.get_clock().get_timestamp().monotonic;
-        let envelope = envelopes.wait_for_urgent(self.get_wake_time().saturating_sub(now));
+        let envelope =
+            envelopes.wait_for_urgent(self.get_wake_time().saturating_sub(now).min(max_wait));
         self.batch_start_time = Instant::now();
         envelope
     }
@@ -200,7 +211,16 @@ impl Driver {
         self.has_new_watermark = false;
     }
 
-    fn handle_request(&mut self, (event, request): CheckedRequest) {
+    fn handle_requests(&mut self, requests: Vec<CheckedRequest>) {
+        let open_request = |(event, request)| (self.open_request(request), event);
+        let events: Vec<_> = requests.into_iter().map(open_request).collect();
+        self.update_request_backlog();
+        self.replica.handle_checked_events(events);
+        self.has_unpublished_request = true;
+    }
+
+    /// Removes `request` from the backlog, and returns the time of its arrival.
+    fn open_request(&mut self, request: ClientRequest) -> Timestamp {
         let ClientRequest { arrival, received_at, label, sender, .. } = request;
         let now = self.inbox.get_clock().get_timestamp().monotonic;
         if let Some(wait) = received_at.map(|time| now.saturating_sub(time)) {
@@ -211,8 +231,7 @@ impl Driver {
         self.open_requests.insert(arrival.request_id, (label, sender));
         drop(arrival);
         self.services.metrics.request_wait_seconds.observe(self.measure_wait_seconds(arrival_time));
-        self.update_request_backlog();
-        self.replica.handle_checked_event(arrival_time, event);
+        arrival_time
     }
 
     fn handle_envelope(
@@ -251,6 +270,7 @@ impl Driver {
                 }
                 self.replica.handle_event(arrival_time, event);
             }
+            Input::Verdicts(verdicts) => self.replica.handle_verdicts(arrival_time, verdicts),
             Input::Stop => return ControlFlow::Break(()),
         }
         drop(permit);
@@ -397,7 +417,7 @@ impl Driver {
     }
 
     fn publish_state(&mut self) {
-        self.last_publication = Instant::now();
+        (self.last_publication, self.has_unpublished_request) = (Instant::now(), false);
         let (mut status, ledger) = (self.replica.get_status(), self.replica.get_ledger());
         // The replica still tracks the sender of any message that was queued when its link ended.
         status.peers.retain(|peer| self.services.transport.is_replica_peer(&peer.public_key));

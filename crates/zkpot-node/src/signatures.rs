@@ -5,8 +5,8 @@ use zkpot_ledger::{
 };
 use zkpot_simd::{Backend, is_edwards_sum_of_small_order};
 
-/// [`Ed25519`], except that the vector kernels check batches of admission votes, which are most of a
-/// validator's signatures. curve25519-dalek checks all others, and the votes of a batch that fails.
+/// [`Ed25519`], except that the vector kernels check batches of admission votes and of senders' signatures,
+/// which are most of a validator's. curve25519-dalek checks all others, and those of a batch that fails.
 #[derive(Debug)]
 pub(crate) struct ValidatorScheme;
 

@@ -10,6 +10,9 @@ use zkpot_ledger::{Digest, PublicKey, Signature, SignatureScheme, SignedDigest};
 /// A valid signature is remembered until at least this many others have followed it.
 pub(super) const GENERATION_SIZE: usize = 12_000;
 
+/// Fewer signatures leave most lanes of the vector arithmetic unused.
+const MIN_QUICK_BATCH_SIZE: usize = 6;
+
 /// A signature scheme that remembers recent valid signatures.
 #[derive(Debug)]
 pub(super) struct CachingScheme {
@@ -50,9 +53,12 @@ impl CachingScheme {
         }
     }
 
-    /// Likewise for the `votes` of admission certificates.
-    pub fn verify_votes(&self, votes: &[SignedDigest]) -> bool {
-        votes.is_empty() || self.scheme.are_votes_valid(votes)
+    /// Likewise with the arithmetic for large batches. A result of false needs [`Self::verify_uncached`].
+    pub fn verify_quickly(&self, signatures: &[SignedDigest]) -> bool {
+        match signatures.len() {
+            ..MIN_QUICK_BATCH_SIZE => self.verify_uncached(signatures),
+            _ => self.scheme.are_votes_valid(signatures),
+        }
     }
 
     pub fn insert_signatures(&self, valid_signatures: &[SignedDigest]) {

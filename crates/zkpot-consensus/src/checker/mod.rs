@@ -121,8 +121,8 @@ impl Checker {
         let signatures: Vec<_> = requests.clone().flat_map(|r| &r.signatures).copied().collect();
         let votes: Vec<_> = requests.flat_map(PreparedRequest::iterate_votes).copied().collect();
         let verdicts = SharedVerdicts {
-            are_signatures_valid: self.scheme.verify_uncached(&signatures),
-            are_votes_valid: self.scheme.verify_votes(&votes),
+            are_signatures_valid: self.scheme.verify_quickly(&signatures),
+            are_votes_valid: self.scheme.verify_quickly(&votes),
         };
         events.into_iter().map(|event| CheckedEvent(self.finish_event(event, verdicts))).collect()
     }

@@ -160,30 +160,24 @@ impl RoundChecker {
         members: &mut [MemberSignatures],
     ) -> Result<(), Refusal> {
         let all: Vec<_> = list_signatures(members).chain([signature]).collect();
-        if !self.scheme.verify_uncached(&all) {
+        if !self.scheme.verify_quickly(&all) {
             self.check_submitter_signatures(&[signature])?;
             self.refuse_invalid_members(members);
         }
         Ok(())
     }
 
-    /// Bisects `members`, which have an invalid signature. One invalid member of 64 costs at most as much
-    /// as two further checks of all.
+    /// Bisects `members`, which have failed a check. One invalid member of 64 costs about as much as two
+    /// further checks of all.
     fn refuse_invalid_members(&self, members: &mut [MemberSignatures]) {
-        let are_valid = |members: &[_]| {
-            self.scheme.verify_uncached(&list_signatures(members).collect::<Vec<_>>())
-        };
-        if let [member] = members {
-            *member = Err(HeaderError::InvalidSignature.into());
-            return;
-        }
         let (left, right) = members.split_at_mut(members.len() / 2);
-        let is_left_valid = are_valid(left);
-        if !is_left_valid {
-            self.refuse_invalid_members(left);
-        }
-        if is_left_valid || !are_valid(right) {
-            self.refuse_invalid_members(right);
+        for half in [left, right] {
+            let signatures: Vec<_> = list_signatures(half).collect();
+            match half {
+                _ if self.scheme.verify_uncached(&signatures) => {}
+                [member] => *member = Err(HeaderError::InvalidSignature.into()),
+                _ => self.refuse_invalid_members(half),
+            }
         }
     }
 
@@ -244,7 +238,7 @@ impl RoundChecker {
         };
         let admissions: Vec<_> = admissions.map(prepare).collect::<Result<_, _>>()?;
         let votes: Vec<_> = admissions.iter().flat_map(|entry| &entry.votes).copied().collect();
-        self.verify_admissions(admissions, self.scheme.verify_votes(&votes))
+        self.verify_admissions(admissions, self.scheme.verify_quickly(&votes))
     }
 
     /// `ids` are those of the headers. A certificate that admits nothing new needs no check.

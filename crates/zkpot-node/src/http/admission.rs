@@ -82,6 +82,10 @@ impl Api {
         ReceivedRequest { request, length, reservation, origin }: ReceivedRequest,
         sender: ResponseSender,
     ) -> Result<(), ApiError> {
+        // The request itself has paid for its first certificate.
+        if let DirectRequest::Batch(BatchRequest::Admission(request)) = &request {
+            request.admissions.iter().skip(1).for_each(|_| client.charge_request(self));
+        }
         let attempt = match &request {
             DirectRequest::Vote(request) => Some(BatchAttempt::from(request.compute_attempt())),
             DirectRequest::Batch(BatchRequest::Vote(request)) => Some(request.attempt.clone()),

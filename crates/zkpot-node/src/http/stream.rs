@@ -28,6 +28,8 @@ const MAX_FRAME_LENGTH: usize = 1 + size_of::<u32>() + DirectRequest::MAX_ENCODE
 /// The most requests of one stream that await their last response. Each bank that sponsors its client
 /// adds two: one for a vote, and one for an ack.
 const MAX_OPEN_REQUEST_COUNT: usize = 64;
+/// Further responses wait for a write once this many bytes are queued.
+const MAX_OUTPUT_LENGTH: usize = 4 << 10;
 /// The request number in the response to a frame that cannot be decoded.
 const UNKNOWN_REQUEST_NUMBER: u32 = 0;
 
@@ -95,7 +97,10 @@ pub(super) async fn serve_frames(
                 }
             },
         }
-        session.write_output(&mut writer).await?;
+        // Responses come in groups, which then share a TLS record and a packet.
+        if responses.is_empty() || !is_open || session.output.len() >= MAX_OUTPUT_LENGTH {
+            session.write_output(&mut writer).await?;
+        }
     }
     Ok(())
 }

@@ -15,8 +15,8 @@ use std::thread::{self, Thread};
 use std::time::{Duration, Instant};
 
 use tokio::sync::OwnedSemaphorePermit;
-use zkpot_consensus::{CheckedEvent, Event, Timestamp};
-use zkpot_ledger::PublicKey;
+use zkpot_consensus::{CheckedEvent, Event, Timestamp, Verdict};
+use zkpot_ledger::{PublicKey, TransactionId};
 
 use crate::WallClock;
 use crate::intake::requests::ClientRequest;
@@ -43,6 +43,8 @@ pub(crate) enum Input {
     Event(Event),
     /// A peer's message whose signatures have been checked.
     CheckedMessage(PublicKey, CheckedEvent),
+    /// The verdicts of one batch of proofs.
+    Verdicts(Vec<(TransactionId, Verdict)>),
     Stop,
 }
 
@@ -85,14 +87,6 @@ impl Inbox {
 
     pub fn send_envelope(&self, envelope: Envelope) {
         self.send_deferrable(envelope);
-        self.wake_receiver();
-    }
-
-    pub fn send_events(&self, events: impl Iterator<Item = Event>) {
-        let arrival_time = self.clock.get_timestamp();
-        for input in events.map(Input::Event) {
-            self.send_deferrable(Envelope { arrival_time, input, permit: None });
-        }
         self.wake_receiver();
     }
 

@@ -21,6 +21,11 @@ const MAX_BATCH_SIZE: usize = 64;
 /// The least time between the starts of two batches that are not full. A request to an idle validator
 /// does not wait, and a busy one wakes its other threads and writes its log less often.
 const BATCH_INTERVAL: Duration = Duration::from_millis(4);
+/// The same above [`HIGH_RATE`]. Each batch costs a wake-up of every thread, a commit and the validators'
+/// keys in its equation, and at that rate the verifiers need the time. See `journal/batched-admission.md`.
+const HIGH_RATE_BATCH_INTERVAL: Duration = Duration::from_millis(10);
+/// In the unit of [`MAX_BATCH_SIZE`] per second.
+const HIGH_RATE: f64 = 1_000.0;
 
 type Request = (Event, ClientRequest);
 
@@ -32,6 +37,7 @@ pub(crate) struct RequestChecker(UnboundedSender<Request>);
 /// One thread at a time collects a batch.
 struct BatchCollector {
     requests: UnboundedReceiver<Request>,
+    last_batch_time: Instant,
     next_batch_time: Instant,
 }
 
@@ -43,8 +49,9 @@ impl RequestChecker {
         supervisor: &Supervisor,
     ) -> Result<Self, NodeError> {
         let (sender, requests) = mpsc::unbounded_channel();
-        let collector =
-            Arc::new(Mutex::new(BatchCollector { requests, next_batch_time: Instant::now() }));
+        let (last_batch_time, next_batch_time) = (Instant::now(), Instant::now());
+        let collector = BatchCollector { requests, last_batch_time, next_batch_time };
+        let collector = Arc::new(Mutex::new(collector));
         for (collector, checker, inbox) in
             vec![(collector, checker.clone(), inbox.clone()); thread_count]
         {
@@ -76,8 +83,14 @@ impl BatchCollector {
             size += count_members(&request);
             batch.push(request);
         }
-        let interval = if size < MAX_BATCH_SIZE { BATCH_INTERVAL } else { Duration::ZERO };
-        self.next_batch_time = Instant::now() + interval;
+        let now = Instant::now();
+        let rate = size as f64 / (now - self.last_batch_time).as_secs_f64();
+        let interval = match size {
+            MAX_BATCH_SIZE.. => Duration::ZERO,
+            _ if rate > HIGH_RATE => HIGH_RATE_BATCH_INTERVAL,
+            _ => BATCH_INTERVAL,
+        };
+        (self.last_batch_time, self.next_batch_time) = (now, now + interval);
         Some(batch)
     }
 }

@@ -14,6 +14,9 @@ use parking_lot::Mutex;
 
 use super::queue::{Batch, JobClass, JobQueue};
 
+/// A burst's batches leave gaps, and a batch of another pool that starts in one takes far longer.
+const SATURATION_DURATION: Duration = Duration::from_millis(50);
+
 type Edit<R> = Box<dyn FnOnce(&mut JobQueue<R>) + Send>;
 
 /// `R` is a client's request.
@@ -25,6 +28,8 @@ pub(super) struct Dispatcher<R> {
     creation_time: Instant,
     /// Until when, in milliseconds since `creation_time`, only half of the workers start batches.
     throttle_end_ms: AtomicU64,
+    /// Likewise, until when the workers count as saturated.
+    saturation_end_ms: AtomicU64,
 }
 
 struct State<R> {
@@ -51,6 +56,7 @@ impl<R> Dispatcher<R> {
             workers,
             creation_time: Instant::now(),
             throttle_end_ms: 0.into(),
+            saturation_end_ms: 0.into(),
         }
     }
 
@@ -72,14 +78,13 @@ impl<R> Dispatcher<R> {
 
     /// Lets only half of the workers start batches for `duration`. It never blocks.
     pub fn throttle_workers(&self, duration: Duration) {
-        let end = self.creation_time.elapsed() + duration;
-        self.throttle_end_ms.store(end.as_millis() as u64, Ordering::Relaxed);
+        self.set_end(&self.throttle_end_ms, duration);
     }
 
-    /// Returns whether a worker is idle, and not because of a throttle.
-    pub fn has_idle_worker(&self) -> bool {
-        !self.is_throttled()
-            && self.workers.iter().any(|worker| worker.is_idle.load(Ordering::Relaxed))
+    /// Returns whether the workers are throttled, or over half of them have run at once within
+    /// [`SATURATION_DURATION`].
+    pub fn is_saturated(&self) -> bool {
+        self.is_throttled() || self.is_mostly_busy() || self.is_before(&self.saturation_end_ms)
     }
 
     /// Applies `edit` at once. Only a worker may call it, from its `run_batch`.
@@ -129,13 +134,29 @@ impl<R> Dispatcher<R> {
                 self.wake_idle_worker();
             }
             run_batch(running.class, batch);
+            if self.workers.len() > 1 && self.is_mostly_busy() {
+                self.set_end(&self.saturation_end_ms, SATURATION_DURATION);
+            }
             finished_batch = Some(running);
         }
     }
 
     fn is_throttled(&self) -> bool {
-        let end = Duration::from_millis(self.throttle_end_ms.load(Ordering::Relaxed));
-        self.creation_time.elapsed() < end
+        self.is_before(&self.throttle_end_ms)
+    }
+
+    fn is_mostly_busy(&self) -> bool {
+        let busy_workers = self.workers.iter().filter(|w| !w.is_idle.load(Ordering::Relaxed));
+        2 * busy_workers.count() > self.workers.len()
+    }
+
+    fn set_end(&self, end_ms: &AtomicU64, duration: Duration) {
+        let end = self.creation_time.elapsed() + duration;
+        end_ms.store(end.as_millis() as u64, Ordering::Relaxed);
+    }
+
+    fn is_before(&self, end_ms: &AtomicU64) -> bool {
+        self.creation_time.elapsed() < Duration::from_millis(end_ms.load(Ordering::Relaxed))
     }
 
     fn wake_idle_worker(&self) {
@@ -174,7 +195,7 @@ mod tests {
         let release_senders = [0, 1].map(queue_request);
         starts.recv_timeout(TIMEOUT).unwrap();
         assert!(starts.recv_timeout(Duration::from_millis(100)).is_err());
-        assert!(!dispatcher.has_idle_worker());
+        assert!(dispatcher.is_saturated());
         dispatcher.throttle_workers(Duration::ZERO);
         drop(queue_request(2));
         starts.recv_timeout(TIMEOUT).unwrap();

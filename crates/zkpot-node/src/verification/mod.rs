@@ -40,11 +40,11 @@ use crate::process::threads::{CorePinning, lower_thread_priority, measure_cpu_ti
 /// What a background thread adds to the nice value of a foreground one. It has a seventh of its weight.
 const BACKGROUND_NICENESS_OFFSET: u8 = 9;
 /// That weight would still take a fifth of the verifiers' time in a burst. So a batch for which no client
-/// waits is also postponed while every foreground worker is busy, in steps and up to a limit.
+/// waits is also postponed while most foreground workers are busy, in steps and up to a limit.
 const POSTPONEMENT_STEP: Duration = Duration::from_millis(10);
 const MAX_POSTPONEMENT: Duration = Duration::from_secs(2);
 /// A request that waits longer than this for the replica throttles the workers for [`THROTTLE_DURATION`].
-const MAX_REQUEST_WAIT: Duration = Duration::from_millis(20);
+const MAX_REQUEST_WAIT: Duration = Duration::from_millis(25);
 const THROTTLE_DURATION: Duration = Duration::from_millis(50);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -214,7 +214,7 @@ impl WorkerPool {
 
     fn wait_for_idle_foreground(&self) {
         let start_time = Instant::now();
-        while !self.foreground.has_idle_worker() && start_time.elapsed() < MAX_POSTPONEMENT {
+        while self.foreground.is_saturated() && start_time.elapsed() < MAX_POSTPONEMENT {
             std::thread::sleep(POSTPONEMENT_STEP);
         }
     }

@@ -12,6 +12,7 @@ use zkpot_proof::{Statement, Verifier, VerifyError};
 use super::WorkerContext;
 use super::confirmations::ConfirmationJob;
 use super::proof_queue::QueuedProof;
+use crate::intake::inbox::Input;
 use crate::storage_service::report_damage;
 
 /// A statement with its proof.
@@ -99,7 +100,7 @@ impl WorkerContext {
 
     fn send_verdicts(&self, proofs: &[QueuedProof], verdicts: impl Iterator<Item = Verdict>) {
         let ids = proofs.iter().map(|proof| proof.job.transaction_id);
-        self.inbox.send_events(ids.zip(verdicts).map(|(id, v)| Event::ProofVerified(id, v)));
+        self.inbox.send_input(Input::Verdicts(ids.zip(verdicts).collect()), None);
     }
 }
 
