@@ -159,26 +159,18 @@ impl RoundChecker {
         signature: SignedDigest,
         members: &mut [MemberSignatures],
     ) -> Result<(), Refusal> {
-        let all: Vec<_> = list_signatures(members).chain([signature]).collect();
+        let all: Vec<_> = members.iter().flatten().flatten().copied().chain([signature]).collect();
         if !self.scheme.verify_quickly(&all) {
             self.check_submitter_signatures(&[signature])?;
-            self.refuse_invalid_members(members);
-        }
-        Ok(())
-    }
-
-    /// Bisects `members`, which have failed a check. One invalid member of 64 costs about as much as two
-    /// further checks of all.
-    fn refuse_invalid_members(&self, members: &mut [MemberSignatures]) {
-        let (left, right) = members.split_at_mut(members.len() / 2);
-        for half in [left, right] {
-            let signatures: Vec<_> = list_signatures(half).collect();
-            match half {
-                _ if self.scheme.verify_uncached(&signatures) => {}
-                [member] => *member = Err(HeaderError::InvalidSignature.into()),
-                _ => self.refuse_invalid_members(half),
+            // Bisection would cost as much for one invalid member, and five times as much for many.
+            for member in members {
+                if member.as_ref().is_ok_and(|signatures| !self.scheme.verify_uncached(signatures))
+                {
+                    *member = Err(HeaderError::InvalidSignature.into());
+                }
             }
         }
+        Ok(())
     }
 
     /// Returns the members for which the request has f + 1 witnesses.
@@ -288,10 +280,6 @@ fn extract_signatures(member: &BatchMember, request: &BatchVoteRequest) -> Membe
     // Rule A9 [M]: anyone who has seen a transaction could otherwise collect votes for it.
     let signatures = member.extract_signatures(actual, request.attempt.get_submitter());
     Ok(signatures.ok_or(HeaderError::InvalidSignature)?.collect())
-}
-
-fn list_signatures(members: &[MemberSignatures]) -> impl Iterator<Item = SignedDigest> {
-    members.iter().flatten().flatten().copied()
 }
 
 /// Accepts the `verified` signatures, and passes the others to `scheme`.
