@@ -64,7 +64,7 @@ TEST_LANES = [
     Lane(4, select_checks("known-bugs")),
     Lane(4, select_checks("upgrade")),
     Lane(4, select_checks("explorer", "minimal-client", "ci-guards")),
-    Lane(4, select_checks("constant-time")),
+    Lane(4, select_checks("constant-time", "processor")),
     Lane(4, select_checks("haproxy", "keys", "monitoring", "proxy")),
 ]
 

@@ -382,6 +382,19 @@ tests:
 
   - interval: 1m
     input_series:
+      - {series: 'zkpot_agent_deadline_warnings_total{job="zkpot-agent", instance="a"}', values: 0x4 1x49}
+    alert_rule_test:
+      - {alertname: ZkpotAgentTooSlow, eval_time: 4m}
+      - alertname: ZkpotAgentTooSlow
+        eval_time: 5m
+        exp_alerts:
+          - exp_labels: {severity: warning, job: zkpot-agent, instance: a}
+            exp_annotations:
+              summary: The agent's proofs will probably miss a deadline. Add cores, or move banks to another agent.
+      - {alertname: ZkpotAgentTooSlow, eval_time: 45m}
+
+  - interval: 1m
+    input_series:
       - {series: 'zkpot_agent_broken_promises_total{job="zkpot-agent", instance="a"}', values: 0x4 1x9}
     alert_rule_test:
       - {alertname: ZkpotBrokenPromise, eval_time: 4m}

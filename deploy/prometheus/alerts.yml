@@ -216,6 +216,14 @@ groups:
         annotations:
           summary: The agent's step {{ $labels.step }} has failed. Its error events give the cause.
 
+      - alert: ZkpotAgentTooSlow
+        expr: >-
+          increase(zkpot_agent_deadline_warnings_total[30m]) > 0
+          or (zkpot_agent_deadline_warnings_total > 0 unless zkpot_agent_deadline_warnings_total offset 30m)
+        labels: {severity: warning}
+        annotations:
+          summary: The agent's proofs will probably miss a deadline. Add cores, or move banks to another agent.
+
       - alert: ZkpotBrokenPromise
         expr: zkpot_agent_broken_promises_total > 0
         labels: {severity: critical}

@@ -88,6 +88,10 @@ pub enum BankError {
     ProofAfterDeadline(Round),
     #[error("key {key} is already in use for the subdirectory {other_name:?}")]
     DuplicateKey { key: PublicKey, other_name: String },
+    #[error(
+        "a bug has stopped this bank, which will be opened again; standard error has the panic"
+    )]
+    Panic,
     #[error("a file operation or lock has not returned for {} s", .0.as_secs())]
     HungOperation(std::time::Duration),
     #[error("the configured key is not a member's, so the connections use the key of {0:?}")]

@@ -101,8 +101,10 @@ pub(crate) async fn explain_result(
         }
         result => result?,
     };
-    let outcome = proof.map(|proof| proof.entry.outcome);
-    let final_header = reader.fetch_header(header.round).await?;
+    let (outcome, final_header) = match proof {
+        Some(proof) => (Some(proof.entry.outcome), proof.to_verified_header()),
+        None => (None, reader.fetch_header(header.round).await?),
+    };
     Ok(describe_final(reader, header, &final_header.header, outcome, None))
 }
 

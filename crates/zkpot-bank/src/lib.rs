@@ -33,6 +33,7 @@ mod phases;
 mod proof_queue;
 mod proving;
 mod pruning;
+mod receipt_archive;
 mod receipt_report;
 mod registration;
 mod round_choice;

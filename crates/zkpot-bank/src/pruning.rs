@@ -15,10 +15,13 @@ use zkpot_files::{attach_path, lock_path};
 use zkpot_ledger::{ACTIVATION_DELAY, RecordHeader, Round};
 
 use crate::model_store::{ARCHIVE_SUFFIX, UNSENT_PREFIX, format_model_name};
+use crate::receipt_archive::archive_receipts;
 use crate::{Bank, BankError, OutcomeName, SendReport};
 
 /// The rounds for which a submission's file is kept after its round.
 const KEPT_ROUND_COUNT: Round = 16;
+/// The fewest rounds in one archive of a hosted bank's receipts.
+const ARCHIVED_ROUND_COUNT: usize = 48;
 /// How long pruning may delay the result of a command.
 const PRUNE_TIMEOUT: Duration = Duration::from_secs(2);
 
@@ -221,6 +224,12 @@ impl Bank {
             }
         }
         self.pruned_round.fetch_max(last_round, Ordering::Relaxed);
+        if let Some(id) = self.session.find_own_bank_id().filter(|_| self.shared.is_processor) {
+            let path = self.session.get_bank_directories().get_chain_path(Some(id), "submissions");
+            // The counts differ, so that the banks do not all write in one round.
+            let round_count = ARCHIVED_ROUND_COUNT + id as usize % ARCHIVED_ROUND_COUNT;
+            archive_receipts(&path, last_round, round_count)?;
+        }
         Ok(())
     }
 }

@@ -6,7 +6,7 @@ use std::io::ErrorKind;
 use std::os::unix::fs::MetadataExt;
 use std::path::Path;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
 
 use tokio::sync::mpsc::Sender;
 use tokio::time::sleep;
@@ -47,12 +47,41 @@ impl VersionedPath {
     }
 
     pub fn is_absent(&self) -> bool {
-        matches!(self.version, Err(ErrorKind::NotFound | ErrorKind::NotADirectory))
+        self.version.is_err_and(is_absence)
     }
 
-    pub fn read_again(&self) -> Self {
+    fn read_again(&self) -> Self {
         Self::read_version(Arc::clone(&self.path))
     }
+}
+
+/// A hosted bank's subdirectory. Another directory at its path is another bank, which must get neither this
+/// one's model nor its passphrase.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub(super) struct HostedDirectory {
+    path: Arc<Path>,
+    /// The device, the inode number and the time of creation.
+    identity: Result<(u64, u64, Option<SystemTime>), ErrorKind>,
+}
+
+impl HostedDirectory {
+    pub fn read_identity(path: impl Into<Arc<Path>>) -> Self {
+        let path = path.into();
+        let identity = path.metadata().map(|d| (d.dev(), d.ino(), d.created().ok()));
+        Self { path, identity: identity.map_err(|error| error.kind()) }
+    }
+
+    /// Returns whether the path leads to no directory, or to another one.
+    pub fn is_gone(&self) -> bool {
+        match Self::read_identity(Arc::clone(&self.path)).identity {
+            Err(kind) => is_absence(kind),
+            identity => identity != self.identity,
+        }
+    }
+}
+
+fn is_absence(kind: ErrorKind) -> bool {
+    matches!(kind, ErrorKind::NotFound | ErrorKind::NotADirectory)
 }
 
 /// Waits until a key derivation may start, if a file at `paths` needs one. A waiting task has no thread.
@@ -74,6 +103,7 @@ pub(super) struct OpenedBank {
     pub model_file: ModelFile,
     pub model_path: VersionedPath,
     pub unchecked_rounds: BTreeSet<Round>,
+    pub directory: Option<HostedDirectory>,
 }
 
 impl OpenedBank {
@@ -83,7 +113,7 @@ impl OpenedBank {
         let model_file = read_model_file_with_keyring(model_path, bank.session.get_keyring())?;
         bank.models.unlock(&bank.session)?;
         let unchecked_rounds = load_unchecked_rounds(&bank.session)?;
-        Ok(Self { bank, model_file, model_path: versioned_path, unchecked_rounds })
+        Ok(Self { bank, model_file, model_path: versioned_path, unchecked_rounds, directory: None })
     }
 }
 

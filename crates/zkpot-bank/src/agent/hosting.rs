@@ -3,10 +3,13 @@
 use std::collections::BTreeSet;
 use std::ffi::OsString;
 use std::fs;
+use std::panic::AssertUnwindSafe;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
+use std::time::Duration;
 
+use futures::FutureExt;
 use tokio::time::sleep;
 use zkpot_client::{ClientConfig, SessionError};
 use zkpot_files::{FileError, describe_io};
@@ -14,7 +17,7 @@ use zkpot_ledger::Signer;
 use zkpot_secrets::{KeyLocation, Keyring};
 
 use super::bank_agent::{BankAgent, End};
-use super::bank_files::{OpenedBank, VersionedPath, acquire_derivation_permit};
+use super::bank_files::{HostedDirectory, OpenedBank, VersionedPath, acquire_derivation_permit};
 use super::bank_tasks::BankTasks;
 use super::{Event, Step};
 use crate::{Bank, BankError};
@@ -25,6 +28,8 @@ const MODEL_FILE: &str = "model.zkm";
 const PASSPHRASE_FILE: &str = "passphrase";
 /// The bank's configuration for other commands. The agent takes only its `state_directory`.
 const CONFIG_FILE: &str = "bank.toml";
+/// How long a bank stays closed after a panic.
+const RESTART_DELAY: Duration = Duration::from_secs(30);
 
 /// Returns the names in `directory`, apart from hidden ones. It reads nothing of them, so none can hang it.
 pub(super) fn list_names(directory: &Path) -> Result<BTreeSet<OsString>, FileError> {
@@ -45,6 +50,8 @@ impl Membership {
         tasks.state.identities.set_key(&tasks.name, &bank.session)?;
         tasks.state.shared.bank_count.fetch_add(1, Ordering::Relaxed);
         tasks.report_event(Event::BankAdded { public_key });
+        // The supervisor may be waiting for a key.
+        tasks.state.wakeup.notify_one();
         Ok(Self(Arc::clone(tasks)))
     }
 }
@@ -60,8 +67,8 @@ impl Drop for Membership {
 pub(super) struct Subdirectory {
     tasks: Arc<BankTasks>,
     path: PathBuf,
-    /// It remembers its key derivations between attempts. The flag tells whether the bank has a passphrase file.
-    keyring: Option<(bool, Keyring)>,
+    /// It remembers its key derivations between attempts at one directory, with or without a passphrase file.
+    keyring: Option<((HostedDirectory, bool), Keyring)>,
 }
 
 impl Subdirectory {
@@ -71,14 +78,20 @@ impl Subdirectory {
 
     /// Takes part whenever both files exist, until the entry is gone or the last round is checked.
     pub async fn run_bank(self) {
-        let tasks = Arc::clone(&self.tasks);
-        let Some((agent, _membership)) =
-            tasks.run_blocking(Step::ReadKey, self.wait_for_bank()).await
-        else {
-            return;
+        let (tasks, mut membership) = (Arc::clone(&self.tasks), None);
+        let run = async {
+            let (agent, added) = tasks.run_blocking(Step::ReadKey, self.wait_for_bank()).await?;
+            membership = Some(added);
+            Some(tasks.run_blocking(Step::CheckInclusion, agent.run_rounds()).await)
         };
-        if tasks.run_blocking(Step::CheckInclusion, agent.run_rounds()).await == End::Removed {
+        // A bug that one bank's files reach must not end the process.
+        let end = AssertUnwindSafe(run).catch_unwind().await;
+        if membership.take().is_some() && !matches!(end, Ok(Some(End::LastRoundChecked))) {
             tasks.report_event(Event::BankRemoved);
+        }
+        if end.is_err() {
+            tasks.report_error(Step::Submit, &BankError::Panic);
+            sleep(RESTART_DELAY).await;
         }
     }
 
@@ -105,15 +118,18 @@ impl Subdirectory {
         [key_path, model_path]: &[PathBuf; 2],
     ) -> Result<(Box<BankAgent>, Membership), (Step, BankError)> {
         let _permit = acquire_derivation_permit(&self.tasks.state, &[key_path, model_path]).await;
-        let bank = self.open_key(key_path).map_err(|error| (Step::ReadKey, error))?;
+        let directory = HostedDirectory::read_identity(self.path.as_path());
+        let keyring = self.load_keyring(&directory);
+        let bank = self.open_key(key_path, keyring).map_err(|error| (Step::ReadKey, error))?;
         let opened = OpenedBank::read_files(bank, model_path).map_err(|e| (Step::ReadModel, e))?;
+        let opened = OpenedBank { directory: Some(directory), ..opened };
         let membership =
             Membership::add_bank(&self.tasks, &opened.bank).map_err(|e| (Step::ReadKey, e))?;
         Ok((Box::new(BankAgent::new(Arc::clone(&self.tasks), opened)), membership))
     }
 
-    fn open_key(&mut self, key_path: &Path) -> Result<Bank, BankError> {
-        let (keyring, state) = (self.load_keyring(), &self.tasks.state);
+    fn open_key(&self, key_path: &Path, keyring: Keyring) -> Result<Bank, BankError> {
+        let state = &self.tasks.state;
         let location = KeyLocation::File(key_path.to_owned());
         let key = location.open_key(&keyring).map_err(SessionError::from)?;
         let state_directory = match self.path.join(CONFIG_FILE) {
@@ -126,12 +142,13 @@ impl Subdirectory {
     }
 
     /// Returns the bank's own keyring, so that no other bank's passphrase is tried or used for its files.
-    fn load_keyring(&mut self) -> Keyring {
+    fn load_keyring(&mut self, directory: &HostedDirectory) -> Keyring {
         let own_path =
             Some(self.path.join(PASSPHRASE_FILE)).filter(|p| p.symlink_metadata().is_ok());
-        self.keyring.take_if(|(has_own_file, _)| *has_own_file != own_path.is_some());
+        let source = (directory.clone(), own_path.is_some());
+        self.keyring.take_if(|(known_source, _)| *known_source != source);
         let agent_keyring = self.tasks.state.session.get_keyring();
-        let create_keyring = || (own_path.is_some(), agent_keyring.create_sibling(own_path));
+        let create_keyring = || (source, agent_keyring.create_sibling(own_path));
         self.keyring.get_or_insert_with(create_keyring).1.clone()
     }
 }

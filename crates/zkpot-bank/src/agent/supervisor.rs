@@ -26,6 +26,8 @@ use crate::shared::BlockingExecutor;
 
 /// How often the end of a run checks whether its last events are written.
 pub(super) const OUTPUT_POLL_INTERVAL: Duration = Duration::from_millis(50);
+/// A late proof is reported once it has been expected for this fraction of a round.
+const WARNING_DELAY_DIVISOR: u64 = 6;
 
 /// A finished task.
 enum Completion {
@@ -57,6 +59,8 @@ pub(super) struct Supervisor {
     prefetching_round: Round,
     /// The round and the key of the last synchronization that has started.
     last_attempt: (Round, Option<PublicKey>),
+    /// Since when each round has been expected to have a late proof.
+    warning_times: BTreeMap<Round, Instant>,
     /// What the banks were last woken for.
     announced: Option<(Round, ConfigurationHash, LedgerProgress)>,
 }
@@ -73,6 +77,7 @@ impl Supervisor {
             running_steps: BTreeSet::new(),
             prefetching_round: 0,
             last_attempt: (0, None),
+            warning_times: BTreeMap::new(),
             announced: None,
         }
     }
@@ -178,6 +183,7 @@ impl Supervisor {
         let (state, round) = (Arc::clone(&self.state), self.state.session.get_next_round());
         let progress = state.get_progress();
         if (round > state.last_round && progress.requested_round != round)
+            || self.is_key_pending()
             || self.running_steps.contains(&(Step::Synchronize, round))
         {
             return;
@@ -195,6 +201,11 @@ impl Supervisor {
         {
             self.start_step(Step::Synchronize, round, synchronize_configuration(state, round));
         }
+    }
+
+    /// Returns whether the configuration file has no key, and a hosted bank's has yet to be read.
+    fn is_key_pending(&self) -> bool {
+        self.state.identities.get_selected().is_none()
     }
 
     fn start_prefetch(&mut self) {
@@ -272,11 +283,23 @@ impl Supervisor {
         }
     }
 
-    fn report_problems(&mut self) {
-        let (state, round) = (&self.state, self.state.session.get_next_round());
-        for warning in state.shared.proofs.list_warnings() {
-            self.own_tasks.report_event(Event::DeadlineWarning(warning));
+    /// Other work slows the first proofs after a start, so a forecast must hold for a while.
+    fn report_deadline_warnings(&mut self) {
+        let round_duration_ms = self.state.session.get_genesis().timing.round_duration_ms;
+        let min_duration = Duration::from_millis(round_duration_ms / WARNING_DELAY_DIVISOR);
+        let previous_times = std::mem::take(&mut self.warning_times);
+        for warning in self.state.shared.proofs.list_warnings() {
+            let time = previous_times.get(&warning.round).copied().unwrap_or_else(Instant::now);
+            self.warning_times.insert(warning.round, time);
+            if time.elapsed() >= min_duration {
+                self.own_tasks.report_event(Event::DeadlineWarning(warning));
+            }
         }
+    }
+
+    fn report_problems(&mut self) {
+        self.report_deadline_warnings();
+        let (state, round) = (&self.state, self.state.session.get_next_round());
         if let Some((Some(name), _)) = state.identities.get_selected()
             && state.session.get_key().is_ok()
         {

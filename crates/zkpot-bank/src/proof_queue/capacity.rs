@@ -1,4 +1,4 @@
-//! How many threads a proof gets.
+//! How the cores are divided among proofs.
 
 use std::time::Duration;
 
@@ -6,6 +6,8 @@ use std::time::Duration;
 const MAX_EFFECTIVE_THREAD_COUNT: usize = 8;
 /// A hosted bank's proof gets at most one thread for this much of its bound.
 const MIN_BOUND_PER_THREAD: Duration = Duration::from_millis(500);
+/// The bounds of one class differ by less than this factor.
+const CLASS_RATIO: u128 = 16;
 
 /// The cores of a process.
 #[derive(Clone, Copy, Debug)]
@@ -24,6 +26,12 @@ impl Capacity {
         }
         let share = (bound.as_nanos() * self.core_count as u128).div_ceil(total_bound.as_nanos());
         self.limit_thread_count(share.min(bound.as_nanos() / MIN_BOUND_PER_THREAD.as_nanos()) as _)
+    }
+
+    /// Returns the class of a proof whose CPU time has `bound`. A lower class precedes even an earlier round,
+    /// or a model that is too large for any round would keep the others from proving ahead.
+    pub fn classify_bound(self, bound: Duration) -> u32 {
+        if self.is_divided { bound.as_millis().max(1).ilog(CLASS_RATIO) } else { 0 }
     }
 
     /// Returns how many of `thread_count` threads shorten a proof.

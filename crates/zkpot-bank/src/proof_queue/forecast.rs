@@ -14,6 +14,8 @@ use super::{QueueState, get_cpu_time};
 const BOUND_DIVISOR: u32 = 6;
 /// A measurement has this fraction of the weight in the mean.
 const MEASUREMENT_DIVISOR: u32 = 8;
+/// Closer to a deadline, a warning leaves no time to act, and the miss is reported anyway.
+const MIN_WARNING_TIME: Duration = Duration::from_secs(1);
 
 /// A round whose proofs will probably not all end in time.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize)]
@@ -52,38 +54,35 @@ impl Measurements {
 impl QueueState {
     /// Returns a warning for each round that is expected to have a late proof.
     pub(super) fn list_warnings(&self, now: Instant) -> Vec<DeadlineWarning> {
-        let (mut warnings, mut busy_time) = (Vec::<DeadlineWarning>::new(), now);
-        let mut previous_deadline = None;
+        let mut busy_time = now;
+        // Each warning has the time that its round's late proofs lack.
+        let mut warnings = BTreeMap::<Round, (DeadlineWarning, Duration)>::new();
         for (priority, job) in self.jobs.iter().filter(|(_, job)| job.result_sender.is_some()) {
-            // The late proofs of the previous round are cancelled.
-            if let Some((round, deadline)) =
-                previous_deadline.replace((priority.round, job.deadline))
-                && round < priority.round
-            {
-                busy_time = busy_time.min(deadline).max(now);
-            }
             let execution = self.executions.get(priority);
             let remaining = (self.measurements.estimate_cpu_time(priority.bound))
                 .saturating_sub(execution.map_or(Duration::ZERO, |e| get_cpu_time(e, now)));
             let thread_count = execution.map_or(usize::MAX, |execution| execution.thread_count);
             let own_time = remaining / self.capacity.limit_thread_count(thread_count) as u32;
-            let start_time = busy_time;
-            busy_time += remaining / self.capacity.get_throughput();
-            let end_time = busy_time.max(start_time + own_time);
-            if end_time <= job.deadline || job.deadline <= now {
+            let (start_time, shared_time) = (busy_time, remaining / self.capacity.get_throughput());
+            // A late proof is cancelled.
+            busy_time = (start_time + shared_time).min(job.deadline).max(start_time);
+            let end_time = start_time + own_time.max(shared_time);
+            if end_time <= job.deadline || job.deadline <= now + MIN_WARNING_TIME {
                 continue;
             }
-            let mut warning =
-                warnings.pop_if(|last| last.round == priority.round).unwrap_or(DeadlineWarning {
-                    round: priority.round,
-                    required_seconds: 0,
-                    remaining_seconds: (job.deadline - now).as_secs(),
-                    late_banks: Vec::new(),
-                });
-            warning.required_seconds = warning.required_seconds.max((end_time - now).as_secs() + 1);
+            let warning = DeadlineWarning {
+                round: priority.round,
+                required_seconds: 0,
+                remaining_seconds: (job.deadline - now).as_secs(),
+                late_banks: Vec::new(),
+            };
+            let (warning, deficit) =
+                warnings.entry(priority.round).or_insert((warning, Duration::ZERO));
+            let required_seconds = (end_time + *deficit - now).as_secs() + 1;
+            warning.required_seconds = warning.required_seconds.max(required_seconds);
             warning.late_banks.extend(job.bank_name.as_ref().map(Arc::to_string));
-            warnings.push(warning);
+            *deficit += start_time + shared_time - busy_time;
         }
-        warnings
+        warnings.into_values().map(|(warning, _)| warning).collect()
     }
 }

@@ -1,7 +1,7 @@
 //! Runs a process's proofs within its cores and memory.
 //!
-//! The earliest round comes first, and in a round the cheapest proof, so that as many banks as possible
-//! are on time. A running proof is paused for one that precedes it, and is cancelled and queued again if
+//! The class of the smallest models comes first, in a class the earliest round, and in a round the cheapest
+//! proof, so that as many banks as possible are on time. A running proof is paused for one that precedes it, and is cancelled and queued again if
 //! that one needs its memory. So a large model delays no smaller one.
 
 mod capacity;
@@ -17,6 +17,7 @@ use std::sync::{Arc, Mutex, MutexGuard};
 use std::thread;
 use std::time::Duration;
 
+use rayon::{ThreadPool, ThreadPoolBuilder};
 use tokio::runtime::Handle;
 use tokio::sync::oneshot;
 use tokio::time::Instant;
@@ -49,6 +50,8 @@ pub(crate) struct ProofRequest {
 /// The least comes first. It depends on no secret.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 struct Priority {
+    /// See [`Capacity::classify_bound`].
+    class: u32,
     round: Round,
     /// The bound on the proof's CPU time.
     bound: Duration,
@@ -90,6 +93,9 @@ struct QueueState {
     next_index: u64,
     jobs: BTreeMap<Priority, Job>,
     executions: BTreeMap<Priority, Execution>,
+    /// The pools of one thread. With a new thread for each proof, every arena of the allocator would come to
+    /// keep a proof's memory.
+    idle_pools: Vec<ThreadPool>,
     history: ProofHistory,
     measurements: Measurements,
 }
@@ -146,6 +152,7 @@ impl ProofQueue {
             next_index: 0,
             jobs: BTreeMap::new(),
             executions: BTreeMap::new(),
+            idle_pools: Vec::new(),
             history: ProofHistory::default(),
             measurements: Measurements::default(),
         };
@@ -195,7 +202,8 @@ impl ProofQueue {
             let row_count = size.row_count;
             return Err(BankError::OutOfMemory { row_count, required_bytes, available_bytes });
         }
-        let priority = Priority { round, bound, index: state.next_index };
+        let class = state.capacity.classify_bound(bound);
+        let priority = Priority { class, round, bound, index: state.next_index };
         state.next_index += 1;
         let (memory_bytes, result_sender) = (required_bytes, Some(sender));
         state.jobs.insert(
@@ -283,10 +291,11 @@ impl ProofQueue {
     }
 
     fn start_job(&self, state: &mut QueueState, priority: Priority, thread_count: usize) {
+        let pool = state.idle_pools.pop_if(|_| thread_count == 1).ok_or(thread_count);
         let (guard, job) = (CancellationGuard::default(), &state.jobs[&priority]);
-        let token = guard.create_token().with_thread_count(thread_count);
+        let token = guard.create_token();
         let (queue, prove) = (self.clone(), Arc::clone(&job.prove));
-        job.runtime.spawn_blocking(move || queue.run_job(priority, token, &prove));
+        job.runtime.spawn_blocking(move || queue.run_job(priority, pool, token, &prove));
         let execution = Execution {
             guard: Some(guard),
             thread_count,
@@ -296,10 +305,25 @@ impl ProofQueue {
         state.executions.insert(priority, execution);
     }
 
-    fn run_job(&self, priority: Priority, token: CancellationToken, prove: &Prove) {
-        let run = || token.run_cancellable(|| prove()).unwrap_or_else(|e| Some(Err(e.into())));
-        let result = catch_unwind(AssertUnwindSafe(run)).transpose();
+    /// `pool` is an idle one, or else the number of threads for a new one.
+    fn run_job(
+        &self,
+        priority: Priority,
+        pool: Result<ThreadPool, usize>,
+        token: CancellationToken,
+        prove: &Prove,
+    ) {
+        let builder = ThreadPoolBuilder::new().thread_name(|_| "prover".into());
+        let (pool, result) = match pool.or_else(|count| builder.num_threads(count).build()) {
+            Ok(pool) => {
+                let result =
+                    catch_unwind(AssertUnwindSafe(|| token.run_on_pool(&pool, || prove())));
+                (Some(pool), result.transpose())
+            }
+            Err(error) => (None, Some(Ok(Err(error.into())))),
+        };
         let (state, now) = (&mut *self.lock_state(), Instant::now());
+        state.idle_pools.extend(pool.filter(|pool| pool.current_num_threads() == 1));
         let execution = state.executions.remove(&priority).expect("only this thread removes it");
         match result {
             Some(Ok(Ok(_))) => {

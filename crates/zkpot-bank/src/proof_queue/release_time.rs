@@ -47,7 +47,7 @@ impl ProofHistory {
         own: &QueuedProof,
         end_time: Instant,
     ) -> Instant {
-        let Priority { round, bound, index } = own.priority;
+        let Priority { round, bound, index, .. } = own.priority;
         let may_overlap =
             |other: &QueuedProof| other.priority.round >= round || other.deadline > own.queue_time;
         // The work for a network follows from its public architecture.
@@ -103,7 +103,7 @@ mod tests {
         let get_time = |second| origin + Duration::from_secs(second);
         for (index, &(round, second, bound, is_forest)) in (0..).zip(proofs) {
             history.add_proof(QueuedProof {
-                priority: Priority { round, bound: Duration::from_secs(bound), index },
+                priority: Priority { class: 0, round, bound: Duration::from_secs(bound), index },
                 queue_time: get_time(second),
                 deadline: get_time(600 * round),
                 is_forest,

@@ -8,8 +8,8 @@ use zkpot_proof::{bound_forest_proving_time, estimate_prover_memory};
 /// The stacks and small tables that the prover's estimate leaves out.
 const FIXED_BYTES: u64 = 64 << 20;
 /// The three terms of the bound on a network's CPU time. `journal/processor-agent.md` has the measurements.
-const NETWORK_FIXED_TIME: Duration = Duration::from_millis(50);
-const NETWORK_NANOSECONDS_PER_BYTE: u64 = 50;
+const NETWORK_FIXED_TIME: Duration = Duration::from_millis(200);
+const NETWORK_NANOSECONDS_PER_BYTE: u64 = 120;
 const NETWORK_NANOSECONDS_PER_PRODUCT: u64 = 1;
 
 /// The public values from which the bounds on a proof follow.

@@ -59,7 +59,7 @@ fn describe_executions(queue: &ProofQueue) -> Vec<String> {
 }
 
 #[tokio::test]
-async fn a_large_proof_is_paused_for_a_smaller_one_and_for_an_earlier_round() {
+async fn a_proof_is_paused_for_a_smaller_one_and_for_a_similar_one_of_an_earlier_round() {
     let queue = ProofQueue::with_limits(2, true, || MEMORY_LIMIT);
     let large = TestProof::queue(&queue, "large", 2, build_size(1_024, 50_000)).await;
     assert_eq!(describe_executions(&queue), ["large running 2"]);
@@ -70,10 +70,13 @@ async fn a_large_proof_is_paused_for_a_smaller_one_and_for_an_earlier_round() {
         describe_executions(&queue),
         ["first running 1", "second running 1", "large paused 2"]
     );
-    let urgent = TestProof::queue(&queue, "urgent", 1, build_size(512, 50_000)).await;
+    let urgent = TestProof::queue(&queue, "urgent", 1, build_size(16, 50_000)).await;
+    let hopeless = TestProof::queue(&queue, "hopeless", 1, build_size(1_024, 50_000)).await;
     let expected = ["urgent running 2", "first paused 1", "second paused 1", "large paused 2"];
     assert_eq!(describe_executions(&queue), expected);
-    for proof in [urgent, first, second, third] {
+    urgent.finish().await;
+    assert_eq!(describe_executions(&queue)[..2], ["first running 1", "second running 1"]);
+    for proof in [first, second, third, hopeless] {
         proof.finish().await;
     }
     assert_eq!(describe_executions(&queue), ["large running 2"]);

@@ -3,14 +3,17 @@
 //! A bank's steps mix requests with writes, locks and `fsync`. On the runtime's workers, one hung file would
 //! stop the connections of all banks, and the waits for the disk would not overlap.
 
+use std::collections::VecDeque;
+use std::panic::{AssertUnwindSafe, catch_unwind, resume_unwind};
 use std::pin::pin;
-use std::sync::Arc;
+use std::sync::{Arc, Mutex, MutexGuard};
 use std::task::{Context, Poll, Wake, Waker};
 use std::time::Duration;
 
-use tokio::sync::{Notify, Semaphore};
+use tokio::sync::{Notify, Semaphore, oneshot};
+use tokio::task::spawn_blocking;
 use tokio::time::{sleep, timeout};
-use zkpot_client::tasks::{spawn_blocking_task, spawn_task};
+use zkpot_client::tasks::spawn_task;
 
 /// The polls that run at a time, apart from slow ones.
 const THREAD_COUNT: usize = 32;
@@ -26,14 +29,41 @@ impl Wake for WakeSignal {
     }
 }
 
+type Job = Box<dyn FnOnce(&Mutex<Workers>) + Send>;
+
+#[derive(Default)]
+struct Workers {
+    queue: VecDeque<Job>,
+    /// The jobs that are queued or still polling.
+    job_count: usize,
+    worker_count: usize,
+}
+
+fn lock_workers(workers: &Mutex<Workers>) -> MutexGuard<'_, Workers> {
+    workers.lock().expect("the lock is never held across a panic")
+}
+
+/// Runs jobs until none is queued.
+fn run_worker(workers: &Mutex<Workers>) {
+    loop {
+        let mut state = lock_workers(workers);
+        let Some(job) = state.queue.pop_front() else { return state.worker_count -= 1 };
+        drop(state);
+        job(workers);
+    }
+}
+
 /// Polls futures on the runtime's blocking threads. A future has a thread only during a poll. Clones share
 /// the limit on threads.
 #[derive(Clone)]
-pub(crate) struct BlockingExecutor(Arc<Semaphore>);
+pub(crate) struct BlockingExecutor {
+    permits: Arc<Semaphore>,
+    workers: Arc<Mutex<Workers>>,
+}
 
 impl Default for BlockingExecutor {
     fn default() -> Self {
-        Self(Arc::new(Semaphore::new(THREAD_COUNT)))
+        Self { permits: Arc::new(Semaphore::new(THREAD_COUNT)), workers: Arc::default() }
     }
 }
 
@@ -46,8 +76,8 @@ impl BlockingExecutor {
     ) -> T {
         let (mut future, signal) = (Box::pin(future), Arc::new(WakeSignal::default()));
         loop {
-            let (permit, waker) = (self.0.acquire().await, Waker::from(Arc::clone(&signal)));
-            let mut poll = pin!(spawn_blocking_task(move || {
+            let (permit, waker) = (self.permits.acquire().await, Waker::from(Arc::clone(&signal)));
+            let mut poll = pin!(self.run_job(move || {
                 match future.as_mut().poll(&mut Context::from_waker(&waker)) {
                     Poll::Ready(output) => Ok(output),
                     Poll::Pending => Err(future),
@@ -68,6 +98,35 @@ impl BlockingExecutor {
             }
             signal.0.notified().await;
         }
+    }
+
+    /// Unlike `spawn_blocking`, this starts no thread while one is about to be free. On busy cores, hundreds
+    /// of threads would be preempted by the tasks that they have just woken.
+    async fn run_job<T: Send + 'static>(
+        &self,
+        operation: impl FnOnce() -> T + Send + 'static,
+    ) -> T {
+        let (sender, receiver) = oneshot::channel();
+        let job = move |workers: &Mutex<Workers>| {
+            let result = (!sender.is_closed()).then(|| catch_unwind(AssertUnwindSafe(operation)));
+            lock_workers(workers).job_count -= 1;
+            let _ = result.map(|result| sender.send(result));
+        };
+        let needs_worker = {
+            let state = &mut *lock_workers(&self.workers);
+            state.queue.push_back(Box::new(job));
+            state.job_count += 1;
+            let needs_worker = state.worker_count < state.job_count;
+            state.worker_count += usize::from(needs_worker);
+            needs_worker
+        };
+        if needs_worker {
+            let workers = Arc::clone(&self.workers);
+            spawn_blocking(move || run_worker(&workers));
+        }
+        let result =
+            receiver.await.expect("`self` holds the queue, and a worker sends every result");
+        result.unwrap_or_else(|payload| resume_unwind(payload))
     }
 }
 

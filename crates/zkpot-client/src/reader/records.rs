@@ -34,6 +34,16 @@ impl LedgerReader {
 
     /// Returns the header of a final round.
     pub async fn fetch_header(&self, round: Round) -> Result<Verified<FinalHeader>, ReadError> {
+        match &self.shared_results {
+            Some(shared) => shared.fetch_header(self, round).await,
+            None => self.download_header(round).await,
+        }
+    }
+
+    pub(super) async fn download_header(
+        &self,
+        round: Round,
+    ) -> Result<Verified<FinalHeader>, ReadError> {
         let hash = self.fetch_record_hash(round).await?;
         if let Some(header) = self.records.find_recent_header(round) {
             return Ok(header);

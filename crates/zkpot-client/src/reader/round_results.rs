@@ -38,6 +38,7 @@ impl RoundResults {
 #[derive(Debug, Default)]
 pub(super) struct SharedResults {
     waits: SingleFlight<Round, Verified<FinalHeader>, ReadError>,
+    headers: SingleFlight<Round, Verified<FinalHeader>, ReadError>,
     downloads: SingleFlight<Round, Arc<RoundResults>, ReadError>,
     records: Mutex<BTreeMap<Round, Arc<RoundResults>>>,
 }
@@ -45,7 +46,8 @@ pub(super) struct SharedResults {
 impl LedgerReader {
     /// Returns a reader for a process that hosts many banks. All calls of [`Self::wait_for_round`],
     /// [`Self::wait_for_result`], [`Self::fetch_result`] and [`Self::fetch_inclusion_proof`] on its
-    /// clones share one wait and, for the last three rounds, one download of the record.
+    /// clones share one wait and, for the last three rounds, one download of the record. Concurrent calls of
+    /// [`Self::fetch_header`] share one read.
     #[must_use]
     pub fn share_results(&self) -> Self {
         Self {
@@ -103,6 +105,19 @@ impl SharedResults {
         self.waits
             .run_operation(round, Box::pin(async move { reader.poll_header(round).await }))
             .await
+    }
+
+    pub async fn fetch_header(
+        &self,
+        reader: &LedgerReader,
+        round: Round,
+    ) -> Result<Verified<FinalHeader>, ReadError> {
+        if let Some(header) = reader.records.find_recent_header(round) {
+            return Ok(header);
+        }
+        let reader = reader.to_unshared();
+        let download = Box::pin(async move { reader.download_header(round).await });
+        self.headers.run_operation(round, download).await
     }
 
     async fn fetch_results(

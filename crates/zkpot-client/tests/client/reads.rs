@@ -261,6 +261,18 @@ async fn hosted_banks_share_one_wait_and_one_record() {
 }
 
 #[tokio::test]
+async fn hosted_banks_share_the_read_of_an_earlier_header() {
+    let cluster = start_cluster().await;
+    let reader = cluster.create_reader().share_results();
+    reader.fetch_header(3).await.unwrap();
+    futures::future::try_join_all((0..100).map(|_| reader.fetch_header(1))).await.unwrap();
+    let uris = std::mem::take(&mut cluster.lock_ledger().read_uris);
+    // A slow answer is also requested from the next validators.
+    let count = uris.iter().filter(|uri| uri.starts_with("/v1/records/1/header")).count();
+    assert!((1..=cluster.genesis.validators.len()).contains(&count), "{uris:?}");
+}
+
+#[tokio::test]
 async fn the_latest_round_needs_no_certificate_from_most_validators() {
     let cluster = start_cluster().await;
     assert_eq!(cluster.create_reader().fetch_final_round().await.unwrap().value, 3);

@@ -3,14 +3,14 @@
 //! A cancellable proof has a thread pool of its own, whose threads know its state. A step that finds
 //! it cancelled unwinds without a panic message, so no step needs a parameter or an error path.
 
-use std::cell::OnceCell;
+use std::cell::RefCell;
 use std::panic::{AssertUnwindSafe, catch_unwind, resume_unwind};
 use std::sync::{Arc, Condvar, Mutex, MutexGuard};
 
-use rayon::{ThreadPoolBuildError, ThreadPoolBuilder};
+use rayon::ThreadPool;
 
 thread_local! {
-    static CONTROL: OnceCell<Arc<Control>> = const { OnceCell::new() };
+    static CONTROL: RefCell<Option<Arc<Control>>> = const { RefCell::new(None) };
 }
 
 /// The payload with which a cancelled step unwinds.
@@ -53,9 +53,9 @@ impl Control {
 pub struct CancellationGuard(Arc<Control>);
 
 impl CancellationGuard {
-    /// Returns the token that the proving thread uses. Its pool has rayon's default number of threads.
+    /// Returns the token that the proving thread uses.
     pub fn create_token(&self) -> CancellationToken {
-        CancellationToken { control: Arc::clone(&self.0), thread_count: 0 }
+        CancellationToken(Arc::clone(&self.0))
     }
 
     /// While `is_paused`, each thread of the proofs waits at its next step. They keep their memory.
@@ -72,29 +72,21 @@ impl Drop for CancellationGuard {
 
 /// Runs proofs until its [`CancellationGuard`] is dropped.
 #[derive(Debug)]
-pub struct CancellationToken {
-    control: Arc<Control>,
-    /// 0 selects rayon's default.
-    thread_count: usize,
-}
+pub struct CancellationToken(Arc<Control>);
 
 impl CancellationToken {
-    /// Returns this token, for a pool of `thread_count` threads.
-    pub fn with_thread_count(self, thread_count: usize) -> Self {
-        Self { thread_count, ..self }
-    }
-
-    /// Runs `prove` on a new thread pool. Returns `None` if a proof in it was cancelled.
-    pub fn run_cancellable<T: Send>(
+    /// Runs `prove` on a `pool` that nothing else uses meanwhile. Returns `None` if a proof in it was cancelled.
+    pub fn run_on_pool<T: Send>(
         self,
+        pool: &ThreadPool,
         prove: impl FnOnce() -> T + Send,
-    ) -> Result<Option<T>, ThreadPoolBuildError> {
-        let builder = ThreadPoolBuilder::new().num_threads(self.thread_count);
-        let set_control = move |_| CONTROL.with(|cell| _ = cell.set(Arc::clone(&self.control)));
-        let pool = builder.start_handler(set_control).build()?;
-        match catch_unwind(AssertUnwindSafe(|| pool.install(prove))) {
-            Ok(result) => Ok(Some(result)),
-            Err(payload) if payload.is::<Cancelled>() => Ok(None),
+    ) -> Option<T> {
+        pool.broadcast(|_| CONTROL.set(Some(Arc::clone(&self.0))));
+        let result = catch_unwind(AssertUnwindSafe(|| pool.install(prove)));
+        pool.broadcast(|_| CONTROL.set(None));
+        match result {
+            Ok(result) => Some(result),
+            Err(payload) if payload.is::<Cancelled>() => None,
             Err(payload) => resume_unwind(payload),
         }
     }
@@ -103,7 +95,7 @@ impl CancellationToken {
 /// Waits while this thread's proof is paused, and unwinds if it has been cancelled. The caller must
 /// hold no lock.
 pub(crate) fn check_cancellation() {
-    let state = CONTROL.with(|cell| cell.get().map(|control| control.wait_for_resumption()));
+    let state = CONTROL.with_borrow(|control| control.as_deref().map(Control::wait_for_resumption));
     if state == Some(State::Cancelled) {
         resume_unwind(Box::new(Cancelled));
     }
@@ -112,6 +104,8 @@ pub(crate) fn check_cancellation() {
 #[cfg(test)]
 mod tests {
     use std::time::Duration;
+
+    use rayon::ThreadPoolBuilder;
 
     use super::*;
 
@@ -122,11 +116,12 @@ mod tests {
     #[test]
     fn parallel_steps_stop_only_after_the_guard_is_dropped() {
         let guard = CancellationGuard::default();
+        let pool = ThreadPoolBuilder::new().build().unwrap();
         let (first, second) = (guard.create_token(), guard.create_token());
-        assert!(first.run_cancellable(run_steps).unwrap() > Some(0));
+        assert!(first.run_on_pool(&pool, run_steps) > Some(0));
         drop(guard);
-        assert_eq!(second.run_cancellable(run_steps).unwrap(), None);
-        assert!(run_steps() > 0, "the global pool has no state");
+        assert_eq!(second.run_on_pool(&pool, run_steps), None);
+        assert!(pool.install(run_steps) > 0, "the pool keeps no state");
     }
 
     #[test]
@@ -134,8 +129,9 @@ mod tests {
         for (is_resumed, expected) in [(true, Some(3)), (false, None)] {
             let guard = CancellationGuard::default();
             guard.set_paused(true);
-            let token = guard.create_token().with_thread_count(3);
-            let proof = std::thread::spawn(|| token.run_cancellable(run_steps).unwrap());
+            let (token, pool) =
+                (guard.create_token(), ThreadPoolBuilder::new().num_threads(3).build());
+            let proof = std::thread::spawn(|| token.run_on_pool(&pool.unwrap(), run_steps));
             std::thread::sleep(Duration::from_millis(100));
             assert!(!proof.is_finished());
             let _guard = is_resumed.then_some(guard).inspect(|guard| guard.set_paused(false));

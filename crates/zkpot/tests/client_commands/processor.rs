@@ -5,6 +5,9 @@ use std::fs;
 use std::process::Command;
 
 use serde_json::Value;
+use zkpot_files::{FileFormat, IfExists};
+use zkpot_model::Benchmark;
+use zkpot_train::SyntheticPopulation;
 
 use crate::agent_membership::record_edit;
 use crate::cluster::{AUDITOR, Cluster, Process, Workspace, select_bank, wait_until};
@@ -48,9 +51,13 @@ fn follows_additions_replacements_and_removals() {
     let cluster = Cluster::start_with(Workspace::with_generated_data(), 1, |_| {});
     host_bank(&cluster, "hosted/north", 0, "model-0");
     host_bank(&cluster, "hosted/.staged", 1, "model-1");
-    let agent = cluster.spawn_command(format!("agent {AUDITOR} --bank-directory hosted"));
+    cluster.write_text("processor.toml", "genesis = 'genesis.zkc'");
+    let agent = cluster.spawn_command("agent --config processor.toml --bank-directory hosted");
     cluster.assert_score(&wait_for_result(&agent, "north", 1), "model-0", "public");
-    assert_eq!(list_events(&agent, "bank_added").len(), 1);
+    assert_eq!(
+        (list_events(&agent, "bank_added").len(), list_events(&agent, "error")),
+        (1, vec![])
+    );
 
     fs::rename(cluster.get_path("hosted/.staged"), cluster.get_path("hosted/south")).unwrap();
     copy_file(&cluster, "model-1", "hosted/north/model.zkm");
@@ -71,6 +78,61 @@ fn follows_additions_replacements_and_removals() {
     });
     let result = wait_for_result(&agent, "south", cluster.get_open_round() + 1);
     assert!(!is_ranked(&cluster.read_record(&result["round"]), 0));
+}
+
+#[test]
+fn a_bank_that_takes_over_a_name_gets_nothing_of_the_previous_one() {
+    let cluster = start_cluster(1, 3_000, 0);
+    for (index, name) in ["first", "second"].into_iter().enumerate() {
+        host_bank(&cluster, name, index, &format!("model-{index}"));
+    }
+    cluster.write_secret("first/passphrase", "first");
+    cluster.run_command("encrypt first/bank.key --new-passphrase-file first/passphrase").unwrap();
+    fs::create_dir(cluster.get_path("hosted")).unwrap();
+    let link_directory = |name| {
+        std::os::unix::fs::symlink(cluster.get_path(name), cluster.get_path("link")).unwrap();
+        fs::rename(cluster.get_path("link"), cluster.get_path("hosted/north")).unwrap();
+    };
+    link_directory("first");
+    let agent = cluster.spawn_command(format!("agent {AUDITOR} --bank-directory hosted"));
+    wait_for_result(&agent, "north", 1);
+    link_directory("second");
+    wait_for_result(&agent, "north", cluster.get_open_round() + 2);
+    let copies = zkpot_files::list_directory(&cluster.get_path("second/state/banks/1/models"));
+    let contents = BTreeSet::from_iter(copies.unwrap().iter().map(|path| fs::read(path).unwrap()));
+    assert!(contents == BTreeSet::from([fs::read(cluster.get_path("model-1")).unwrap()]));
+}
+
+#[test]
+#[ignore = "keeps a core busy for half a minute"]
+fn warns_before_a_round_whose_proofs_it_cannot_finish() {
+    let workspace = Workspace::with_generated_data();
+    let rows = SyntheticPopulation::new(3, 8).unwrap().generate_benchmark(
+        0,
+        200_000,
+        Benchmark::PUBLIC_SALT,
+    );
+    rows.unwrap().write_file(&workspace.get_path("public"), IfExists::Replace).unwrap();
+    workspace.run_command("model train holdout.csv --benchmark public --output small").unwrap();
+    let options = "--trees 2000 --leaves 32 --output large";
+    workspace.run_command(format!("model train holdout.csv --benchmark public {options}")).unwrap();
+    let cluster = Cluster::start_with(workspace, 1, |consortium| {
+        consortium.settings.timing.round_duration_ms = 10_000;
+    });
+    host_bank(&cluster, "hosted/large", 0, "large");
+    host_bank(&cluster, "hosted/small", 1, "small");
+    let command = format!("agent {AUDITOR} --bank-directory hosted");
+    let agent = cluster.spawn_with_environment(command, &[("RAYON_NUM_THREADS", "1")]);
+    let warning = wait_for_event(&agent, "it warns before the round opens", |event| {
+        event["event"] == "deadline_warning" && event["remaining_seconds"].as_u64() >= Some(10)
+    });
+    assert!(warning["late_banks"].as_array().unwrap().contains(&"large".into()), "{warning}");
+    wait_for_error(&agent, "large", "did not end before the deadline");
+    // It was proved ahead.
+    let round = wait_for_result(&agent, "small", cluster.get_open_round() + 1)["round"].take();
+    let mut submissions = list_events(&agent, "submission").into_iter();
+    let submission = submissions.find(|event| event["round"] == round).unwrap();
+    assert_eq!(submission["phases_ms"]["delay"], Value::Null, "{submission}");
 }
 
 #[test]

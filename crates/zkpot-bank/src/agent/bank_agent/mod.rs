@@ -93,7 +93,7 @@ pub(super) struct BankAgent {
 
 impl BankAgent {
     pub fn new(tasks: Arc<BankTasks>, opened: OpenedBank) -> Self {
-        let OpenedBank { bank, model_file, model_path, unchecked_rounds } = opened;
+        let OpenedBank { bank, model_file, model_path, unchecked_rounds, directory } = opened;
         let mut missed_rounds = MissedRounds::default();
         missed_rounds.open_round(bank.session.get_next_round());
         Self {
@@ -116,7 +116,7 @@ impl BankAgent {
             wake_time: None,
             unreported_events: Vec::new(),
             last_event_number: 0,
-            context: StepContext::new(bank, model_file, model_path),
+            context: StepContext { directory, ..StepContext::new(bank, model_file, model_path) },
         }
     }
 
@@ -130,8 +130,8 @@ impl BankAgent {
         loop {
             self.wake_time = None;
             self.update_inputs();
-            // A write would create the state directory of a removed bank again.
-            if self.is_removed() {
+            // This also discards a change that the watcher has read from another bank's directory.
+            if self.context.is_removed() {
                 return End::Removed;
             }
             self.start_steps();
@@ -165,10 +165,6 @@ impl BankAgent {
         }
         self.store_progress();
         End::LastRoundChecked
-    }
-
-    fn is_removed(&self) -> bool {
-        self.tasks.name.is_some() && self.context.model_path.read_again().is_absent()
     }
 
     fn is_finished(&self) -> bool {

@@ -16,7 +16,7 @@ use zkpot_ledger::{BankId, Digest, Round};
 use zkpot_train::ModelFile;
 
 use super::Event;
-use super::bank_files::VersionedPath;
+use super::bank_files::{HostedDirectory, VersionedPath};
 use crate::next_step::Goal;
 use crate::participation::Plan;
 use crate::{Bank, BankError, SendReport};
@@ -55,6 +55,8 @@ pub(super) struct StepContext {
     pub model_file: Arc<ModelFile>,
     /// The model's file, when it was last read.
     pub model_path: VersionedPath,
+    /// The subdirectory of a hosted bank.
+    pub directory: Option<HostedDirectory>,
     /// The stored last models of feature schemas, as far as this process has written or read them.
     pub schema_models: Arc<std::sync::Mutex<BTreeMap<Digest, Arc<ModelFile>>>>,
     /// Held from a submission's start until it is proved, so that slow rounds do not accumulate.
@@ -78,6 +80,7 @@ impl StepContext {
             bank: Bank { is_unattended: true, ..bank },
             model_file: Arc::new(model_file),
             model_path,
+            directory: None,
             schema_models: Arc::default(),
             preparation_lock: Arc::default(),
             refused_cutoff_round: None,
@@ -85,6 +88,12 @@ impl StepContext {
             checked_registration_round: Arc::default(),
             lost_registration_round: Arc::default(),
         }
+    }
+
+    /// Returns whether a hosted bank's subdirectory is gone. A write would create it again, or end up in
+    /// another bank's.
+    pub fn is_removed(&self) -> bool {
+        self.directory.as_ref().is_some_and(HostedDirectory::is_gone)
     }
 
     async fn plan_round(&self, goal: Goal, round: Round) -> Result<Plan, BankError> {

@@ -17,16 +17,16 @@ impl StepContext {
     /// Proves a forest for `round`, which is the next one, so that the time of the submission does not depend
     /// on the proof's. A hosted network may wait for forests in the queue, so it is proved now too.
     pub async fn prepare_round(self, round: Round) -> Result<StepReport, BankError> {
-        // `submit_model` reports any failure, if it persists once the round is open.
+        // `submit_model` reports any other failure, if it persists once the round is open.
         if let Ok(plan) = self.plan_round(Goal::EnterRound, round).await
             && let Ok(Some((benchmark, model))) = self.select_model(&plan)
             && (self.bank.shared.is_processor
                 || matches!(model.model.get_shape(), ModelShape::Forest(_)))
         {
-            // A submission that waited for this lock would show the proof's duration. The queue
-            // pads its own waits.
-            drop(self.preparation_lock.lock().await);
-            let _ = self.bank.prove_ahead(round, benchmark, &model).await;
+            let result = self.bank.prove_ahead(round, benchmark, &model).await;
+            if let Err(error @ BankError::ProofAfterDeadline(_)) = result {
+                return Err(error);
+            }
         }
         Ok(StepReport::complete([]))
     }
@@ -63,6 +63,9 @@ impl StepContext {
         let (transaction, timer) = bank.find_or_prove(round, benchmark, &model).await?;
         drop((preparation, model));
         bank.wait_for_release(round, timer).await;
+        if self.is_removed() {
+            return Ok(StepReport::default());
+        }
         let transaction = bank.deduplicate_submission(transaction)?;
         if reported_ids.contains(&transaction.get_header().compute_id()) {
             return Ok(StepReport::complete([]));
