@@ -1,19 +1,20 @@
-//! The certificate that admits a transaction, and the witnesses that prove it to be on time.
+//! A lone sender's votes and admission, in the encoding of rules version 3. A
+//! [`BatchCertificate`] has their rules.
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 use zkpot_model::decode_bounded;
 
-use crate::claims::{UnverifiedVote, Vote};
+use crate::claims::Vote;
 use crate::{
-    CertificateError, Committee, ConfigurationHash, Digest, Header, MAX_VALIDATOR_COUNT, Round,
-    Signature, SignatureScheme, SignedDigest, Threshold, ValidatorIndex, Verified,
+    BatchCertificate, CertificateError, Committee, ConfigurationHash, Header, MAX_VALIDATOR_COUNT,
+    MemberSet, Round, Signature, SignatureScheme, ValidatorIndex, Verified,
 };
 
 const _: () = assert!(MAX_VALIDATOR_COUNT <= 1 << u8::BITS, "a signer's index fits one byte");
 
-/// One validator's signature on a [`Vote`] or an [`UnverifiedVote`].
+/// One validator's signature on a [`Vote`] or an [`UnverifiedVote`](crate::claims::UnverifiedVote).
 ///
 /// A verified one has the encoding of a [`ValidatorSignature`](crate::ValidatorSignature), which is
 /// how admissions were stored before rules version 3.
@@ -22,7 +23,7 @@ const _: () = assert!(MAX_VALIDATOR_COUNT <= 1 << u8::BITS, "a signer's index fi
 pub struct VoteSignature {
     /// The signer's index in the round's committee.
     pub signer: u8,
-    /// Whether the signature is on the [`UnverifiedVote`].
+    /// Whether the signature is on the `UnverifiedVote`.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub is_unverified: bool,
     /// The signature.
@@ -36,46 +37,6 @@ impl VoteSignature {
     pub fn new(signer: ValidatorIndex, is_unverified: bool, signature: Signature) -> Self {
         let signer = signer.try_into().expect("signer is an index of a committee");
         Self { signer, is_unverified, signature }
-    }
-
-    /// Returns the signature with what it must cover, if it is a vote on `claim` in `committee`.
-    pub fn extract_signature(
-        &self,
-        claim: Vote,
-        committee: &Committee,
-    ) -> Result<SignedDigest, CertificateError> {
-        self.attach_digest(compute_vote_digest(claim, self.is_unverified, committee), committee)
-    }
-
-    /// Checks that `votes` are of distinct members that reach `threshold`, and returns their
-    /// signatures on `claim`. Those of [`Threshold::OneCorrect`] are the witnesses of rule A2.
-    pub fn extract_signatures(
-        votes: &[Self],
-        claim: Vote,
-        threshold: Threshold,
-        committee: &Committee,
-    ) -> Result<Vec<SignedDigest>, CertificateError> {
-        committee.check_signers(votes.iter().map(|vote| vote.signer.into()), threshold)?;
-        let digests = [false, true].map(|flag| compute_vote_digest(claim, flag, committee));
-        let get_digest = |vote: &Self| digests[usize::from(vote.is_unverified)];
-        votes.iter().map(|vote| vote.attach_digest(get_digest(vote), committee)).collect()
-    }
-
-    fn attach_digest(
-        &self,
-        digest: Digest,
-        committee: &Committee,
-    ) -> Result<SignedDigest, CertificateError> {
-        let key = committee.get_key(self.signer.into())?;
-        Ok(SignedDigest { digest, key, signature: self.signature })
-    }
-}
-
-fn compute_vote_digest(claim: Vote, is_unverified: bool, committee: &Committee) -> Digest {
-    if is_unverified {
-        committee.compute_digest(&UnverifiedVote(claim))
-    } else {
-        committee.compute_digest(&claim)
     }
 }
 
@@ -102,34 +63,8 @@ impl AdmissionCertificate {
         claim: Vote,
         votes: impl IntoIterator<Item = VoteSignature>,
     ) -> Option<Self> {
-        let mut signatures: Vec<_> = votes.into_iter().collect();
-        signatures.sort_unstable_by_key(|vote| (vote.signer, vote.is_unverified));
-        signatures.dedup_by_key(|vote| vote.signer);
-        signatures.sort_by_key(|vote| vote.is_unverified);
-        signatures.truncate(committee.get_quorum_size());
-        signatures.sort_unstable_by_key(|vote| vote.signer);
-        let (round, configuration_hash) =
-            (committee.get_round(), committee.get_configuration_hash());
-        let certificate = Self { round, configuration_hash, claim, signatures };
-        let is_complete = committee.has_reached(Threshold::Quorum, certificate.signatures.len())
-            && certificate.check_verified_count(committee).is_ok();
-        is_complete.then_some(certificate)
-    }
-
-    /// Checks all of the certificate except its signatures, which it returns.
-    pub fn extract_signatures(
-        &self,
-        committee: &Committee,
-    ) -> Result<Vec<SignedDigest>, CertificateError> {
-        committee.check_context(self.round, self.configuration_hash)?;
-        let signatures = VoteSignature::extract_signatures(
-            &self.signatures,
-            self.claim,
-            Threshold::Quorum,
-            committee,
-        )?;
-        self.check_verified_count(committee)?;
-        Ok(signatures)
+        let votes = votes.into_iter().map(Into::into);
+        BatchCertificate::assemble(committee, &claim.into(), MemberSet::FIRST, votes)?.0.to_single()
     }
 
     /// Checks the certificate, with `scheme` for its signatures.
@@ -138,21 +73,7 @@ impl AdmissionCertificate {
         committee: &Committee,
         scheme: &dyn SignatureScheme,
     ) -> Result<Verified<Self>, CertificateError> {
-        let is_valid = scheme.are_all_valid(&self.extract_signatures(committee)?);
-        is_valid.then_some(Verified(self)).ok_or(CertificateError::InvalidSignature)
-    }
-
-    fn check_verified_count(&self, committee: &Committee) -> Result<(), CertificateError> {
-        let expected = if committee.get_configuration().has_version_3_rules() {
-            committee.get_required_count(Threshold::OneCorrect)
-        } else {
-            self.signatures.len()
-        };
-        let actual = self.signatures.iter().filter(|vote| !vote.is_unverified).count();
-        if actual < expected {
-            return Err(CertificateError::TooFewVerifiedVotes { expected, actual });
-        }
-        Ok(())
+        BatchCertificate::from(self.clone()).verify(committee, scheme).map(|_| Verified(self))
     }
 }
 

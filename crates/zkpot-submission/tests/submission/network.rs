@@ -7,8 +7,8 @@ use zkpot_api::{ApiError, ErrorCode};
 use zkpot_ledger::claims::{Ack, UnverifiedVote};
 use zkpot_ledger::testing::TestConsortium;
 use zkpot_ledger::{
-    Committee, DirectRequest, DirectResponse, Ed25519, MemberSet, Progress, Signer, Threshold,
-    Transaction, VoteSignature,
+    BatchVote, Committee, DirectRequest, DirectResponse, Ed25519, MemberSet, Progress, Signer,
+    Transaction,
 };
 use zkpot_submission::{
     Action, Event, RequestError, RequestKind, SubmissionMachine, SubmitOptions, SubmitOutcome,
@@ -81,10 +81,9 @@ impl Call<'_> {
                 let claim = request.compute_attempt().compute_claim();
                 let mut signatures = vec![request.extract_signature()];
                 if !request.witnesses.is_empty() {
-                    let (votes, threshold) = (&request.witnesses, Threshold::OneCorrect);
-                    let votes =
-                        VoteSignature::extract_signatures(votes, claim, threshold, committee);
-                    signatures.extend(votes.unwrap());
+                    let votes = Vec::from_iter(request.witnesses.iter().copied().map(Into::into));
+                    let witnesses = BatchVote::extract_witnesses(&votes, committee, &claim.into());
+                    signatures.extend(witnesses.unwrap().0);
                 }
                 assert!(committee.get_scheme().are_all_valid(&signatures));
                 assert_eq!(
