@@ -1,6 +1,8 @@
 """The agent, for a processor's banks and for one bank."""
 
 import shutil
+import socket
+from http.client import HTTPConnection
 from pathlib import Path
 from typing import Any
 
@@ -36,6 +38,27 @@ def test_takes_part_for_each_subdirectory_and_repeats_an_unhandled_result(
     events = Agent(config, bank_directory=tmp_path, last_round=unhandled["round"])
     ids = [event["submission_id"] for event in events if event["event"] == "result"]
     assert unhandled["submission_id"] in ids
+
+
+def test_metrics_name_the_bank(devnet: Devnet, benchmark: Benchmark, tmp_path: Path) -> None:
+    config, directory = devnet.allocate_config(), tmp_path / 'north "1"'
+    directory.mkdir()
+    shutil.copy(config.with_name("bank.key"), directory)
+    create_model(benchmark).save(directory / "model.zkm")
+    with socket.create_server(("127.0.0.1", 0)) as listener:
+        address = f"127.0.0.1:{listener.getsockname()[1]}"
+    with Agent(config, bank_directory=tmp_path, metrics_address=address) as agent:
+        find_event(agent, event="submission")
+        connection = HTTPConnection(address)
+        connection.request("GET", "/metrics")
+        lines = connection.getresponse().read().decode().splitlines()
+        connection.close()
+    assert {
+        "zkpot_agent_banks 1",
+        r'zkpot_agent_submissions_total{bank="north \"1\"",outcome="saved"} 1',
+        r'zkpot_agent_last_saved_round{bank="north \"1\""} 1',
+        r'zkpot_agent_missed_rounds_total{bank="north \"1\""} 0',
+    } <= set(lines)
 
 
 def test_takes_part_for_the_configured_bank(

@@ -7,6 +7,7 @@ from zkpot._rows import Rows
 
 __all__ = [
     "VERSION",
+    "Agent",
     "Bank",
     "Benchmark",
     "MemoryFile",
