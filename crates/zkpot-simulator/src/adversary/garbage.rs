@@ -3,8 +3,8 @@
 use rand::RngExt;
 use rand::seq::IteratorRandom;
 use zkpot_consensus::{
-    ClosingAnnouncement, Heartbeat, IdSet, Message, Proposal, RoundMessage, SignedBallot,
-    StateQuery,
+    ClosingAnnouncement, DifferenceRequest, Heartbeat, IdSet, IdSetDifference, InventoryHash,
+    Message, Proposal, RoundMessage, SignedBallot, StateQuery,
 };
 use zkpot_ledger::claims::{Closed, Manifest, Nullify, View};
 use zkpot_ledger::{BootId, Claim, Digest, RecordHash, Round, Signed, TransactionId};
@@ -38,7 +38,7 @@ impl Attack<'_> {
     fn draw_round_message(&mut self, sender: HostIndex) -> RoundMessage {
         let (ids, view) = (self.draw_ids(), self.draw_number(0) as View);
         let content_hash = ids.compute_hash();
-        match self.attacker.random.random_range(0..14) {
+        match self.attacker.random.random_range(0..17) {
             0 => RoundMessage::Reopened,
             1 => RoundMessage::Candidate(content_hash),
             2 => RoundMessage::Candidate(Digest(self.attacker.random.random())),
@@ -54,6 +54,23 @@ impl Attack<'_> {
             12 => RoundMessage::Announcement(ClosingAnnouncement {
                 content_hash,
                 is_exhaustive: view.is_multiple_of(2),
+            }),
+            13 => RoundMessage::InventoryHash(InventoryHash {
+                content_hash,
+                id_count: self.draw_number(5) as u32,
+            }),
+            14 => {
+                let inventory_count = Some(self.draw_number(1) as u32);
+                RoundMessage::DifferenceRequest(DifferenceRequest::new(
+                    content_hash,
+                    inventory_count,
+                    &ids,
+                ))
+            }
+            15 => RoundMessage::Difference(IdSetDifference {
+                content_hash,
+                bucket_indexes: vec![view],
+                ids: ids.as_slice().to_vec(),
             }),
             _ => RoundMessage::Ballot(SignedBallot::Nullify(
                 self.draw_signed(sender, Nullify { view }),

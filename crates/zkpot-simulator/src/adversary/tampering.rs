@@ -6,9 +6,10 @@ use bytes::Bytes;
 use rand::RngExt;
 use rand::seq::IndexedMutRandom;
 use zkpot_consensus::{
-    Heartbeat, HistoryPage, Message, RecoveryAnswer, RecoveryRequest, RoundSummary,
+    AnswerContext, CompactAnswer, Heartbeat, HistoryPage, InventoryHash, Message, RecoveryAnswer,
+    RecoveryRequest, RoundMessage, RoundSummary,
 };
-use zkpot_ledger::{BootId, FinalRecord, Outcome, Round, Signer, TransactionId};
+use zkpot_ledger::{BootId, Digest, FinalRecord, Outcome, Round, Signer, TransactionId};
 
 use super::{Adversary, Behavior};
 use crate::consortium::find_validator;
@@ -51,6 +52,16 @@ impl Adversary {
                 let index = random.random_range(0..records.len());
                 alter_record(&mut records[index], random);
                 (Counter::FalseRecordSent, Message::Records(records))
+            }
+            Message::Round(round, RoundMessage::Difference(difference)) => {
+                let mut difference = difference.clone();
+                if random.random() || difference.ids.pop().is_none() {
+                    difference.ids.push(TransactionId(random.random()));
+                }
+                (
+                    Counter::FalseDifferenceSent,
+                    Message::Round(*round, RoundMessage::Difference(difference)),
+                )
             }
             Message::StateSummary(challenge, _) if random.random_bool(0.3) => {
                 (Counter::MessageWithheld, Message::StateSummary(*challenge, Vec::new()))
@@ -131,6 +142,10 @@ impl Adversary {
             };
             let signer = if attacker.byzantine.contains(responder) { responder } else { sender };
             let answer = forge_answer(request, &mut attacker.random);
+            if attacker.random.random() {
+                let compact = forge_compact_answer(answer.clone(), &mut attacker.random);
+                attacker.send_after(0, sender, recipients, Message::CompactAnswer(compact.into()));
+            }
             let signature =
                 get_validator_signer(signer).sign_digest(&answer.compute_digest(self.chain_id));
             attacker.send_after(
@@ -160,6 +175,16 @@ fn forge_answer(request: RecoveryRequest, random: &mut Random) -> RecoveryAnswer
     }
     let final_round = if random.random_bool(0.7) { 0 } else { draw_false_round(2, random) };
     RecoveryAnswer { request, final_round, active_rounds }
+}
+
+fn forge_compact_answer(answer: RecoveryAnswer, random: &mut Random) -> CompactAnswer {
+    let inventory = InventoryHash { content_hash: Digest(random.random()), id_count: 9 };
+    let context = AnswerContext { wall_ms: u64::MAX, is_provisional: false, is_legacy: false };
+    CompactAnswer {
+        answer,
+        context,
+        inventories: [random.random_bool(0.5).then_some(inventory), None],
+    }
 }
 
 fn draw_false_round(true_round: Round, random: &mut Random) -> Round {

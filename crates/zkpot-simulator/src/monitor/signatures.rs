@@ -47,6 +47,7 @@ impl Monitor {
             Message::Transactions(_, transactions) => {
                 self.coverage.increment_if(Counter::TransactionsServed, !transactions.is_empty());
             }
+            Message::CompactAnswer(_) => self.coverage.increment(Counter::CompactAnswerSent),
             Message::RecoveryAnswer(answer, _) => {
                 let responder = find_validator(&answer.request.responder);
                 self.coverage.increment_if(Counter::RecoveryAnswerRelayed, responder != Some(host));
@@ -105,6 +106,7 @@ impl Monitor {
             }
             M::Admissions(_) => count_message(Counter::AdmissionsServed),
             M::BatchAdmissions(_) => count_message(Counter::BatchAdmissionsServed),
+            M::Difference(_) => count_message(Counter::DifferenceServed),
             M::Ballot(Single::Notarize(s)) => self.observe_signed(host, s, Self::observe_ballot),
             M::Ballot(Single::Nullify(s)) => self.observe_signed(host, s, Self::observe_ballot),
             M::Ballot(Single::Finalize(s)) => self.observe_signed(host, s, Self::observe_ballot),

@@ -104,6 +104,10 @@ fn draw_setup(validator_count: usize, random: &mut Random) -> Setup {
         draw_one(random, &Vec::from_iter(1..=10)).min(NEWEST_RULES_VERSION);
     if setup.genesis_rules_version == NEWEST_RULES_VERSION {
         setup.settlement_interval_seconds = draw_one(random, &[None, None, None, Some(1), Some(3)]);
+    } else {
+        // An upgrade is under way.
+        let indexes = (0..validator_count).filter(|index| setup.seed >> (8 + index % 32) & 3 == 0);
+        setup.old_wire_hosts = HostSet::of(indexes);
     }
     setup
 }
@@ -147,6 +151,7 @@ impl Generator {
         }
         if setup.genesis_rules_version < NEWEST_RULES_VERSION {
             changes[0].push(Membership::RaiseRulesVersion);
+            setup.old_wire_hosts = HostSet::EMPTY;
         }
         self.fault_limit = get_fault_limit(min_count);
         changes
