@@ -7,7 +7,7 @@ use bytes::Bytes;
 use zkpot_consensus::Message;
 use zkpot_ledger::PublicKey;
 use zkpot_secrets::Keyring;
-use zkpot_transport::{ArchiveRequest, ByteStream, StreamDecorator};
+use zkpot_transport::{ArchiveRequest, BenchmarkMessage, ByteStream, StreamDecorator};
 
 /// The source of the time that deadlines are compared with.
 pub trait WallClock: Send + Sync {
@@ -35,6 +35,11 @@ impl WallClock for SystemClock {
 pub trait MessageDecorator: Send + Sync {
     /// Returns the messages that `recipient` gets instead of `message`.
     fn decorate_message(&self, recipient: PublicKey, message: &Message) -> Vec<Message>;
+
+    /// Returns what a peer gets instead of the blocks or the chunk in `reply`, or `None` for silence.
+    fn decorate_benchmark_reply(&self, reply: BenchmarkMessage) -> Option<BenchmarkMessage> {
+        Some(reply)
+    }
 }
 
 /// Rewrites the answers about old history, to make a validator Byzantine.

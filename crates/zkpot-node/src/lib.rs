@@ -49,4 +49,6 @@ pub use process::descriptors::raise_file_descriptor_limit;
 pub use process::logging::{LogFormat, LogQueue, initialize_logging};
 pub use process::signal::run_until_signal;
 pub use zkpot_storage::StorageError;
-pub use zkpot_transport::{ArchiveRequest, ByteStream, StreamDecorator, TrustedProxies};
+pub use zkpot_transport::{
+    ArchiveRequest, BenchmarkMessage, ByteStream, StreamDecorator, TrustedProxies,
+};

@@ -50,7 +50,9 @@ pub use self::handlers::{
 use self::inbound::InboundLane;
 use self::introduction::IntroductionAcceptor;
 use self::large_frames::LargeFrames;
-pub use self::messages::{ArchiveMessage, ArchiveRequest, BenchmarkMessage, PeerMessage};
+pub use self::messages::{
+    ArchiveMessage, ArchiveRequest, BenchmarkMessage, BlockManifest, PeerMessage,
+};
 pub use self::proxy_protocol::{TrustedProxies, read_proxy_header};
 use self::queue::SendQueue;
 pub use self::stream::{ByteStream, StreamDecorator};
@@ -290,6 +292,16 @@ impl Transport {
                 && peer.queues[TrafficClass::CatchUp as usize].is_open()
         };
         self.context.peers.read().values().filter(|p| is_open(p)).map(|p| p.public_key).collect()
+    }
+
+    /// Returns this validator's key.
+    pub fn get_public_key(&self) -> PublicKey {
+        self.context.public_key
+    }
+
+    /// Returns the wire version of the link to `key`, unless that is down.
+    pub fn get_wire_version(&self, key: &PublicKey) -> Option<u32> {
+        self.context.find_peer(key)?.queues[TrafficClass::Control as usize].get_wire_version()
     }
 
     /// Returns whether the link to `key` carries the replica's messages.

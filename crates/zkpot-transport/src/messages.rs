@@ -3,7 +3,7 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use zkpot_archive::ShardId;
-use zkpot_consensus::Message;
+use zkpot_consensus::{Message, WIRE_VERSION};
 use zkpot_ledger::{BenchmarkDigest, Digest, Round};
 
 /// The content of a frame.
@@ -29,12 +29,48 @@ pub enum BenchmarkMessage {
     ChunkRequest(BenchmarkDigest, u32),
     /// The chunk with this index.
     Chunk(BenchmarkDigest, u32, Bytes),
+    /// Asks for a `Manifest`.
+    ManifestRequest(BenchmarkDigest),
+    /// The sender holds the benchmark, and serves these blocks.
+    Manifest(BenchmarkDigest, BlockManifest),
+    /// Asks for the blocks with these indexes.
+    BlockRequest(BenchmarkDigest, Vec<u32>),
+    /// Requested blocks, each with its index.
+    Blocks(BenchmarkDigest, Vec<(u32, Vec<u8>)>),
+}
+
+/// The hashes by which a file can be fetched from several peers at once.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct BlockManifest {
+    /// The SHA-256 hash of each block.
+    pub block_hashes: Vec<Digest>,
+}
+
+impl BlockManifest {
+    /// The length of every block but the last.
+    pub const BLOCK_LENGTH: usize = 64 << 10;
 }
 
 impl BenchmarkMessage {
     /// Returns whether it asks for data. A retired peer supplies benchmarks, but gets none.
     pub fn is_request(&self) -> bool {
-        matches!(self, Self::Query(_) | Self::ChunkRequest(..))
+        matches!(
+            self,
+            Self::Query(_)
+                | Self::ChunkRequest(..)
+                | Self::ManifestRequest(_)
+                | Self::BlockRequest(..)
+        )
+    }
+
+    /// Returns the first wire version that has this message.
+    pub fn get_wire_version(&self) -> u32 {
+        match self {
+            Self::Query(_) | Self::Offer(_) | Self::ChunkRequest(..) | Self::Chunk(..) => {
+                WIRE_VERSION
+            }
+            _ => 6,
+        }
     }
 }
 

@@ -94,7 +94,8 @@ impl PeerMessage {
     pub(crate) fn get_wire_version(&self) -> u32 {
         match self {
             Self::Consensus(message) => message.get_wire_version(),
-            Self::Benchmark(_) | Self::Archive(_) => WIRE_VERSION,
+            Self::Benchmark(message) => message.get_wire_version(),
+            Self::Archive(_) => WIRE_VERSION,
         }
     }
 

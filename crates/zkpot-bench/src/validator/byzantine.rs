@@ -9,7 +9,7 @@ use zkpot_ledger::{
     Claim, Committee, Configuration, Ed25519, PublicKey, RecordHash, Round, SecretKey, Signed,
     TransactionId, Verified,
 };
-use zkpot_node::{ArchiveDecorator, ArchiveRequest, MessageDecorator};
+use zkpot_node::{ArchiveDecorator, ArchiveRequest, BenchmarkMessage, MessageDecorator};
 
 use crate::workload::Behavior;
 
@@ -101,6 +101,19 @@ impl Adversary {
 }
 
 impl MessageDecorator for Adversary {
+    /// Every adversary sends the correct manifest of a benchmark, and none supplies the file.
+    fn decorate_benchmark_reply(&self, mut reply: BenchmarkMessage) -> Option<BenchmarkMessage> {
+        match (*self.behavior.read().expect("no holder panics"), &mut reply) {
+            (None, _) => {}
+            (Some(Behavior::HeartbeatsOnly | Behavior::Withhold), _) => return None,
+            (Some(_), BenchmarkMessage::Blocks(_, blocks)) => {
+                blocks.iter_mut().for_each(|(_, block)| *block = invert_bytes(block).into());
+            }
+            (Some(_), _) => {}
+        }
+        Some(reply)
+    }
+
     fn decorate_message(&self, recipient: PublicKey, message: &Message) -> Vec<Message> {
         let behavior = *self.behavior.read().expect("no holder panics");
         // All adversaries agree on which half of the validators they deceive.

@@ -70,12 +70,13 @@ impl<K: Ord> Source<K> {
         self.iterate_timely_requests().next().is_some()
     }
 
-    /// Returns a key by which the least is asked first: prompt sources, untried ones, slow ones, and
-    /// then those that have failed.
-    pub fn get_rank(&self) -> (usize, bool, bool, usize, Duration) {
+    /// Returns a key by which the least is asked first: prompt sources, untried ones, slow ones by their
+    /// latency, and then those that have failed.
+    pub fn get_rank(&self) -> impl Ord + use<K> {
+        let slow_latency = self.last_latency.filter(|_| self.is_slow);
         let (is_untried, request_count) =
             (self.last_latency.is_none(), self.iterate_timely_requests().count());
-        (self.failure_count, self.is_slow, is_untried, request_count, self.last_request_at)
+        (self.failure_count, slow_latency, is_untried, request_count, self.last_request_at)
     }
 
     /// Returns the most items for a further request, or `None` if the window is full.

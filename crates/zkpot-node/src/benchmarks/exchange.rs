@@ -5,32 +5,36 @@
 //! A feature schema's digest names a file of one chunk, which holds the digest of its public benchmark.
 //! A peer of an older release ignores that request, as it does for any file that it lacks.
 
+mod copy;
 mod download;
 mod optional;
 mod schema_search;
+mod server;
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::fs::File;
-use std::io::{self, Read, Seek, SeekFrom, Write};
-use std::path::Path;
+use std::io::{self, Seek, SeekFrom, Write};
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
 use tokio::sync::OwnedSemaphorePermit;
 use tokio::sync::mpsc::UnboundedReceiver;
-use tokio::task::spawn_blocking;
 use tokio::time::{Instant, sleep_until};
 use zkpot_files::FileFormat;
 use zkpot_ledger::{BenchmarkDigest, Digest, PublicKey};
 use zkpot_model::Benchmark;
-use zkpot_transport::{BenchmarkMessage, PeerMessage, Transport};
+use zkpot_transport::{BenchmarkMessage, BlockManifest, PeerMessage, Transport};
 
+use self::copy::BLOCK_LIMITS;
 use self::download::{Download, Request};
 use self::optional::OptionalDownloads;
 use self::schema_search::SchemaSearch;
+use self::server::{ManifestServer, compute_block_hash, read_blocks, read_chunk};
 use super::{Answers, BenchmarkStore};
+use crate::MessageDecorator;
+use crate::view::ReplicaView;
 
-/// Every chunk but the last has this length.
+/// Every chunk but the last has this length. Only peers of wire version 5 exchange a file in chunks.
 const CHUNK_LENGTH: usize = 1 << 20;
 
 /// A received message with its share of the connection's receive window.
@@ -39,6 +43,11 @@ pub(crate) type BenchmarkDelivery = (PublicKey, BenchmarkMessage, OwnedSemaphore
 struct Exchange {
     store: Arc<BenchmarkStore>,
     transport: Transport,
+    view: Arc<ReplicaView>,
+    decorator: Option<Arc<dyn MessageDecorator>>,
+    /// The times of `downloads` count from this.
+    start_time: Instant,
+    manifest_server: ManifestServer,
     downloads: BTreeMap<BenchmarkDigest, Download>,
     optional: OptionalDownloads,
     /// The scheduled benchmarks that all peers have been offered.
@@ -52,30 +61,39 @@ struct Exchange {
 pub(crate) async fn exchange_benchmarks(
     store: Arc<BenchmarkStore>,
     transport: Transport,
+    view: Arc<ReplicaView>,
+    decorator: Option<Arc<dyn MessageDecorator>>,
     mut messages: UnboundedReceiver<BenchmarkDelivery>,
 ) {
     let mut inventory = store.inventory.subscribe();
     inventory.mark_changed();
-    let (downloads, optional, announced, announced_schemas) = Default::default();
+    let (downloads, optional, announced, announced_schemas, manifest_server) = Default::default();
     let search = SchemaSearch::new(BTreeSet::new(), BTreeSet::new());
-    let mut exchange =
-        Exchange { store, transport, downloads, optional, announced, announced_schemas, search };
+    let start_time = Instant::now();
+    let mut exchange = Exchange {
+        store,
+        transport,
+        view,
+        decorator,
+        start_time,
+        manifest_server,
+        downloads,
+        optional,
+        announced,
+        announced_schemas,
+        search,
+    };
     loop {
         exchange.start_optional_downloads();
-        let next_due =
-            exchange.downloads.iter().map(|(digest, d)| (d.get_due_time(), *digest)).min();
-        let wait_until_due = async {
-            let (due_time, digest) = next_due?;
-            sleep_until(due_time).await;
-            Some(digest)
-        };
+        exchange.send_due_requests();
+        let next_due = exchange.downloads.values().map(Download::get_due_time).min();
         tokio::select! {
             delivery = messages.recv() => {
-                let Some((peer, message, _permit)) = delivery else { return };
-                exchange.handle_message(peer, message).await;
+                let Some(delivery) = delivery else { return };
+                exchange.handle_message(delivery).await;
             }
             Ok(()) = inventory.changed() => exchange.follow_inventory().await,
-            Some(digest) = wait_until_due => exchange.handle_timeout(digest),
+            () = sleep_until(start_time + next_due.unwrap_or_default()), if next_due.is_some() => {}
             () = sleep_until(exchange.search.query_time) => exchange.query_schemas().await,
         }
     }
@@ -102,11 +120,9 @@ impl Exchange {
         });
         self.downloads
             .retain(|digest, _| missing.contains(digest) || self.optional.is_running(*digest));
-        let peer_count = self.transport.get_peer_names().len();
+        let (own_key, now) = (self.transport.get_public_key(), self.get_time());
         for digest in missing {
-            self.downloads
-                .entry(digest)
-                .or_insert_with(|| Download::new(peer_count, Instant::now()));
+            self.downloads.entry(digest).or_insert_with(|| Download::new(own_key, now));
         }
         let available = &scheduled & &stored;
         for digest in available.difference(&self.announced) {
@@ -125,10 +141,14 @@ impl Exchange {
             if self.downloads.contains_key(&digest) || !self.is_optional(digest) {
                 self.optional.retain_running(|other| *other != digest);
             } else {
-                let peer_count = self.transport.get_peer_names().len();
-                self.downloads.insert(digest, Download::new(peer_count, Instant::now()));
+                let download = Download::new(self.transport.get_public_key(), self.get_time());
+                self.downloads.insert(digest, download);
             }
         }
+    }
+
+    fn get_time(&self) -> Duration {
+        self.start_time.elapsed()
     }
 
     fn is_optional(&self, digest: BenchmarkDigest) -> bool {
@@ -170,7 +190,7 @@ impl Exchange {
         }
     }
 
-    async fn handle_message(&mut self, peer: PublicKey, message: BenchmarkMessage) {
+    async fn handle_message(&mut self, (peer, message, permit): BenchmarkDelivery) {
         // By rule V3, a validator that has long been removed can still be a peer.
         if message.is_request() && !self.transport.is_current_validator(&peer) {
             return;
@@ -188,27 +208,34 @@ impl Exchange {
                         false
                     });
                 }
-                if let Some(download) = self.downloads.get_mut(&digest) {
-                    self.optional.forward_offer(digest, download, peer);
-                } else if self.is_optional(digest) {
-                    self.optional.enqueue_digest(digest);
+                match (self.downloads.get(&digest), self.transport.get_wire_version(&peer)) {
+                    (None, _) if self.is_optional(digest) => self.optional.enqueue_digest(digest),
+                    (Some(download), Some(6..)) if download.needs_offer(&peer) => {
+                        self.send_message(peer, BenchmarkMessage::ManifestRequest(digest));
+                    }
+                    (Some(_), Some(..6)) => self.add_offer(peer, digest, None),
+                    _ => {}
+                }
+            }
+            BenchmarkMessage::ManifestRequest(digest) => {
+                let (store, transport) = (Arc::clone(&self.store), self.transport.clone());
+                self.manifest_server.start_reply((peer, digest, permit), store, transport);
+            }
+            BenchmarkMessage::Manifest(digest, manifest) => {
+                let max_count = Benchmark::MAX_LENGTH as usize / BlockManifest::BLOCK_LENGTH;
+                if (1..=max_count).contains(&manifest.block_hashes.len()) {
+                    self.add_offer(peer, digest, Some(manifest));
                 }
             }
             BenchmarkMessage::ChunkRequest(digest, index) => {
-                let read = move |store: &BenchmarkStore| match store.find_path(digest) {
-                    Some(path) => Some(read_chunk(&path, index)),
-                    None => {
-                        let found = store.find_schema_benchmark(Digest(digest.0))?;
-                        Some(Ok(Bytes::copy_from_slice(&found.0)))
-                    }
-                };
-                let Some(chunk) = self.store.run_blocking(read).await else { return };
-                match chunk {
-                    Ok(chunk) => {
-                        self.send_message(peer, BenchmarkMessage::Chunk(digest, index, chunk));
-                    }
-                    Err(error) => tracing::error!(%digest, %error, "cannot read a benchmark"),
-                }
+                let reply = self.store.run_blocking(move |store| read_chunk(store, digest, index));
+                reply.await.into_iter().for_each(|reply| self.send_reply(peer, reply));
+            }
+            BenchmarkMessage::BlockRequest(digest, mut indexes) => {
+                indexes.truncate(BLOCK_LIMITS.max_item_count);
+                let reply =
+                    self.store.run_blocking(move |store| read_blocks(store, digest, indexes));
+                reply.await.into_iter().for_each(|reply| self.send_reply(peer, reply));
             }
             BenchmarkMessage::Chunk(digest, index, chunk) => {
                 if let Ok(found) = chunk[..].try_into()
@@ -216,73 +243,142 @@ impl Exchange {
                 {
                     return self.follow_inventory().await;
                 }
-                self.handle_chunk(peer, digest, index, chunk).await;
+                self.handle_parts(peer, digest, vec![(index, chunk.into())]).await;
+            }
+            BenchmarkMessage::Blocks(digest, mut blocks) => {
+                blocks.truncate(BLOCK_LIMITS.max_item_count);
+                self.handle_parts(peer, digest, blocks).await;
             }
         }
     }
 
-    async fn handle_chunk(
+    /// A faulty peer could offer an optional benchmark for ever, so its last query also ends the offers.
+    fn add_offer(
         &mut self,
         peer: PublicKey,
         digest: BenchmarkDigest,
-        index: u32,
-        chunk: Bytes,
+        manifest: Option<BlockManifest>,
+    ) {
+        let now = self.get_time();
+        if let Some(download) = self.downloads.get_mut(&digest)
+            && !self.optional.is_exhausted(digest)
+        {
+            download.add_offer(peer, manifest, now);
+        }
+    }
+
+    /// Stores the valid blocks or chunks among `parts`, and imports the copy that they complete.
+    async fn handle_parts(
+        &mut self,
+        peer: PublicKey,
+        digest: BenchmarkDigest,
+        mut parts: Vec<(u32, Vec<u8>)>,
     ) {
         let Some(download) = self.downloads.get_mut(&digest) else { return };
-        let Some(source) = download.find_source(peer, index) else { return };
-        if (index as usize * CHUNK_LENGTH + chunk.len()) as u64 > Benchmark::MAX_LENGTH {
-            return download.abandon_source(peer, Instant::now());
-        }
-        let (store, file, is_last) =
-            (Arc::clone(&self.store), source.file.take(), chunk.len() != CHUNK_LENGTH);
-        let append_chunk = move || {
+        let Some(copy) = download.find_copy(&peer) else { return };
+        let (manifest, file) = (copy.manifest.clone(), copy.file.take());
+        let is_missing = Vec::from_iter(parts.iter().map(|(index, _)| copy.is_missing(*index)));
+        let store_parts = move |store: &BenchmarkStore| {
+            let part_length =
+                if manifest.is_some() { BlockManifest::BLOCK_LENGTH } else { CHUNK_LENGTH };
             let mut file = file.map_or_else(|| store.create_upload_file(), Ok)?;
-            file.write_all(&chunk).map(|()| file)
-        };
-        let file =
-            match spawn_blocking(append_chunk).await.unwrap_or_else(|error| Err(error.into())) {
-                Ok(file) => file,
-                Err(error) => {
-                    tracing::error!(%digest, %error, "cannot write a benchmark's download");
-                    return download.abandon_source(peer, Instant::now());
+            let (mut indexes, mut length) = (Vec::new(), 0);
+            for ((index, bytes), is_missing) in parts.drain(..).zip(is_missing) {
+                let has_hash = |manifest: &Arc<BlockManifest>| {
+                    manifest.block_hashes.get(index as usize) == Some(&compute_block_hash(&bytes))
+                };
+                if bytes.len() > part_length || !manifest.as_ref().is_none_or(has_hash) {
+                    continue;
                 }
-            };
-        if !is_last {
-            source.file = Some(file);
-            return download.count_chunk(peer, Instant::now());
+                if is_missing {
+                    file.seek(SeekFrom::Start(u64::from(index) * part_length as u64))?;
+                    file.write_all(&bytes)?;
+                }
+                indexes.push(index);
+                length += bytes.len();
+            }
+            io::Result::Ok((file, indexes, length))
+        };
+        let (file, indexes, length) = match self.store.run_blocking(store_parts).await {
+            Ok(result) => result,
+            Err(error) => {
+                tracing::error!(%digest, %error, "cannot write a benchmark's download");
+                return download.discard_copy(&peer);
+            }
+        };
+        copy.handle_parts(peer, &indexes, length, self.start_time.elapsed());
+        if !copy.is_complete() {
+            copy.file = Some(file);
+            return;
         }
+        tracing::info!(%digest, source_count = copy.sources.len(), "downloaded a benchmark");
         match self.store.import_upload(digest, |_| Ok(None), file).await {
             Ok(()) => drop(self.downloads.remove(&digest)),
             result => {
                 tracing::warn!(%peer, %digest, ?result, "cannot use a peer's benchmark");
-                download.abandon_source(peer, Instant::now());
+                download.discard_copy(&peer);
             }
         }
     }
 
-    fn handle_timeout(&mut self, digest: BenchmarkDigest) {
-        let Some(download) = self.downloads.get_mut(&digest) else { return };
-        match download
-            .poll_request(Instant::now(), |peer| self.transport.is_receiving_catch_up(&peer))
+    fn send_due_requests(&mut self) {
+        let (now, mut requests) = (self.get_time(), Vec::new());
+        for (digest, download) in self.downloads.iter_mut().filter(|(_, d)| d.get_due_time() <= now)
         {
-            Some(Request::Query) => {
-                if self.optional.count_query(digest) {
-                    self.broadcast_message(BenchmarkMessage::Query(digest));
-                } else if !download.has_source() {
-                    tracing::warn!(%digest, "no peer has supplied an offered past benchmark");
-                    self.downloads.remove(&digest);
-                    // Further offers start no download until the next query.
-                    self.store.inventory.send_if_modified(|state| {
-                        state.answers.insert(digest, Answers::FailedDownload);
-                        state.optional.remove(&digest)
-                    });
+            let round_trip = self.view.get_status().quorum_round_trip;
+            let is_receiving = |peer: &PublicKey| self.transport.is_receiving_catch_up(peer);
+            requests.extend(
+                download
+                    .poll_requests(now, round_trip, is_receiving)
+                    .into_iter()
+                    .map(|request| (*digest, request)),
+            );
+        }
+        for (digest, request) in requests {
+            match request {
+                Request::Query => self.query_peers(digest),
+                Request::Blocks(peer, indexes) => {
+                    self.send_message(peer, BenchmarkMessage::BlockRequest(digest, indexes))
+                }
+                Request::Chunk(peer, index) => {
+                    self.send_message(peer, BenchmarkMessage::ChunkRequest(digest, index))
                 }
             }
-            Some(Request::Chunk(peer, index)) => {
-                self.send_message(peer, BenchmarkMessage::ChunkRequest(digest, index));
-            }
-            None => {}
         }
+    }
+
+    fn query_peers(&mut self, digest: BenchmarkDigest) {
+        let download = &self.downloads[&digest];
+        if self.optional.count_query(digest) {
+            for peer in
+                self.transport.get_peer_names().into_keys().filter(|key| download.needs_offer(key))
+            {
+                self.send_message(
+                    peer,
+                    match self.transport.get_wire_version(&peer) {
+                        Some(6..) => BenchmarkMessage::ManifestRequest(digest),
+                        _ => BenchmarkMessage::Query(digest),
+                    },
+                );
+            }
+        } else if !download.has_source() {
+            tracing::warn!(%digest, "no peer has supplied an offered past benchmark");
+            self.downloads.remove(&digest);
+            // Further offers start no download until the next query.
+            self.store.inventory.send_if_modified(|state| {
+                state.answers.insert(digest, Answers::FailedDownload);
+                state.optional.remove(&digest)
+            });
+            self.start_optional_downloads();
+        }
+    }
+
+    fn send_reply(&self, peer: PublicKey, reply: BenchmarkMessage) {
+        let reply = match &self.decorator {
+            Some(decorator) => decorator.decorate_benchmark_reply(reply),
+            None => Some(reply),
+        };
+        reply.into_iter().for_each(|reply| self.send_message(peer, reply));
     }
 
     fn send_message(&self, peer: PublicKey, message: BenchmarkMessage) {
@@ -293,13 +389,4 @@ impl Exchange {
         let peers: Vec<_> = self.transport.get_peer_names().into_keys().collect();
         self.transport.send_message(&peers, &PeerMessage::Benchmark(message));
     }
-}
-
-fn read_chunk(path: &Path, index: u32) -> io::Result<Bytes> {
-    let mut file = File::open(path)?;
-    let offset = file.metadata()?.len().min(u64::from(index) * CHUNK_LENGTH as u64);
-    file.seek(SeekFrom::Start(offset))?;
-    let mut chunk = Vec::with_capacity(CHUNK_LENGTH);
-    file.take(CHUNK_LENGTH as u64).read_to_end(&mut chunk)?;
-    Ok(chunk.into())
 }

@@ -29,6 +29,7 @@ pub(super) struct ReceivedRequest {
     _permit: OwnedSemaphorePermit,
 }
 
+pub(super) type HistorySender = mpsc::Sender<(PublicKey, Option<Message>)>;
 pub(super) type ReplySender = mpsc::Sender<(u64, Option<Bytes>)>;
 
 #[derive(Default)]
@@ -37,8 +38,8 @@ struct State {
     /// Indexed by [`Lane`].
     requests: [FairQueue<PublicKey, ReceivedRequest>; 2],
     awaited_replies: HashMap<(PublicKey, u64), ReplySender>,
-    /// The peer that the repairer has asked for records or transactions.
-    awaited_history: Option<(PublicKey, mpsc::Sender<Message>)>,
+    /// The peers that the repairer has asked for records or transactions.
+    awaited_history: HashMap<PublicKey, HistorySender>,
 }
 
 #[derive(Default)]
@@ -52,7 +53,9 @@ impl Mailbox {
     pub fn request_stop(&self) {
         let mut state = self.state.lock();
         state.is_stopped = true;
-        state.awaited_history = None;
+        for (peer, sender) in state.awaited_history.drain() {
+            let _ = sender.send((peer, None));
+        }
         for ((_, id), sender) in state.awaited_replies.drain() {
             let _ = sender.send((id, None));
         }
@@ -88,28 +91,23 @@ impl Mailbox {
     /// ignores what it does not lack.
     pub fn offer_consensus_message(&self, peer: PublicKey, message: &Message) {
         if matches!(message, Message::Records(_) | Message::Transactions(..) | Message::History(_))
-            && let Some((_, sender)) =
-                self.state.lock().awaited_history.take_if(|(awaited, _)| *awaited == peer)
+            && let Some(sender) = self.state.lock().awaited_history.remove(&peer)
         {
-            let _ = sender.send(message.clone());
+            let _ = sender.send((peer, Some(message.clone())));
         }
     }
 
-    /// Calls `send_request`, and returns the next records or transactions from `peer`.
-    pub(super) fn wait_for_reply(
-        &self,
-        peer: PublicKey,
-        timeout: Duration,
-        send_request: impl FnOnce(),
-    ) -> Option<Message> {
-        let (sender, receiver) = mpsc::channel();
+    /// Makes `sender` get the next records or transactions from `peer`, or none if the validator stops.
+    pub(super) fn await_history_reply(&self, peer: PublicKey, sender: HistorySender) {
         let mut state = self.state.lock();
-        state.awaited_history = (!state.is_stopped).then_some((peer, sender));
-        drop(state);
-        send_request();
-        let reply = receiver.recv_timeout(timeout).ok();
-        self.state.lock().awaited_history = None;
-        reply
+        match state.is_stopped {
+            true => drop(sender.send((peer, None))),
+            false => drop(state.awaited_history.insert(peer, sender)),
+        }
+    }
+
+    pub(super) fn cancel_history_replies(&self) {
+        self.state.lock().awaited_history.clear();
     }
 
     pub(super) fn is_stopped(&self) -> bool {

@@ -4,5 +4,6 @@ pub(crate) mod archive;
 mod deadline_pause;
 pub(crate) mod mailbox;
 pub(crate) mod origin;
+mod peer_requests;
 pub(crate) mod repair;
 pub(crate) mod states;

@@ -200,7 +200,13 @@ impl Assembly<'_> {
         };
         let transport = Transport::start(settings, listener);
         let benchmarks = Arc::clone(&self.benchmarks);
-        let exchange = exchange_benchmarks(benchmarks, transport.clone(), benchmark_deliveries);
+        let exchange = exchange_benchmarks(
+            benchmarks,
+            transport.clone(),
+            Arc::clone(view),
+            self.environment.message_decorator.clone(),
+            benchmark_deliveries,
+        );
         node.supervisor.spawn_task(
             node.get_runtimes().peer.handle(),
             "benchmark exchange",

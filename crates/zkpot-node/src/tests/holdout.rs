@@ -2,12 +2,14 @@
 
 use std::io::{Read, Write};
 use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 
 use futures::TryStreamExt;
 use tokio_util::io::{ReaderStream, StreamReader};
 use zkpot_api::{Availability, BenchmarkRelease, ErrorCode};
 use zkpot_client::{RequestError, RoundSelector};
+use zkpot_consensus::Message;
 use zkpot_files::{FileFormat, IfExists};
 use zkpot_ledger::testing::derive_key;
 use zkpot_ledger::{
@@ -20,7 +22,10 @@ use zkpot_proof::testing::{ValueDistribution, generate_benchmark};
 
 use super::cluster::{TestCluster, assert_recorded};
 use super::wait_until;
-use crate::{ApiAccess, ByteStream, Node, NodeError, StreamDecorator};
+use crate::{
+    ApiAccess, BenchmarkMessage, ByteStream, Environment, MessageDecorator, Node, NodeError,
+    StreamDecorator,
+};
 
 /// A consortium whose round 3 uses a holdout benchmark with cut-off round 1.
 struct HoldoutCluster {
@@ -118,6 +123,50 @@ fn fetches_a_file_of_several_chunks_after_missing_the_release_and_after_damage()
     let path = fixture.cluster.get_path(&format!("data-3/benchmarks/{}", fixture.digest));
     std::fs::write(path, "damaged").unwrap();
     fixture.cluster.start_nodes([3]);
+    wait_until(|| fixture.is_served_by(3));
+}
+
+/// Sends the correct manifest, and blocks with one wrong bit.
+struct BlockCorrupter(AtomicUsize);
+
+impl MessageDecorator for BlockCorrupter {
+    fn decorate_message(&self, _: PublicKey, message: &Message) -> Vec<Message> {
+        vec![message.clone()]
+    }
+
+    fn decorate_benchmark_reply(&self, mut reply: BenchmarkMessage) -> Option<BenchmarkMessage> {
+        if let BenchmarkMessage::Blocks(_, blocks) = &mut reply {
+            blocks.iter_mut().for_each(|(_, block)| block[0] ^= 1);
+            self.0.fetch_add(1, Ordering::Relaxed);
+        }
+        Some(reply)
+    }
+}
+
+#[test]
+fn fetches_a_file_beside_a_peer_that_corrupts_its_blocks() {
+    let (mut fixture, corrupter) =
+        (HoldoutCluster::new(4, 300_000), Arc::new(BlockCorrupter(0.into())));
+    fixture.cluster.start_nodes([0, 2, 3]);
+    let environment = Environment {
+        message_decorator: Some(corrupter.clone()),
+        ..fixture.cluster.prepare_start()
+    };
+    fixture.cluster.nodes[1] = Some(Node::start(&fixture.cluster.configs[1], environment).unwrap());
+    fixture.cluster.start_nodes([1]);
+    fixture.cluster.finalize_round(1);
+    let release = fixture.release_file(&fixture.curator, &fixture.holdout);
+    fixture.cluster.runtime.block_on(release).unwrap();
+    wait_until(|| (0..4).all(|index| fixture.is_served_by(index)));
+    [0, 2, 3].into_iter().for_each(|index| fixture.cluster.stop_node(index));
+    std::fs::remove_file(
+        fixture.cluster.get_path(&format!("data-3/benchmarks/{}", fixture.digest)),
+    )
+    .unwrap();
+    corrupter.0.store(0, Ordering::Relaxed);
+    fixture.cluster.start_node(3);
+    wait_until(|| corrupter.0.load(Ordering::Relaxed) > 0);
+    fixture.cluster.start_nodes([0]);
     wait_until(|| fixture.is_served_by(3));
 }
 

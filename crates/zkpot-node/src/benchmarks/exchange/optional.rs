@@ -5,8 +5,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use tokio::time::Instant;
-use zkpot_ledger::{BenchmarkDigest, PublicKey};
+use zkpot_ledger::BenchmarkDigest;
 
 use super::download::Download;
 
@@ -70,34 +69,30 @@ impl OptionalDownloads {
         !self.is_exhausted(digest)
     }
 
-    /// Adds an offer to `download`, unless its queries are exhausted: a faulty peer could offer for ever.
-    pub fn forward_offer(&self, digest: BenchmarkDigest, download: &mut Download, peer: PublicKey) {
-        if !self.is_exhausted(digest) {
-            download.add_offer(peer, Instant::now());
-        }
-    }
-
-    fn is_exhausted(&self, digest: BenchmarkDigest) -> bool {
+    pub fn is_exhausted(&self, digest: BenchmarkDigest) -> bool {
         self.query_counts.get(&digest).is_some_and(|count| *count > MAX_QUERY_COUNT)
     }
 }
 
 #[cfg(test)]
 mod tests {
+    use std::time::Duration;
+
+    use zkpot_ledger::PublicKey;
+
     use super::*;
 
     #[test]
     fn an_optional_download_waits_while_another_download_has_a_source() {
         let [past_digest, needed_digest] = [1, 2].map(|byte| BenchmarkDigest([byte; 32]));
-        let create_entry = |digest| (digest, Download::new(3, Instant::now()));
+        let create_entry = |digest| (digest, Download::new(PublicKey([0; 32]), Duration::ZERO));
         let mut downloads = BTreeMap::from([past_digest, needed_digest].map(create_entry));
         let mut optional = OptionalDownloads::default();
         optional.enqueue_digest(past_digest);
         assert_eq!(optional.start_next(), Some(past_digest));
         for (digest, expected) in [(past_digest, false), (needed_digest, true)] {
             let download = downloads.get_mut(&digest).unwrap();
-            download.add_offer(PublicKey([3; 32]), Instant::now());
-            download.poll_request(Instant::now(), |_| false);
+            download.add_offer(PublicKey([3; 32]), None, Duration::ZERO);
             assert_eq!(optional.suspend_if_link_is_needed(&mut downloads), expected);
         }
         assert!(downloads.keys().eq([&needed_digest]));

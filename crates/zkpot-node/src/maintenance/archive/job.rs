@@ -93,7 +93,7 @@ pub(super) fn start_job(
     let mut job = Job {
         writer,
         keeps_everything: config.retention == Retention::Full,
-        readback_state: ReadbackState::default(),
+        readback_state: ReadbackState::new(archive.signer.get_public_key()),
         retention_round_count: retention_ms.div_ceil(genesis.timing.round_duration_ms),
         scrub_interval,
         disk_pacer: Pacer::new(DISK_BYTES_PER_SECOND),

@@ -23,15 +23,15 @@ use parking_lot::Mutex;
 use zkpot_api::HistoryStatus;
 use zkpot_ledger::{Configuration, ConfigurationHash, Periods, Round, Signer};
 use zkpot_storage::Store;
-use zkpot_transport::Transport;
+use zkpot_transport::{ArchiveRequest, Transport};
 
 pub(crate) use self::reader::{ArchiveReader, RestoredTransactions};
 use self::reconstruction::ReconstructionCache;
-use self::requests::ResponseTimes;
 use self::shard_files::ShardFiles;
 use crate::benchmarks::BenchmarkStore;
 use crate::intake::inbox::Inbox;
 use crate::maintenance::mailbox::{Lane, Mailbox};
+use crate::maintenance::peer_requests::FetcherPool;
 use crate::metrics::Metrics;
 use crate::process::supervisor::Supervisor;
 use crate::storage_service::RepairWriter;
@@ -64,7 +64,7 @@ struct Archive {
     /// The configuration of the job's current availability query, which the own inventories name. The job
     /// deletes nothing under an earlier one.
     configuration_hash: Mutex<ConfigurationHash>,
-    response_times: ResponseTimes,
+    fetchers: FetcherPool<ArchiveRequest>,
     download_pacer: Pacer,
     cache: ReconstructionCache,
     /// Held while a reader has a holdout in memory, which can take over a gigabyte.
@@ -85,7 +85,7 @@ pub(crate) fn start_archive(
         periods: settings.store.get_genesis().get_periods(),
         shards: ShardFiles::new(Arc::clone(&settings.store), Arc::clone(&settings.metrics)),
         configuration_hash: Mutex::new(ConfigurationHash([0; 32])),
-        response_times: ResponseTimes::default(),
+        fetchers: FetcherPool::new(settings.signer.get_public_key()),
         download_pacer: Pacer::for_link(config.get_uplink_mbit_s()),
         cache: ReconstructionCache::default(),
         holdout_lock: Mutex::default(),

@@ -10,15 +10,20 @@ use zkpot_ledger::{Period, Round};
 use zkpot_transport::ArchiveRequest;
 
 use super::job::Job;
-use super::requests::ResponseTimes;
+use crate::maintenance::peer_requests::FetcherPool;
 
-#[derive(Default)]
 pub(super) struct ReadbackState {
-    /// Separate from the readers' times, because all validators read a period back at once.
-    response_times: ResponseTimes,
+    /// Separate from the readers' fetchers, because all validators read a period back at once.
+    fetchers: FetcherPool<ArchiveRequest>,
     /// The stripe at which each period last failed. The next attempt starts there, so that a lasting
     /// fault costs one stripe per attempt.
     failed_indexes: Mutex<BTreeMap<Period, usize>>,
+}
+
+impl ReadbackState {
+    pub fn new(own_key: zkpot_ledger::PublicKey) -> Self {
+        Self { fetchers: FetcherPool::new(own_key), failed_indexes: Mutex::default() }
+    }
 }
 
 impl Job {
@@ -75,7 +80,7 @@ impl Job {
         let holders: Vec<_> = (availability.iterate_assigned_holders(period))
             .filter(|(key, _, hash)| *key != own_key && *hash == manifest_hash)
             .collect();
-        let ReadbackState { response_times, failed_indexes } = &self.readback_state;
+        let ReadbackState { fetchers, failed_indexes } = &self.readback_state;
         let first_index = failed_indexes.lock().remove(&period).unwrap_or(0);
         let iterate_stripes = || manifest.iterate_stripes().enumerate();
         let stripes =
@@ -89,12 +94,8 @@ impl Job {
                 let ArchiveRequest::Piece(id, ..) = request else { return None };
                 stripe.is_piece(id.index, &piece).then_some(())
             };
-            let pieces = self.fetch_timed_values(
-                response_times,
-                requests.collect(),
-                peer_count,
-                verify_piece,
-            );
+            let pieces =
+                self.fetch_values_with(fetchers, requests.collect(), peer_count, verify_piece);
             if pieces.is_none() {
                 tracing::warn!(period, stripe_index, "too few intact pieces for a deletion");
                 failed_indexes.lock().insert(period, stripe_index);

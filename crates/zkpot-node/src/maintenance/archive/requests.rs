@@ -1,49 +1,28 @@
 //! Asks the peers, of which some may be slow, silent or lying.
 
-use std::collections::{BTreeMap, BTreeSet, HashMap};
+use std::collections::BTreeMap;
 use std::sync::{Arc, mpsc};
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
-use parking_lot::Mutex;
 use zkpot_archive::ShardAvailability;
 use zkpot_ledger::{Configuration, Digest, Ed25519, PublicKey};
 use zkpot_transport::{ArchiveMessage, ArchiveRequest, PeerMessage};
 
 use super::{Archive, Pacer};
 use crate::maintenance::mailbox::ReplySender;
+use crate::maintenance::peer_requests::{FetcherPool, RequestChannel};
 
-/// A request without a reply is also sent to another peer after this time.
-const HEDGE_DELAY: Duration = Duration::from_secs(1);
 const REPLY_TIMEOUT: Duration = Duration::from_secs(10);
 /// The timeout of a reply that has partly arrived, as on a slow link.
 const TRANSFER_TIMEOUT: Duration = Duration::from_secs(120);
 const INVENTORY_TIMEOUT: Duration = Duration::from_secs(3);
 /// An inventory has at most this many bytes, and as many more for each period.
 const INVENTORY_LENGTH_PER_PERIOD: u64 = 1 << 10;
-/// A peer that was slow or wrong gets another chance after this time.
-const RESPONSE_TIME_LIFETIME: Duration = Duration::from_secs(600);
-
-/// The time of each peer's last reply, and when it was measured. A wrong reply counts as a timeout.
-#[derive(Default)]
-pub(super) struct ResponseTimes(Mutex<HashMap<PublicKey, (Duration, Instant)>>);
-
-impl ResponseTimes {
-    fn get_time(&self, peer: &PublicKey) -> Duration {
-        let entry = self.0.lock().get(peer).copied();
-        let entry = entry.filter(|(_, measured_at)| measured_at.elapsed() < RESPONSE_TIME_LIFETIME);
-        entry.map_or(Duration::ZERO, |(time, _)| time)
-    }
-
-    fn record_time(&self, peer: PublicKey, time: Duration) {
-        self.0.lock().insert(peer, (time, Instant::now()));
-    }
-}
 
 struct SentRequest {
     peer: PublicKey,
     request: ArchiveRequest,
-    sent_at: Instant,
 }
 
 /// One thread's requests that have no reply yet.
@@ -63,7 +42,7 @@ impl<'a> OpenRequests<'a> {
     fn send_request(&mut self, peer: PublicKey, request: ArchiveRequest) {
         let id = rand::random();
         self.archive.mailbox.await_reply(peer, id, self.sender.clone());
-        self.requests.insert(id, SentRequest { peer, request, sent_at: Instant::now() });
+        self.requests.insert(id, SentRequest { peer, request });
         let message = PeerMessage::Archive(ArchiveMessage::Request(id, request));
         self.archive.transport.send_message(&[peer], &message);
     }
@@ -125,68 +104,67 @@ impl Archive {
         count: usize,
         decode_reply: impl Fn(ArchiveRequest, Bytes) -> Option<T>,
     ) -> Option<Vec<T>> {
-        self.fetch_timed_values(&self.response_times, candidates, count, decode_reply)
+        self.fetch_values_with(&self.fetchers, candidates, count, decode_reply)
     }
 
-    /// Like [`Self::fetch_values`], but it uses and updates `response_times`.
-    pub(super) fn fetch_timed_values<T>(
+    /// Like [`Self::fetch_values`], but it uses and updates what `fetchers` know about the peers.
+    pub(super) fn fetch_values_with<T>(
         &self,
-        response_times: &ResponseTimes,
+        fetchers: &FetcherPool<ArchiveRequest>,
         mut candidates: Vec<(PublicKey, ArchiveRequest)>,
         count: usize,
         decode_reply: impl Fn(ArchiveRequest, Bytes) -> Option<T>,
     ) -> Option<Vec<T>> {
         let connected_peers = self.transport.list_connected_peers();
         candidates.retain(|(peer, _)| connected_peers.contains(peer));
-        let (mut open, mut values) = (OpenRequests::new(self), BTreeMap::new());
-        while values.len() < count {
-            let (timely, late): (Vec<_>, Vec<_>) = (open.requests.values())
-                .filter(|sent| !values.contains_key(&sent.request))
-                .partition(|sent| sent.sent_at.elapsed() < HEDGE_DELAY);
-            late.iter().for_each(|sent| response_times.record_time(sent.peer, REPLY_TIMEOUT));
-            let expected: BTreeSet<_> =
-                timely.iter().map(|sent| &sent.request).chain(values.keys()).collect();
-            let next_index = (0..candidates.len())
-                .filter(|&index| expected.len() < count && !expected.contains(&candidates[index].1))
-                .min_by_key(|&index| response_times.get_time(&candidates[index].0));
-            if let Some((peer, request)) = next_index.map(|index| candidates.swap_remove(index)) {
-                if let ArchiveRequest::Piece(_, _, length) = request {
-                    self.mailbox.sleep_for(self.download_pacer.reserve_bytes(length.into()))?;
-                }
-                open.send_request(peer, request);
-                continue;
-            }
-            let hedge_time = timely.iter().map(|sent| sent.sent_at + HEDGE_DELAY).min();
-            let now = Instant::now();
-            let get_timeout_time = |sent: &&SentRequest| {
-                let queue_time =
-                    estimate_queue_time(sent.request, connected_peers.len(), &self.download_pacer);
-                let is_arriving = self.transport.is_receiving_catch_up(&sent.peer);
-                sent.sent_at
-                    + queue_time
-                    + if is_arriving { TRANSFER_TIMEOUT } else { REPLY_TIMEOUT }
-            };
-            let timeout_time = late.iter().map(get_timeout_time).max();
-            let deadline = hedge_time.or(timeout_time)?;
-            let Some((sent, value)) = open.receive_reply(deadline.min(now + HEDGE_DELAY)) else {
-                (deadline > now || hedge_time.is_some()).then_some(())?;
-                continue;
-            };
-            let mut response_time = REPLY_TIMEOUT;
-            match value.map(|bytes| decode_reply(sent.request, bytes)) {
-                Some(Some(value)) => {
-                    response_time = sent.sent_at.elapsed();
-                    values.insert(sent.request, value);
-                }
-                Some(None) => {
-                    tracing::warn!(peer = %sent.peer, request = ?sent.request, "a reply is wrong");
-                    self.metrics.invalid_history_replies.inc();
-                }
-                None => {}
-            }
-            response_times.record_time(sent.peer, response_time);
+        let (open, peer_count) = (OpenRequests::new(self), connected_peers.len());
+        fetchers.fetch_values(
+            candidates,
+            count,
+            &mut ArchiveChannel { open, peer_count, decode_reply },
+        )
+    }
+}
+
+struct ArchiveChannel<'a, F> {
+    open: OpenRequests<'a>,
+    peer_count: usize,
+    decode_reply: F,
+}
+
+impl<T, F: Fn(ArchiveRequest, Bytes) -> Option<T>> RequestChannel<ArchiveRequest>
+    for ArchiveChannel<'_, F>
+{
+    type Value = T;
+
+    fn send_request(&mut self, peer: PublicKey, request: ArchiveRequest) -> Option<()> {
+        if let ArchiveRequest::Piece(_, _, length) = request {
+            let archive = self.open.archive;
+            archive.mailbox.sleep_for(archive.download_pacer.reserve_bytes(length.into()))?;
         }
-        Some(values.into_values().collect())
+        self.open.send_request(peer, request);
+        Some(())
+    }
+
+    fn receive_reply(
+        &mut self,
+        deadline: Instant,
+    ) -> Option<(PublicKey, ArchiveRequest, Option<T>)> {
+        let (SentRequest { peer, request }, bytes) = self.open.receive_reply(deadline)?;
+        let value = bytes.map(|bytes| (self.decode_reply)(request, bytes));
+        if matches!(value, Some(None)) {
+            tracing::warn!(%peer, ?request, "a reply is wrong");
+            self.open.archive.metrics.invalid_history_replies.inc();
+        }
+        Some((peer, request, value.flatten()))
+    }
+
+    fn get_timeout(&self, peer: PublicKey, request: ArchiveRequest) -> Duration {
+        let (transport, download_pacer) =
+            (&self.open.archive.transport, &self.open.archive.download_pacer);
+        let timeout =
+            if transport.is_receiving_catch_up(&peer) { TRANSFER_TIMEOUT } else { REPLY_TIMEOUT };
+        timeout + estimate_queue_time(request, self.peer_count, download_pacer)
     }
 }
 

@@ -5,21 +5,25 @@
 //! That id covers the proof, which was verified before it was first stored.
 
 use std::collections::BTreeSet;
-use std::sync::Arc;
-use std::time::Duration;
+use std::sync::{Arc, mpsc};
+use std::time::{Duration, Instant};
 
-use zkpot_consensus::{HistoryPage, MAX_TRANSACTIONS_PER_REQUEST, Message};
+use zkpot_consensus::{HistoryPage, Message, WIRE_VERSION, get_transaction_limits};
 use zkpot_ledger::{
     ACTIVATION_DELAY, Body, ChangeResult, Committee, Configuration, ConfigurationTransition,
-    Ed25519, FinalRecord, Outcome, Record, RecordHash, Round, Transaction, TransactionId,
+    Ed25519, FinalRecord, Outcome, PublicKey, Record, RecordHash, Round, Transaction,
+    TransactionId,
 };
 use zkpot_storage::Repair;
 use zkpot_transport::PeerMessage;
 
 use super::Repairer;
 use crate::StorageError;
+use crate::maintenance::mailbox::HistorySender;
+use crate::maintenance::peer_requests::RequestChannel;
 use crate::storage_service::report_damage;
 
+const TRANSACTIONS_PER_COMMIT: usize = 32;
 const REPLY_TIMEOUT: Duration = Duration::from_secs(3);
 /// A peer answers 100 requests a second (rule R7).
 const REQUEST_INTERVAL: Duration = Duration::from_millis(12);
@@ -211,7 +215,7 @@ impl Repairer {
     fn replace_transactions(&mut self, round: Round, ids: &BTreeSet<TransactionId>) -> Option<()> {
         let mut result = Some(());
         for ids in Vec::from_iter(ids.iter().copied())
-            .chunks(zkpot_consensus::get_transaction_limits(5).max_item_count)
+            .chunks(get_transaction_limits(WIRE_VERSION).max_item_count)
         {
             let mut ids = ids.to_vec();
             while !ids.is_empty() {
@@ -238,7 +242,7 @@ impl Repairer {
     fn decode_transactions(&mut self, round: Round, ids: &BTreeSet<TransactionId>) -> Option<()> {
         let mut transactions = self.archive.decode_transactions(round)?;
         transactions.retain(|id, _| ids.contains(id));
-        (Vec::from_iter(transactions).chunks(MAX_TRANSACTIONS_PER_REQUEST))
+        (Vec::from_iter(transactions).chunks(TRANSACTIONS_PER_COMMIT))
             .try_for_each(|chunk| self.commit_transactions(round, chunk.to_vec()))
     }
 
@@ -254,25 +258,49 @@ impl Repairer {
         Some(())
     }
 
-    /// Sends `request` to one reachable peer after another, until `accept_reply` returns a value.
-    /// Each call starts with another peer, so a slow one delays few requests.
+    /// Sends `request` to the unsuspected peers, until `accept_reply` returns a value.
     fn ask_peers<T>(
-        &mut self,
+        &self,
         request: Message,
         accept_reply: impl Fn(Message) -> Option<T>,
     ) -> Option<T> {
         let (status, request) = (self.view.get_status(), PeerMessage::Consensus(request));
-        let peers: Vec<_> = status.peers.iter().filter(|peer| !peer.is_suspected).collect();
-        for _ in &peers {
-            self.mailbox.sleep_for(REQUEST_INTERVAL)?;
-            self.request_count += 1;
-            let peer = peers[self.request_count % peers.len()].public_key;
-            let send_request = || self.transport.send_message(&[peer], &request);
-            let reply = self.mailbox.wait_for_reply(peer, REPLY_TIMEOUT, send_request);
-            if let Some(value) = reply.and_then(&accept_reply) {
-                return Some(value);
-            }
-        }
-        None
+        let peers = status.peers.iter().filter(|peer| !peer.is_suspected);
+        let candidates = peers.map(|peer| (peer.public_key, ())).collect();
+        let (sender, receiver) = mpsc::channel();
+        let mut channel =
+            HistoryChannel { repairer: self, request, sender, receiver, accept_reply };
+        let values = self.fetchers.fetch_values(candidates, 1, &mut channel);
+        self.mailbox.cancel_history_replies();
+        values?.pop()
+    }
+}
+
+struct HistoryChannel<'a, F> {
+    repairer: &'a Repairer,
+    request: PeerMessage,
+    sender: HistorySender,
+    receiver: mpsc::Receiver<(PublicKey, Option<Message>)>,
+    accept_reply: F,
+}
+
+impl<T, F: Fn(Message) -> Option<T>> RequestChannel<()> for HistoryChannel<'_, F> {
+    type Value = T;
+
+    fn send_request(&mut self, peer: PublicKey, (): ()) -> Option<()> {
+        self.repairer.mailbox.sleep_for(REQUEST_INTERVAL)?;
+        self.repairer.mailbox.await_history_reply(peer, self.sender.clone());
+        self.repairer.transport.send_message(&[peer], &self.request);
+        Some(())
+    }
+
+    fn receive_reply(&mut self, deadline: Instant) -> Option<(PublicKey, (), Option<T>)> {
+        let timeout = deadline.saturating_duration_since(Instant::now());
+        let (peer, reply) = self.receiver.recv_timeout(timeout).ok()?;
+        Some((peer, (), reply.and_then(&self.accept_reply)))
+    }
+
+    fn get_timeout(&self, _: PublicKey, (): ()) -> Duration {
+        REPLY_TIMEOUT
     }
 }

@@ -22,6 +22,7 @@ use crate::intake::inbox::Inbox;
 use crate::maintenance::archive::ArchiveReader;
 use crate::maintenance::deadline_pause::find_deadline_pause;
 use crate::maintenance::mailbox::Mailbox;
+use crate::maintenance::peer_requests::FetcherPool;
 use crate::maintenance::states::PeriodStates;
 use crate::metrics::Metrics;
 use crate::process::supervisor::Supervisor;
@@ -81,7 +82,7 @@ struct Repairer {
     has_checkpoint: bool,
     /// The hashes of damaged records.
     record_hashes: BTreeMap<Round, RecordHash>,
-    request_count: usize,
+    fetchers: FetcherPool<()>,
     later_benchmark_index: usize,
     /// The last result of [`ArchiveReader::get_damage_count`].
     shard_damage_count: u64,
@@ -114,7 +115,7 @@ pub(crate) fn start_repairer(
         next_benchmark_scan_time: Instant::now(),
         has_checkpoint: false,
         record_hashes: BTreeMap::new(),
-        request_count: 0,
+        fetchers: FetcherPool::new(settings.transport.get_public_key()),
         later_benchmark_index: 0,
         shard_damage_count: 0,
         has_file_damage: false,
