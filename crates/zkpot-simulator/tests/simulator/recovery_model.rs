@@ -25,7 +25,7 @@ enum Rule {
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 enum Faults {
-    /// Validator 0 has signed everything, and gives any answer. The others restart with their disks.
+    /// Validator 0 has signed everything, and gives any answer. Validator 1 restarts with its disk, at any times.
     LiarAndRestarts,
     /// One validator loses its disk, at any time.
     OneDiskLoss,
@@ -117,8 +117,12 @@ impl RecoveryModel {
         let restart = |validator: &mut Validator| {
             (validator.stage, validator.answers) = (Stage::Recovering, Default::default());
         };
-        add_step(self.faults == Faults::LiarAndRestarts, &|_, validator| restart(validator));
-        add_step(self.may_lose_disk(state), &|next, validator| {
+        add_step(self.faults == Faults::LiarAndRestarts && index == 1, &|_, validator| {
+            restart(validator)
+        });
+        // Two disks suffice for each counterexample, and keep the search for it short.
+        let is_disk_at_risk = self.removed_rule.is_none() || index < 2;
+        add_step(is_disk_at_risk && self.may_lose_disk(state), &|next, validator| {
             restart(validator);
             (validator.has_admission, validator.manifest, next.has_lost_disk) = (false, None, true);
         });
@@ -198,7 +202,7 @@ impl Model for RecoveryModel {
 fn explore_model(faults: Faults, removed_rule: Option<Rule>) -> impl Checker<RecoveryModel> {
     let checker =
         RecoveryModel { faults, removed_rule }.checker().finish_when(HasDiscoveries::AnyFailures);
-    let checker = checker.spawn_dfs().join();
+    let checker = checker.threads(rayon::current_num_threads()).spawn_bfs().join();
     println!("{faults:?} without {removed_rule:?}: {} states", checker.unique_state_count());
     checker
 }
@@ -211,8 +215,7 @@ fn early_acks_lose_no_receipt_and_contradict_no_manifest() {
 }
 
 #[test]
-#[ignore = "explores millions of states"]
-fn early_acks_are_safe_beside_a_liar_and_any_restarts() {
+fn early_acks_are_safe_beside_a_liar_and_restarts() {
     explore_model(Faults::LiarAndRestarts, None).assert_properties();
 }
 
