@@ -9,6 +9,7 @@
 mod external;
 mod signer;
 mod tcp;
+mod tcp_info;
 #[cfg(test)]
 mod tests;
 mod verifier;
@@ -31,6 +32,7 @@ pub use rustls;
 
 use crate::signer::HandshakeSigner;
 pub use crate::tcp::connect_tcp;
+pub use crate::tcp_info::{TcpInfo, read_tcp_info};
 use crate::verifier::{ClientKeyVerifier, ServerKeyVerifier, parse_public_key};
 
 /// An encoded Ed25519 public key.

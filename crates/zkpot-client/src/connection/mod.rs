@@ -4,6 +4,7 @@
 mod channel;
 mod connector;
 mod corked;
+mod delivery;
 mod pool;
 mod proxy;
 mod socket;

@@ -3,7 +3,7 @@
 use std::net::SocketAddr;
 use std::pin::pin;
 use std::sync::atomic::{AtomicBool, Ordering};
-use std::sync::{Arc, Mutex, MutexGuard};
+use std::sync::{Arc, Mutex, MutexGuard, Weak};
 use std::{fmt, io};
 
 use bytes::Bytes;
@@ -20,6 +20,7 @@ use zkpot_submission::REQUEST_TIMEOUT;
 use zkpot_tls::{Identity, create_client_config, derive_server_name, rustls};
 
 use super::corked::CorkedStream;
+use super::delivery::DeliveryProbe;
 use super::{ByteStream, Connection, Connector, MAX_REUSABLE_SILENCE, describe_root_cause};
 use crate::RequestError;
 
@@ -71,6 +72,10 @@ impl ConnectionPool {
 
     pub(crate) fn get_validator(&self) -> &Validator {
         &self.validator
+    }
+
+    pub(super) fn has_proxy(&self) -> bool {
+        self.connector.describe_proxy(&self.validator).is_some()
     }
 
     pub(crate) fn is_encrypted(&self) -> bool {
@@ -189,7 +194,18 @@ impl ConnectionPool {
             // Only later connections race, because this one may hold an earlier notice (rule B1).
             Err(_) => {
                 self.has_failed_handshake.store(true, Ordering::Relaxed);
-                handshake.await
+                // A stale address acknowledges bytes too, so with several that shows nothing.
+                let check_addresses = async {
+                    if self.connector.resolve_host(&self.validator, address).await.len() > 1 {
+                        DeliveryProbe::set_current_socket(Weak::new());
+                    }
+                    std::future::pending().await
+                };
+                tokio::select! {
+                    biased;
+                    result = handshake => result,
+                    never = check_addresses => never,
+                }
             }
         };
         let Err(error) = result else { return result };

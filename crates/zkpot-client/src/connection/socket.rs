@@ -5,21 +5,27 @@
 
 use std::io;
 use std::pin::Pin;
+use std::sync::{Arc, Mutex};
 use std::task::{Context, Poll};
 
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::net::TcpStream;
 
+use super::delivery::{DeliveryProbe, lock_mutex};
+
 /// Dropping it resets the connection if the last request has been answered. Otherwise it closes
 /// normally, so that the kernel still delivers that request.
 pub(super) struct ResettingStream {
-    stream: TcpStream,
+    /// A [`DeliveryProbe`] shares it.
+    stream: Arc<Mutex<TcpStream>>,
     /// Whether bytes have arrived since the last write.
     is_answered: bool,
 }
 
 impl ResettingStream {
     pub(super) fn new(stream: TcpStream) -> Self {
+        let stream = Arc::new(Mutex::new(stream));
+        DeliveryProbe::set_current_socket(Arc::downgrade(&stream));
         Self { stream, is_answered: false }
     }
 }
@@ -28,7 +34,7 @@ impl Drop for ResettingStream {
     fn drop(&mut self) {
         if self.is_answered {
             // After a failure the connection closes normally.
-            let _ = self.stream.set_zero_linger();
+            let _ = lock_mutex(&self.stream).set_zero_linger();
         }
     }
 }
@@ -40,7 +46,7 @@ impl AsyncRead for ResettingStream {
         buffer: &mut ReadBuf<'_>,
     ) -> Poll<io::Result<()>> {
         let previous_length = buffer.filled().len();
-        let result = Pin::new(&mut self.stream).poll_read(context, buffer);
+        let result = Pin::new(&mut *lock_mutex(&self.stream)).poll_read(context, buffer);
         self.is_answered |= buffer.filled().len() > previous_length;
         result
     }
@@ -61,19 +67,19 @@ impl AsyncWrite for ResettingStream {
         slices: &[io::IoSlice<'_>],
     ) -> Poll<io::Result<usize>> {
         self.is_answered = false;
-        Pin::new(&mut self.stream).poll_write_vectored(context, slices)
+        Pin::new(&mut *lock_mutex(&self.stream)).poll_write_vectored(context, slices)
     }
 
     fn is_write_vectored(&self) -> bool {
         true
     }
 
-    fn poll_flush(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<io::Result<()>> {
-        Pin::new(&mut self.stream).poll_flush(context)
+    fn poll_flush(self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<io::Result<()>> {
+        Pin::new(&mut *lock_mutex(&self.stream)).poll_flush(context)
     }
 
-    fn poll_shutdown(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<io::Result<()>> {
-        Pin::new(&mut self.stream).poll_shutdown(context)
+    fn poll_shutdown(self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<io::Result<()>> {
+        Pin::new(&mut *lock_mutex(&self.stream)).poll_shutdown(context)
     }
 }
 

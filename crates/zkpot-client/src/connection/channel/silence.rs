@@ -27,9 +27,12 @@ const SPARE_DELAY: Duration = Duration::from_secs(4);
 const MAX_SPARE_DELAY_DOUBLINGS: u32 = 2;
 /// The same delay if nothing waits for the stream.
 const IDLE_SPARE_DELAY: Duration = Duration::from_secs(10);
-/// A spare that is silent too is replaced after this time, which doubles for each further one.
-const SPARE_LIFETIME: Duration = Duration::from_secs(20);
-const MAX_LIFETIME_DOUBLINGS: u32 = 3;
+/// Both delays if the other end's kernel acknowledges the bytes. The validator is then slow or paused,
+/// unless a load balancer has lost its own connection to it.
+const DELIVERED_SPARE_DELAYS: [Duration; 2] = [Duration::from_secs(30), Duration::from_secs(90)];
+/// A spare that is silent too is replaced after twice the silence before it, within these limits.
+const MIN_SPARE_LIFETIME: Duration = Duration::from_secs(20);
+const MAX_SPARE_LIFETIME: Duration = Duration::from_secs(160);
 /// During a silence the task wakes at this interval, which shows the clock how starved it is.
 const SILENCE_TICK: Duration = Duration::from_secs(1);
 /// The streams that concurrent attempts have added close after this time without a link.
@@ -188,10 +191,22 @@ impl Task {
         if self.now < stream.spare_time {
             return Timer::Due(stream.spare_time);
         }
+        if self.now < start_time + DELIVERED_SPARE_DELAYS[usize::from(!is_awaited)]
+            && self.is_delivering(stream)
+        {
+            let time = self.now + delay / 2;
+            self.get_stream_mut(index).spare_time = time;
+            return Timer::Due(time);
+        }
         self.take_turn(id, Step::Connect, context).unwrap_or_else(|| {
             self.open_spare(index, id, true);
             Timer::Fired
         })
+    }
+
+    /// A proxy acknowledges bytes that it has not delivered.
+    fn is_delivering(&self, stream: &Stream) -> bool {
+        stream.probe.is_delivering() && !self.pool.has_proxy()
     }
 
     /// Opens the spare now for a new link or probe, if a stream was silent before it.
@@ -200,6 +215,7 @@ impl Task {
             stream.is_open()
                 && stream.awaited_requests.is_empty()
                 && stream.silence_start_time.is_some_and(|t| self.now >= t + MAX_REUSABLE_SILENCE)
+                && !self.is_delivering(stream)
         };
         let index = self.slots.iter().position(|slot| slot.stream.as_ref().is_some_and(is_silent));
         match (index, &mut self.spare) {
@@ -211,9 +227,9 @@ impl Task {
     }
 
     fn open_spare(&mut self, slot_index: usize, id: Option<LinkId>, needs_trial: bool) {
-        let original = self.get_stream_mut(slot_index);
-        let lifetime =
-            SPARE_LIFETIME * (1 << original.failed_spare_count.min(MAX_LIFETIME_DOUBLINGS));
+        let (now, original) = (self.now, self.get_stream_mut(slot_index));
+        let silence = now - original.silence_start_time.unwrap_or(now);
+        let lifetime = (2 * silence).clamp(MIN_SPARE_LIFETIME, MAX_SPARE_LIFETIME);
         let next_request = original.awaited_requests.values().find(|awaited| !awaited.is_answered);
         let is_vote_next = next_request.map_or(original.reserving_link.is_some(), |awaited| {
             awaited.request.kind == Some(RequestKind::Vote)
@@ -291,7 +307,7 @@ impl Task {
                     .inspect(|repetitions| repetitions.record_overtake(is_late));
                 if refusal.is_some() {
                     // Rule B1: only the original can still succeed.
-                    self.close_spare(SPARE_LIFETIME * (1 << MAX_LIFETIME_DOUBLINGS));
+                    self.close_spare(MAX_SPARE_LIFETIME);
                 } else {
                     self.promote_spare();
                     self.handle_event(index, event);

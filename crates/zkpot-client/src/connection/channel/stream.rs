@@ -12,6 +12,7 @@ use zkpot_ledger::Notice;
 use super::LinkId;
 use crate::RequestError;
 use crate::connection::ConnectionPool;
+use crate::connection::delivery::DeliveryProbe;
 use crate::connection::transport::{Frame, Progress, Request, Response, Transport};
 
 /// An idle stream is pinged after at most this long, and at least half as long.
@@ -41,6 +42,7 @@ pub(super) enum StreamEvent {
 /// Its durations are times of the channel's [`LocalClock`](super::clock::LocalClock).
 pub(super) struct Stream {
     state: State,
+    pub probe: DeliveryProbe,
     outbox: VecDeque<Frame>,
     /// By request number.
     pub awaited_requests: BTreeMap<u64, AwaitedRequest>,
@@ -70,8 +72,11 @@ impl Stream {
         is_spare: bool,
         now: Duration,
     ) -> Self {
-        let connecting = Box::pin(Transport::connect(Arc::clone(pool), notice, is_spare));
+        let (connecting, probe) =
+            (Transport::connect(Arc::clone(pool), notice, is_spare), DeliveryProbe::default());
+        let connecting = Box::pin(probe.clone().observe_connect(connecting));
         Self {
+            probe,
             state: State::Connecting(connecting, notice),
             outbox: VecDeque::new(),
             awaited_requests: BTreeMap::new(),
@@ -180,6 +185,7 @@ impl Stream {
                 Ok(Progress::Written) => {}
                 Ok(Progress::Unblocked) => {
                     self.silence_start_time = self.silence_start_time.map(|_| now);
+                    self.spare_time = now;
                 }
                 Ok(Progress::Received(response)) => {
                     return Poll::Ready(StreamEvent::Response(response));

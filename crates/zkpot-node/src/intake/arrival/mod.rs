@@ -15,7 +15,6 @@ mod sampler;
 mod scan;
 mod socket;
 mod stream;
-mod tcp_info;
 
 use std::io;
 use std::net::{SocketAddr, TcpListener};
@@ -23,6 +22,7 @@ use std::os::fd::AsRawFd;
 use std::sync::{Arc, Weak};
 
 use parking_lot::Mutex;
+use zkpot_tls::read_tcp_info;
 
 pub(crate) use self::accept::accept_until_stopped;
 pub(crate) use self::detached_notices::DetachedNotices;
@@ -77,14 +77,14 @@ impl SocketTable {
     /// Returns how many connections the kernel has completed, accepted or not.
     fn count_connections(&self) -> u64 {
         let accepted = self.accepted.lock();
-        accepted.total_count + u64::from(tcp_info::read_tcp_info(&self.listener).queue_length)
+        accepted.total_count + u64::from(read_tcp_info(&self.listener).queue_length)
     }
 
     /// Returns the accepted sockets, once the first `connection_count` are among them.
     fn list_sockets(&self, connection_count: u64) -> Option<Vec<Weak<ClientSocket>>> {
         let accepted = self.accepted.lock();
         let has_accepted = accepted.total_count >= connection_count
-            || tcp_info::read_tcp_info(&self.listener).queue_length == 0;
+            || read_tcp_info(&self.listener).queue_length == 0;
         has_accepted.then(|| accepted.sockets.clone())
     }
 }

@@ -14,11 +14,11 @@ use tokio::time::timeout;
 use tokio_util::sync::CancellationToken;
 use zkpot_consensus::{MAX_CLIENT_WAIT, Timestamp};
 use zkpot_ledger::Notice;
+use zkpot_tls::read_tcp_info;
 
 use super::LagMonitor;
 use super::activity::Activity;
 use super::detached_notices::{DetachedNotices, RecentDelays};
-use super::tcp_info::read_tcp_info;
 use crate::intake::inbox::Clock;
 
 /// Input beyond this many unread samples gets the time of the socket's newest input.
