@@ -1,5 +1,6 @@
 //! Establishes that every request that arrived before some time has been stamped.
 
+use std::collections::VecDeque;
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
@@ -11,6 +12,11 @@ use super::{ClientSocket, LagMonitor, SocketTable};
 /// A scan pauses for this long between two passes, and as long again for each 100 sockets that
 /// remain, so that it takes about a tenth of its thread.
 const PASS_INTERVAL: Duration = Duration::from_millis(1);
+/// A pass ends at this many sockets with unprocessed input. Visiting a whole backlog again and again would
+/// take the time that a slow validator needs to process it.
+const MAX_UNPROCESSED_COUNT: usize = 16;
+/// The pause after such a pass is a tenth of the scan's age, up to this.
+const MAX_BACKLOG_INTERVAL: Duration = Duration::from_millis(100);
 
 /// A time before which no further request can be stamped, except on a background connection, or after a
 /// notice whose client has exceeded [`NOTICE_TIMEOUT`].
@@ -25,10 +31,16 @@ struct SocketScan {
     start_time: Timestamp,
     /// The connections that the kernel had completed by then.
     connection_count: u64,
-    /// `None` until those have been accepted. Each socket has the delay that its client has caused.
-    sockets: Option<Vec<(Weak<ClientSocket>, Duration)>>,
-    last_pass_at: Duration,
+    /// `None` until those have been accepted. The next pass starts at the front.
+    sockets: Option<VecDeque<Entry>>,
     next_pass_at: Duration,
+}
+
+struct Entry {
+    socket: Weak<ClientSocket>,
+    /// The delay that its client has caused.
+    client_delay: Duration,
+    visit_time: Duration,
 }
 
 impl ArrivalWatermark {
@@ -61,7 +73,6 @@ impl ArrivalWatermark {
             start_time: now,
             connection_count: self.socket_table.count_connections(),
             sockets: None,
-            last_pass_at: Duration::ZERO,
             next_pass_at: Duration::ZERO,
         });
         let is_complete = now.monotonic >= scan.next_pass_at && scan.run_pass(&self.socket_table);
@@ -79,34 +90,45 @@ impl SocketScan {
         self.next_pass_at = now + PASS_INTERVAL;
         if self.sockets.is_none() {
             let sockets = socket_table.list_sockets(self.connection_count);
-            self.sockets =
-                sockets.map(|list| list.into_iter().map(|s| (s, Duration::ZERO)).collect());
+            let create_entry =
+                |socket| Entry { socket, client_delay: Duration::ZERO, visit_time: Duration::ZERO };
+            self.sockets = sockets.map(|list| list.into_iter().map(create_entry).collect());
         }
         let age = now.saturating_sub(self.start_time.monotonic);
         let Some(sockets) = &mut self.sockets else {
             socket_table.lag.record_wait(age);
             return false;
         };
-        let interval = now - std::mem::replace(&mut self.last_pass_at, now);
-        sockets.retain_mut(|(socket, client_delay)| {
-            let Some(socket) = socket.upgrade() else { return false };
+        let (mut visit_count, mut unprocessed_count) = (0, 0);
+        for _ in 0..sockets.len() {
+            let mut entry = sockets.pop_front().expect("each turn removes at most one");
+            let interval = now - std::mem::replace(&mut entry.visit_time, now);
+            let Some(socket) = entry.socket.upgrade() else { continue };
             match socket.find_pending_input(self.start_time.monotonic) {
-                None => false,
+                None => continue,
                 Some(PendingInput::Unprocessed) => {
                     // A connection that awaits its handshake is not sampled.
                     if age > MAX_CLIENT_WAIT && socket_table.lag.needs_report() {
                         socket.check_unread_input();
                     }
-                    true
+                    unprocessed_count += 1;
                 }
                 Some(PendingInput::AwaitingClient(silence)) => {
                     // The lower bound charges a client that trickles its bytes.
-                    *client_delay += interval.min(silence.max(50 * PASS_INTERVAL));
-                    *client_delay < NOTICE_TIMEOUT
+                    entry.client_delay += interval.min(silence.max(50 * PASS_INTERVAL));
+                    if entry.client_delay >= NOTICE_TIMEOUT {
+                        continue;
+                    }
                 }
             }
-        });
-        self.next_pass_at += PASS_INTERVAL * (sockets.len() / 100) as u32;
+            sockets.push_back(entry);
+            visit_count += 1;
+            if unprocessed_count == MAX_UNPROCESSED_COUNT {
+                self.next_pass_at += (age / 10).min(MAX_BACKLOG_INTERVAL);
+                break;
+            }
+        }
+        self.next_pass_at += PASS_INTERVAL * (visit_count / 100);
         sockets.is_empty()
     }
 }
