@@ -24,6 +24,8 @@ pub enum ClientFrame {
     Request(u32, DirectRequest),
     /// Asks for a [`ServerFrame::Configuration`], which shows that the connection works.
     Ping,
+    /// Bytes that the validator discards. They open the windows of a new connection.
+    Padding(Vec<u8>),
 }
 
 /// What a validator sends on a stream.

@@ -5,9 +5,10 @@ use std::io;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Mutex, MutexGuard};
 
-use zkpot_ledger::{PublicKey, SecretKey, Validator};
+use zkpot_ledger::{Configuration, PublicKey, SecretKey, Validator};
 use zkpot_tls::Identity;
 
+use crate::connection::Usage;
 use crate::query::ValidatorGroup;
 use crate::{ByteStream, Connector, Endpoint, RequestError, TcpConnector};
 
@@ -91,10 +92,17 @@ impl ConnectionSet {
         self.list_endpoints().iter().for_each(|endpoint| endpoint.close_idle_connections());
     }
 
-    /// Keeps a submission channel open to each of `validators`, and closes those to all others.
-    pub(crate) fn open_channels(&self, validators: &[Validator]) {
+    /// Keeps a submission channel open to each validator of `configuration`, and closes all others.
+    pub(crate) fn open_channels(&self, configuration: &Configuration) {
+        let validators = &configuration.validators;
+        let usage = match self.is_shared.load(Ordering::Relaxed) {
+            false => Usage::Single,
+            // Under earlier rules, a validator may run a release that cannot decode padding.
+            true if !configuration.has_version_4_rules() => Usage::Shared,
+            true => Usage::SharedAndWarmed,
+        };
         for validator in validators {
-            self.get_endpoint(validator).open_channel(self.is_shared.load(Ordering::Relaxed));
+            self.get_endpoint(validator).open_channel(usage);
         }
         for endpoint in self.list_endpoints() {
             let Validator { public_key, api_url, .. } = endpoint.get_validator();

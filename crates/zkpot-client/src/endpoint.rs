@@ -35,6 +35,7 @@ use self::responsiveness::ReadHistory;
 use crate::connection::{Channel, Connection, ConnectionPool, STALL_TIMEOUT, describe_stall};
 use crate::read_error::is_absence;
 use crate::read_error::is_network_error;
+use crate::slack::{sleep_with_slack, timeout_with_slack};
 use crate::{Connector, RequestError, TcpConnector};
 
 /// Validators report a round at slightly different times.
@@ -495,7 +496,7 @@ impl Endpoint {
         let has_response = AtomicBool::new(false);
         let repeat_request = async {
             let delay = limits.repeat_delay.filter(|_| request.method() == Method::GET)?;
-            tokio::time::sleep(delay).await;
+            sleep_with_slack(tokio::time::Instant::now() + delay).await;
             (!has_response.load(Ordering::Relaxed)).then_some(())?;
             // Whatever has dropped that connection has probably dropped the idle ones too.
             self.pool.close_idle_connections();
@@ -517,14 +518,14 @@ impl Endpoint {
         limits: Limits,
         has_response: &AtomicBool,
     ) -> Result<Vec<u8>, RequestError> {
-        let report_timeout = |_| describe_timeout(limits.timeout);
+        let report_timeout = || describe_timeout(limits.timeout);
         let send_request = |connection| {
             let exchange = self.send_request(connection, request.clone(), limits, has_response);
-            tokio::time::timeout(limits.timeout, exchange)
+            timeout_with_slack(limits.timeout, exchange)
         };
         let mut has_stalled = false;
         if let Some(connection) = self.pool.take_idle_connection() {
-            match send_request(connection).await.map_err(report_timeout).flatten() {
+            match send_request(connection).await.ok_or_else(report_timeout).flatten() {
                 // The validator may have closed the idle connections, or a firewall may have dropped them.
                 Err(error @ RequestError::Unanswered(_)) if request.method().is_idempotent() => {
                     has_stalled = error == describe_stall();
@@ -534,7 +535,7 @@ impl Endpoint {
             }
         }
         let result = match self.pool.open_connection().await {
-            Ok(connection) => send_request(connection).await.map_err(report_timeout).flatten(),
+            Ok(connection) => send_request(connection).await.ok_or_else(report_timeout).flatten(),
             Err(error) => Err(error),
         };
         // The caller waits for the end of an outage only after a stall.

@@ -33,6 +33,7 @@ mod release;
 mod round_source;
 mod send_log;
 mod session;
+mod slack;
 mod submit;
 pub mod tasks;
 mod transaction_pages;
@@ -66,3 +67,4 @@ pub use zkpot_submission::{
     Answer, ON_TIME_MARGIN, RequestError, RequestRecord, SubmissionMachine, SubmitOptions,
     SubmitOutcome, is_invalid,
 };
+pub use zkpot_tls::check_sender_settings;

@@ -6,11 +6,12 @@ use std::time::Duration;
 use futures::stream::FuturesUnordered;
 use futures::{StreamExt, TryFutureExt};
 use rand::seq::SliceRandom;
-use tokio::time::{Instant, sleep, sleep_until};
+use tokio::time::{Instant, sleep};
 use zkpot_ledger::{Threshold, get_quorum_size};
 
 use crate::connection::describe_stall;
 use crate::read_error::{is_absence, is_network_error};
+use crate::slack::sleep_with_slack;
 use crate::{Endpoint, ReadError, RequestError};
 
 /// The silence after which another validator is asked as well.
@@ -305,7 +306,7 @@ pub(crate) async fn receive_until<F: Future>(
     tokio::select! {
         biased;
         result = requests.next() => result,
-        () = sleep_until(end_time.unwrap_or_else(Instant::now)), if end_time.is_some() => None,
+        () = sleep_with_slack(end_time.unwrap_or_else(Instant::now)), if end_time.is_some() => None,
     }
 }
 

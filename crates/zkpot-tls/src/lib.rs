@@ -7,6 +7,7 @@
 //! Session resumption is disabled, so every connection proves possession of the key again.
 
 mod external;
+mod kernel_settings;
 mod signer;
 mod tcp;
 mod tcp_info;
@@ -30,6 +31,9 @@ use zeroize::Zeroizing;
 
 pub use rustls;
 
+pub use crate::kernel_settings::{
+    check_sender_settings, check_validator_settings, keep_congestion_window,
+};
 use crate::signer::HandshakeSigner;
 pub use crate::tcp::connect_tcp;
 pub use crate::tcp_info::{TcpInfo, read_tcp_info};

@@ -68,7 +68,7 @@ impl SubmissionStream {
         };
         let (number, request) = match borsh::from_slice(&bytes)? {
             ClientFrame::Request(number, request) => (number, request),
-            ClientFrame::Notice(_) => return Ok(()),
+            ClientFrame::Notice(_) | ClientFrame::Padding(_) => return Ok(()),
             ClientFrame::Ping => return self.frames.codec_mut().encode(bytes, &mut self.input),
         };
         let result = match behavior {

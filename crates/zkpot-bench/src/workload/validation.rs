@@ -81,6 +81,10 @@ impl Workload {
             self.bank_loss_percent == 0.0 || self.links == Links::Tcp,
             "bank_loss_percent needs links = \"tcp\""
         );
+        ensure!(
+            self.slow_start_after_idle.is_none() || self.links == Links::Tcp,
+            "slow_start_after_idle needs links = \"tcp\""
+        );
         if let Some(name) = &self.congestion_control {
             ensure!(self.links == Links::Tcp, "congestion_control needs links = \"tcp\"");
             ensure!(

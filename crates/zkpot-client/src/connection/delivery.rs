@@ -30,6 +30,12 @@ impl DeliveryProbe {
         let _ = CURRENT_PROBE.try_with(|probe| *lock_mutex(&probe.0) = socket);
     }
 
+    /// Keeps the socket's congestion window while it is idle, if the kernel allows that.
+    pub fn keep_congestion_window(&self) {
+        let socket = lock_mutex(&self.0).upgrade();
+        socket.inspect(|socket| zkpot_tls::keep_congestion_window(&*lock_mutex(socket)));
+    }
+
     /// Returns whether the other end's kernel has acknowledged all that it has room for, or is doing so.
     /// It is false without a socket, and on systems other than Linux.
     pub fn is_delivering(&self) -> bool {

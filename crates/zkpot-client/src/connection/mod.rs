@@ -28,7 +28,7 @@ use zkpot_ledger::{ConfigurationHash, MAX_HEADER_LENGTH};
 use zkpot_submission::sanitize_text;
 
 pub(crate) use self::channel::{
-    Attachment, Channel, Link, MAX_REUSABLE_SILENCE, Message, Repetitions,
+    Attachment, Channel, Link, MAX_REUSABLE_SILENCE, Message, Repetitions, Usage,
 };
 pub use self::connector::{ByteStream, Connector, TcpConnector};
 pub(crate) use self::pool::ConnectionPool;

@@ -23,6 +23,7 @@ use super::corked::CorkedStream;
 use super::delivery::DeliveryProbe;
 use super::{ByteStream, Connection, Connector, MAX_REUSABLE_SILENCE, describe_root_cause};
 use crate::RequestError;
+use crate::slack::timeout_with_slack;
 
 const MAX_IDLE_CONNECTIONS: usize = 64;
 /// The most IP addresses of one host that get a handshake at once.
@@ -136,8 +137,8 @@ impl ConnectionPool {
     ) -> Result<T, RequestError> {
         let duration = 2 * REQUEST_TIMEOUT;
         let report_timeout =
-            |_| RequestError::NotSent(self.append_proxy(format!("timeout of {duration:?}")));
-        timeout(duration, connect).await.map_err(report_timeout)?
+            || RequestError::NotSent(self.append_proxy(format!("timeout of {duration:?}")));
+        timeout_with_slack(duration, connect).await.ok_or_else(report_timeout)?
     }
 
     /// Connects without a timeout.

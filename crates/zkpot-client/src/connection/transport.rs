@@ -96,13 +96,15 @@ impl Write for ChunkWriter {
     }
 }
 
-/// What a transport can send. Over HTTP, a notice alone is omitted.
+/// What a transport can send. Over HTTP, a notice alone and padding are omitted.
 pub(super) enum Frame {
     /// The notice of the next request.
     Notice(Notice),
     /// The notice of a request on another stream, which a ping follows.
     DetachedNotice(Notice),
     Ping,
+    /// This many bytes that the validator discards.
+    Padding(usize),
     Request(Arc<Request>),
 }
 
@@ -232,7 +234,7 @@ impl Transport {
                     if let Frame::Notice(notice) = frame { Some(notice) } else { None };
                 stream.start_frame(frame, std::mem::replace(&mut self.notice, next_notice));
             }
-            (_, Frame::Notice(_) | Frame::DetachedNotice(_)) => {}
+            (_, Frame::Notice(_) | Frame::DetachedNotice(_) | Frame::Padding(_)) => {}
             (Protocol::IdleHttp(connection), frame) => {
                 let connection = connection.take().expect("an idle transport has a connection");
                 let request =
@@ -289,6 +291,7 @@ impl FrameStream {
             Frame::Notice(notice) => create_output(None, ClientFrame::Notice(notice)),
             Frame::DetachedNotice(notice) => create_output(Some(notice), ClientFrame::Ping),
             Frame::Ping => create_output(None, ClientFrame::Ping),
+            Frame::Padding(length) => create_output(None, ClientFrame::Padding(vec![0; length])),
             Frame::Request(request) => Output {
                 // A repeated notice would replace the earlier one's arrival time.
                 notice: compute_notice(request.get_body()).filter(|n| Some(*n) != sent_notice),

@@ -2,12 +2,12 @@
 
 use std::sync::{Arc, MutexGuard};
 
-use tokio::time::timeout;
 use zkpot_ledger::{ConfigurationHash, DirectRequest, DirectResponse};
 use zkpot_submission::REQUEST_TIMEOUT;
 
 use super::{Endpoint, RequestError};
-use crate::connection::{Attachment, Channel, Link, post_request};
+use crate::connection::{Attachment, Channel, Link, Usage, post_request};
+use crate::slack::timeout_with_slack;
 
 impl Endpoint {
     /// Sends `request` by `POST /v1/direct`, and waits for its response without a timeout.
@@ -25,18 +25,20 @@ impl Endpoint {
     }
 
     /// Connects the channel now, unless it is connected. It stays so until [`Self::close_channel`].
-    /// `is_shared` also keeps the streams for concurrent attempts open.
-    pub(crate) fn open_channel(&self, is_shared: bool) {
-        self.get_channel().open_streams(is_shared);
+    pub(crate) fn open_channel(&self, usage: Usage) {
+        self.get_channel().open_streams(usage);
     }
 
     /// Returns the newest configuration that the validator knows, if the channel has a stream that may
     /// be pinged, and the validator answers on it.
     pub(crate) async fn probe_channel(&self) -> Option<ConfigurationHash> {
         let answer = self.lock_channel().as_ref()?.probe_configuration();
-        let result = timeout(REQUEST_TIMEOUT, answer).await;
+        let result = timeout_with_slack(REQUEST_TIMEOUT, answer).await;
         // Whatever has dropped the stream has probably dropped the idle connections too.
-        result.inspect_err(|_| self.close_idle_connections()).ok()?.ok()
+        if result.is_none() {
+            self.close_idle_connections();
+        }
+        result?.ok()
     }
 
     /// Closes the channel once its last link is dropped.

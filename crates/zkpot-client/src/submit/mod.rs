@@ -136,9 +136,7 @@ impl Submitter {
     /// the connection set is dropped. A bank calls it before it proves, so that its submission
     /// needs two round trips instead of four. Of the reads, only [`LedgerReader::synchronize`] uses them.
     pub fn open_connections(&self, round: Round) {
-        self.reader
-            .get_connections()
-            .open_channels(&self.reader.get_configuration(round).validators);
+        self.reader.get_connections().open_channels(&self.reader.get_configuration(round));
     }
 
     /// Checks a receipt for `header` against the record, if its round is final and so old that the

@@ -74,7 +74,7 @@ impl StreamServer {
                 Some(ClientFrame::Ping) => {
                     ServerFrame::Configuration(committee.get_configuration_hash())
                 }
-                Some(ClientFrame::Notice(_)) | None => continue,
+                Some(ClientFrame::Notice(_) | ClientFrame::Padding(_)) | None => continue,
             };
             socket
                 .write_all(&borsh::to_vec(&borsh::to_vec(&answer)?)?.repeat(answer_count))

@@ -11,7 +11,7 @@ use futures::stream::FuturesUnordered;
 use parking_lot::Mutex;
 use rustix::event::PollFlags;
 use tokio::runtime::Handle;
-use tokio::sync::Notify;
+use tokio::sync::{Notify, Semaphore};
 use tokio::task::spawn_blocking;
 use tokio::time::{sleep, timeout};
 use tokio_rustls::LazyConfigAcceptor;
@@ -51,6 +51,8 @@ const QUEUE_SHARE_DIVISOR: usize = 8;
 /// The longest time for which a validator that is behind postpones the handshake of a spare connection.
 const MAX_SPARE_DELAY: Duration = Duration::from_secs(60);
 const SPARE_CHECK_INTERVAL: Duration = Duration::from_secs(1);
+/// The most handshakes that a validator which is behind starts in one turn of its scheduler.
+const MAX_HANDSHAKES_PER_TURN: usize = 4;
 #[cfg(target_os = "linux")]
 const CLOSED_FLAG: PollFlags = PollFlags::RDHUP;
 #[cfg(not(target_os = "linux"))]
@@ -85,6 +87,7 @@ struct Acceptor {
     connection_queued: [Notify; 2],
     /// The file descriptors for open and for waiting connections.
     descriptor_count: usize,
+    handshake_turns: Semaphore,
 }
 
 /// Accepts on a thread of its own, so that a backlog of handshakes cannot fill the listen queue, and
@@ -121,6 +124,14 @@ impl Acceptor {
         let tls_configs = TlsConfigs::new(&api.identity);
         let limit = api.file_descriptor_limit;
         let descriptor_count = limit.saturating_sub(RESERVED_FILE_DESCRIPTOR_COUNT).max(limit / 4);
+        let bank_count = api.view.count_banks();
+        for message in zkpot_tls::check_validator_settings(bank_count) {
+            tracing::warn!("{message}");
+        }
+        if descriptor_count < CONNECTIONS_PER_BANK * bank_count {
+            let expected = RESERVED_FILE_DESCRIPTOR_COUNT + CONNECTIONS_PER_BANK * bank_count;
+            tracing::warn!(limit, expected, "the limit on open files is too low for all banks");
+        }
         api.background_connections.set_capacity(MIN_CONNECTION_LIMIT.min(limit / 4));
         Self {
             api,
@@ -131,6 +142,7 @@ impl Acceptor {
             queue: Mutex::new(HandshakeQueue::new(0)),
             connection_queued: Default::default(),
             descriptor_count,
+            handshake_turns: Semaphore::new(MAX_HANDSHAKES_PER_TURN),
         }
     }
 
@@ -342,6 +354,15 @@ impl Acceptor {
             );
             return Ok(());
         };
+        // A backlog would otherwise get all its handshakes before any request is read, and none would
+        // be answered if the round ended first.
+        if handshake_priority == Priority::Foreground && self.socket_table.lag.is_behind() {
+            let wait_for_turn = async {
+                let _permit = self.handshake_turns.acquire().await;
+                tokio::task::yield_now().await;
+            };
+            client.socket.pause_reading(wait_for_turn).await;
+        }
         let handshake = accept_unless_closed(tls_configs, &client.socket, &self.socket_table.lag);
         let mut stream = client.socket.limit_client_delay(STEP_TIMEOUT, handshake).await??;
         drop(handshake_reservation);

@@ -147,6 +147,7 @@ impl Session<'_> {
                 client.socket.set_notice(None);
                 self.queue_configuration();
             }
+            ClientFrame::Padding(_) => {}
             ClientFrame::Request(number, request) => {
                 let origin = Some((self.stream_id, number));
                 self.open_request_count += 1;

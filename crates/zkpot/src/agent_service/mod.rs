@@ -32,8 +32,11 @@ impl ServiceOptions {
         self,
         agent: Agent,
         stream: impl Write + Send + 'static,
-        warnings: impl Write,
+        mut warnings: impl Write,
     ) -> anyhow::Result<()> {
+        for message in zkpot_client::check_sender_settings() {
+            let _ = warnings.write_all(format!("warning: {message}\n").as_bytes());
+        }
         let (events, metrics) = (
             EventQueue::start_writer(self.output, stream)?,
             AgentMetrics::new(agent.is_processor()),

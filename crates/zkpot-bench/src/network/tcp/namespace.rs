@@ -40,6 +40,17 @@ impl Namespace {
         thread::scope(|scope| scope.spawn(create).join()).expect("the thread does not panic")
     }
 
+    /// Sets the kernel setting at `name` below `/proc/sys/net`, of which each namespace has its own.
+    pub fn set_kernel_setting(&self, name: &str, value: &str) -> anyhow::Result<()> {
+        let set = || {
+            system::enter_namespace(&self.handle)?;
+            std::fs::write(Path::new("/proc/sys/net").join(name), value)
+        };
+        let result =
+            thread::scope(|scope| scope.spawn(set).join()).expect("the thread does not panic");
+        result.with_context(|| format!("cannot set net/{name} to {value}"))
+    }
+
     /// Returns the path by which this process and its children can enter it.
     pub fn get_path(&self) -> PathBuf {
         format!("/proc/{}/fd/{}", std::process::id(), self.handle.as_raw_fd()).into()

@@ -9,6 +9,7 @@ mod repetitions;
 mod silence;
 mod stream;
 mod task;
+mod warming;
 
 use std::convert::Infallible;
 use std::sync::Arc;
@@ -54,11 +55,19 @@ pub(crate) struct Attachment {
     pub repetitions: Arc<Repetitions>,
 }
 
+/// Which streams a channel keeps open without links.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Usage {
+    Single,
+    /// Those for concurrent attempts.
+    Shared,
+    /// The same, and padding opens their windows.
+    SharedAndWarmed,
+}
+
 #[derive(Debug)]
 enum Command {
-    Open {
-        is_shared: bool,
-    },
+    Open(Usage),
     Attach(LinkId, Attachment),
     Send(LinkId, Box<DirectRequest>),
     /// The sender is dropped once the link's earlier small requests are written.
@@ -89,9 +98,9 @@ impl Channel {
         self.task.is_finished()
     }
 
-    /// Connects the streams that are closed. `is_shared` keeps those for concurrent attempts open too.
-    pub fn open_streams(&self, is_shared: bool) {
-        self.send_command(Command::Open { is_shared });
+    /// Connects the streams that are closed.
+    pub fn open_streams(&self, usage: Usage) {
+        self.send_command(Command::Open(usage));
     }
 
     pub fn open_link(self: Arc<Self>, attachment: Attachment) -> Link {

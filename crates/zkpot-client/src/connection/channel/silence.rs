@@ -8,10 +8,10 @@ use tokio::time::Instant;
 use zkpot_api::ErrorCode;
 use zkpot_submission::RequestKind;
 
-use super::LinkId;
 use super::repetitions::{Repetitions, Step};
 use super::stream::{Stream, StreamEvent};
 use super::task::{Task, draw_reconnect_delay};
+use super::{LinkId, Usage};
 use crate::RequestError;
 use crate::connection::transport::{Frame, Response};
 
@@ -87,7 +87,7 @@ impl Task {
     }
 
     fn check_extra_streams(&mut self) -> Timer {
-        if self.slots.len() == 1 || self.is_kept_shared || !self.is_unused() {
+        if self.slots.len() == 1 || self.usage != Usage::Single || !self.is_unused() {
             return Timer::Unset;
         }
         let time = self.last_detach_time + EXTRA_STREAM_IDLE_TIMEOUT;

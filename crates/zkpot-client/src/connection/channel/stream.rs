@@ -10,6 +10,7 @@ use tokio::time::Instant;
 use zkpot_ledger::Notice;
 
 use super::LinkId;
+use super::warming::Warming;
 use crate::RequestError;
 use crate::connection::ConnectionPool;
 use crate::connection::delivery::DeliveryProbe;
@@ -43,6 +44,7 @@ pub(super) enum StreamEvent {
 pub(super) struct Stream {
     state: State,
     pub probe: DeliveryProbe,
+    pub warming: Option<Warming>,
     outbox: VecDeque<Frame>,
     /// By request number.
     pub awaited_requests: BTreeMap<u64, AwaitedRequest>,
@@ -77,6 +79,7 @@ impl Stream {
         let connecting = Box::pin(probe.clone().observe_connect(connecting));
         Self {
             probe,
+            warming: None,
             state: State::Connecting(connecting, notice),
             outbox: VecDeque::new(),
             awaited_requests: BTreeMap::new(),

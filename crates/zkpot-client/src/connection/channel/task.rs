@@ -14,13 +14,16 @@ use zkpot_submission::{Event, ON_TIME_MARGIN, RequestKind};
 use super::clock::LocalClock;
 use super::silence::{DEADLINE_MARGIN, Spare};
 use super::stream::{Stream, StreamEvent};
-use super::{Attachment, Command, LinkId, Message};
+use super::warming::Warming;
+use super::{Attachment, Command, LinkId, Message, Usage};
 use crate::RequestError;
 use crate::connection::ConnectionPool;
 use crate::connection::transport::{Frame, Request, Response};
 
 /// The streams of a channel with concurrent attempts: one for each [`Class`].
 const SHARED_STREAM_COUNT: usize = 3;
+/// The windows that padding opens for [`Class::Proof`] and [`Class::Control`], in bytes.
+const MAX_BURST_LENGTHS: [usize; 2] = [3 << 20, 384 << 10];
 /// HTTP carries one request at a time, so concurrent attempts get up to this many connections.
 const MAX_HTTP_CONNECTION_COUNT: usize = 16;
 /// The requests of a finished attempt are still sent while at most this many bytes are queued.
@@ -87,8 +90,7 @@ pub(super) struct Task {
     /// It is never empty.
     pub slots: Vec<Slot>,
     pub spare: Option<Box<Spare>>,
-    /// Whether the streams of a shared channel stay open without links.
-    pub is_kept_shared: bool,
+    pub usage: Usage,
     is_http: bool,
     pub links: BTreeMap<LinkId, LinkState>,
     /// The links that have no stream yet.
@@ -114,7 +116,7 @@ impl Task {
             now: Duration::ZERO,
             slots: vec![Slot::new(Duration::ZERO)],
             spare: None,
-            is_kept_shared: false,
+            usage: Usage::Single,
             is_http: false,
             links: BTreeMap::new(),
             waiting_links: BTreeSet::new(),
@@ -161,9 +163,9 @@ impl Task {
 
     fn execute_command(&mut self, command: Command) {
         match command {
-            Command::Open { is_shared } => {
-                self.is_kept_shared |= is_shared && !self.is_http;
-                if self.is_kept_shared {
+            Command::Open(usage) => {
+                self.usage = if self.is_http { Usage::Single } else { usage };
+                if self.usage != Usage::Single {
                     self.extend_slots(SHARED_STREAM_COUNT);
                 }
                 self.slots.iter_mut().for_each(|slot| slot.reconnect_time = self.now);
@@ -386,13 +388,28 @@ impl Task {
             .map(|(number, _)| *number)
             .min();
         let Some((id, item)) = next_number.and_then(|number| self.remove_item(number)) else {
-            return false;
+            return self.warm_stream(index);
         };
         if let Item::Request(request) = item {
             let id = self.links.contains_key(&id).then_some(id);
             self.get_stream_mut(index).queue_request(id, request, now);
         }
         true
+    }
+
+    /// Queues the next burst of padding if the channel is idle, and returns whether it has.
+    fn warm_stream(&mut self, index: usize) -> bool {
+        let is_idle = self.usage == Usage::SharedAndWarmed && self.is_unused();
+        let Some(&max_length) = MAX_BURST_LENGTHS.get(index).filter(|_| is_idle) else {
+            return false;
+        };
+        let (now, stream) = (self.now, self.get_stream_mut(index));
+        let warming = stream.warming.get_or_insert_with(|| {
+            stream.probe.keep_congestion_window();
+            Warming::new(max_length)
+        });
+        let frames = warming.start_burst(now);
+        frames.map(|frames| frames.for_each(|frame| stream.queue_frame(frame, now))).is_some()
     }
 
     fn remove_item(&mut self, number: u64) -> Option<(LinkId, Item)> {
@@ -429,7 +446,9 @@ impl Task {
                 let stream = self.get_stream_mut(index);
                 let id = stream.reserving_link;
                 self.is_http = stream.get_transport().is_some_and(|transport| transport.is_http());
-                self.is_kept_shared &= !self.is_http;
+                if self.is_http {
+                    self.usage = Usage::Single;
+                }
                 id.inspect(|id| self.report_connected(*id));
             }
             StreamEvent::Response(response) => self.handle_response(index, response),
@@ -445,6 +464,7 @@ impl Task {
                 self.probes.drain(..).for_each(|probe| _ = probe.send(hash));
             }
             let stream = self.get_stream_mut(index);
+            stream.warming.iter_mut().for_each(|warming| warming.handle_ping_answer(now));
             let is_awaiting = !stream.awaited_requests.is_empty();
             stream.answered_ping_count = (stream.answered_ping_count + 1) * u32::from(is_awaiting);
             return stream.end_silence(now);
