@@ -74,7 +74,9 @@ def run_workload(arguments: argparse.Namespace, directory: Path) -> dict[str, An
     options = [str(arguments.workload), *(f"--set={setting}" for setting in arguments.set)]
     cache = [f"--cache-directory={arguments.cache_directory}"] if arguments.cache_directory else []
     with (arguments.log or directory / "log").open("w") as log:
-        subprocess.run([arguments.bench, "prepare", *options, *cache], check=True, stdout=log, stderr=log)
+        subprocess.run(
+            [arguments.bench, "prepare", *options, *cache], check=True, stdout=log, stderr=log
+        )
 
         def start_bench(cores: str, *words: str) -> subprocess.Popen[bytes]:
             command = ["taskset", "-c", cores, arguments.bench, *words, *options]
@@ -84,8 +86,14 @@ def run_workload(arguments: argparse.Namespace, directory: Path) -> dict[str, An
         first_event = min([first_arrival, *(fault["at"] for fault in workload.get("faults", []))])
         deadline = int(time.time() + arguments.startup_seconds - first_event)
         start_time = deadline - workload["round_seconds"]
-        options += ["--hosts=127.0.0.1", f"--start-time={start_time}", f"--first-port={arguments.first_port}"]
-        host = start_bench(arguments.validator_cores, "host", "--host-index=0", f"--directory={directory}/host")
+        options += [
+            "--hosts=127.0.0.1",
+            f"--start-time={start_time}",
+            f"--first-port={arguments.first_port}",
+        ]
+        host = start_bench(
+            arguments.validator_cores, "host", "--host-index=0", f"--directory={directory}/host"
+        )
         outputs = [f"--summary={directory}/summary", f"--trace={directory}/trace"]
         generator = start_bench(arguments.generator_cores, "run", *cache, *outputs)
         try:

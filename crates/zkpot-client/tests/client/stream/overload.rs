@@ -74,9 +74,9 @@ async fn notices_and_admissions_do_not_wait_behind_proofs() {
     network.uplink.bytes_per_second.store(VALIDATOR_COUNT * 40 * 12_500 / 10, Relaxed);
     let submissions = Vec::from_iter((0..40).map(|i| network.spawn_submission(&submitter, i)));
     sleep(Duration::from_secs(1)).await;
-    let count_pings =
-        |c: &ServerConnection| c.frames.iter().filter(|f| **f == ClientFrame::Ping).count();
-    let detached_notice_count: usize = network.lock_connections().iter().map(count_pings).sum();
+    let is_detached = |pair: &&[_]| matches!(pair, [ClientFrame::Notice(_), ClientFrame::Ping]);
+    let count_notices = |c: &ServerConnection| c.frames.windows(2).filter(is_detached).count();
+    let detached_notice_count: usize = network.lock_connections().iter().map(count_notices).sum();
     assert_eq!(detached_notice_count, 40 * VALIDATOR_COUNT);
     let first_duration = join_all(submissions).await.into_iter().flatten().min().unwrap();
     assert!(first_duration < Duration::from_secs(1), "{first_duration:?}");
@@ -144,4 +144,41 @@ async fn nothing_follows_an_unanswered_notice_from_shortly_before_the_deadline()
             .await;
         assert_eq!(count_frames(), 2, "{is_shared}");
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn only_a_shared_channel_under_rules_version_4_sends_padding() {
+    for (rules_version, is_shared, expected) in
+        [(4, true, true), (4, false, false), (3, true, false)]
+    {
+        let mut consortium = TestConsortium::new(1, VALIDATOR_COUNT, 1);
+        consortium.settings.rules_version = rules_version;
+        let (network, submitter) = Network::connect_consortium(consortium, ROUND_DURATION_MS).await;
+        if is_shared {
+            network.share_channels(&submitter).await;
+        }
+        let connections = network.lock_connections();
+        let mut frames = connections.iter().flat_map(|connection| &connection.frames);
+        assert_eq!(frames.any(|frame| matches!(frame, ClientFrame::Padding(_))), expected);
+    }
+}
+
+/// It runs in real time, because only a real socket is acknowledged.
+#[cfg(target_os = "linux")]
+#[tokio::test]
+async fn a_validator_whose_kernel_acknowledges_the_bytes_gets_no_spare() {
+    // The kernel completes the TCP handshakes, as for a paused process.
+    let listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+    let mut consortium = TestConsortium::new(1, 1, 1);
+    consortium.settings.validators[0].api_url =
+        format!("https://{}", listener.local_addr().unwrap());
+    consortium.settings.timing =
+        Timing { start_time_ms: get_time_ms(), round_duration_ms: ROUND_DURATION_MS };
+    let (key, duration) = (&consortium.bank_keys[0], Some(Duration::from_secs(6)));
+    let reader = LedgerReader::new(consortium.build_genesis(), ConnectionSet::new(Some(key)));
+    let options = SubmitOptions { retry_timeout: duration, timeout: duration };
+    let transaction = consortium.sign_submission(0, 1, 1, vec![0].into());
+    Submitter::new(reader).submit(key, &transaction, &options).await.unwrap();
+    listener.set_nonblocking(true).unwrap();
+    assert_eq!(listener.incoming().map_while(Result::ok).count(), 1);
 }
