@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Runs a workload with the validators and the load generator on separate cores, and prints one JSON line.
+"""Runs a workload with the validators and the load generator on separate cores, and prints JSON.
 
 It counts the connections and bytes of the whole network namespace, so run it in one of its own:
 `.ci/isolate-network scripts/measure_overload.py workloads/slow-quorum.toml`.
@@ -9,14 +9,37 @@ It counts the connections and bytes of the whole network namespace, so run it in
 import argparse
 import json
 import signal
+import socket
+import struct
 import subprocess
 import tempfile
+import threading
 import time
-import tomllib
 from pathlib import Path
 from typing import Any
 
+import tomllib
+
 THROTTLE_PERIOD_SECONDS = 0.1
+ETHERTYPE_IPV4 = 0x0800
+SO_RCVBUFFORCE = 33
+
+
+class PayloadCounter:
+    """Counts the TCP payload that the loopback device delivers to one port."""
+
+    def __init__(self, port: int) -> None:
+        self.byte_count = 0
+        capture = socket.socket(socket.AF_PACKET, socket.SOCK_DGRAM)
+        capture.setsockopt(socket.SOL_SOCKET, SO_RCVBUFFORCE, 256 << 20)
+        capture.bind(("lo", ETHERTYPE_IPV4))
+        threading.Thread(target=self.count_packets, args=(capture, port), daemon=True).start()
+
+    def count_packets(self, capture: socket.socket, port: int) -> None:
+        while header := capture.recv(40):
+            length, protocol, destination, offset = struct.unpack_from("!2xH5xB12xH8xB", header)
+            if protocol == socket.IPPROTO_TCP and destination == port:
+                self.byte_count += length - 20 - 4 * (offset >> 4)
 
 
 def parse_arguments() -> argparse.Namespace:
@@ -30,6 +53,7 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--generator-percent", type=float, default=100)
     parser.add_argument("--startup-seconds", type=int, default=20)
     parser.add_argument("--first-port", type=int, default=7000)
+    parser.add_argument("--watched-validator", type=int, help="counts the bytes that its API gets")
     parser.add_argument("--log", type=Path, help="receives the output of both processes")
     return parser.parse_args()
 
@@ -97,6 +121,10 @@ def run_workload(arguments: argparse.Namespace, directory: Path) -> dict[str, An
         outputs = [f"--summary={directory}/summary", f"--trace={directory}/trace"]
         generator = start_bench(arguments.generator_cores, "run", *cache, *outputs)
         try:
+            index = arguments.watched_validator
+            counter = (
+                None if index is None else PayloadCounter(arguments.first_port + 2 * index + 1)
+            )
             before = read_network_counters()
             time.sleep(max(0, deadline + first_arrival - time.time()))
             throttle_until_exit(generator, arguments.generator_percent, deadline + 60)
@@ -115,6 +143,7 @@ def run_workload(arguments: argparse.Namespace, directory: Path) -> dict[str, An
         "finality_ms": summary["finality_ms"],
         "receipts_per_second": compute_throughput(trace),
         "connections": after["Tcp:ActiveOpens"] - before["Tcp:ActiveOpens"],
+        "bytes_per_submission": counter and counter.byte_count // len(trace),
         "violations": len(summary["violations"]),
         "generator_errors": summary.get("generator_errors", []),
     }
