@@ -270,7 +270,14 @@ impl Assembly<'_> {
     ) -> Result<(), NodeError> {
         let Self { node, config, .. } = self;
         let Node { inbox, supervisor, .. } = node;
-        let checker_count = config.get_api_thread_count().div_ceil(2);
+        let checker = RequestChecker::start(
+            config.get_api_thread_count().div_ceil(2),
+            &self.checker,
+            inbox,
+            Arc::clone(&self.view),
+            config.parameters.verdict_timeout,
+            supervisor,
+        )?;
         let settings = ApiSettings {
             archive,
             states,
@@ -287,7 +294,7 @@ impl Assembly<'_> {
             inbox: inbox.clone(),
             requests: node.requests.clone(),
             client_stream_decorator: self.environment.client_stream_decorator.clone(),
-            checker: RequestChecker::start(checker_count, &self.checker, inbox, supervisor)?,
+            checker,
             workers: node.workers.clone(),
             view: Arc::clone(&self.view),
             genesis: Arc::clone(self.store.get_genesis()),

@@ -44,7 +44,7 @@ const BACKGROUND_NICENESS_OFFSET: u8 = 9;
 const POSTPONEMENT_STEP: Duration = Duration::from_millis(10);
 const MAX_POSTPONEMENT: Duration = Duration::from_secs(2);
 /// A request that waits longer than this for the replica throttles the workers for [`THROTTLE_DURATION`].
-const MAX_REQUEST_WAIT: Duration = Duration::from_millis(25);
+const MAX_REQUEST_WAIT: Duration = Duration::from_millis(20);
 const THROTTLE_DURATION: Duration = Duration::from_millis(50);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
