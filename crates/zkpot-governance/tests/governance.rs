@@ -229,6 +229,31 @@ fn creates_a_genesis_with_only_a_curator_and_a_change_to_another_schema() {
     assert!(matches!(schedule_benchmark("8"), Err(GovernanceError::WrongSchema { .. })));
 }
 
+#[test]
+fn the_genesis_and_a_change_set_the_submitter_timeout() {
+    let genesis =
+        read_genesis(&format!("submitter_timeout_seconds = 20{GENESIS}{PUBLIC_ENTRY}")).unwrap();
+    assert_eq!(genesis.get_submitter_timeout_ms(), Some(20_000));
+    let (_directory, path) = write_description("");
+    let apply_edit = |parent: &Configuration, edit: &str| {
+        fs::write(&path, format!("[[edits]]\n{edit}")).unwrap();
+        let change = create_change(&path, parent, 3).map_err(|error| error.to_string())?;
+        Ok::<_, String>(change.apply_to(parent, 3).unwrap().get_submitter_timeout_ms())
+    };
+    assert_eq!(apply_edit(&genesis, "set_submitter_timeout_seconds = 60"), Ok(Some(60_000)));
+    let settings =
+        Settings { rules_version: 3, submitter_timeout_seconds: None, ..Settings::clone(&genesis) };
+    let earlier = Configuration::try_from(settings).unwrap();
+    for (parent, edit, expected) in [
+        (&genesis, "set_submitter_timeout_seconds = 61", "submitter_timeout_seconds is 61"),
+        (&genesis, "set_settlement_interval_seconds = 19", "submitter_timeout_seconds is 20"),
+        (&earlier, "set_submitter_timeout_seconds = 10", "needs rules version 4"),
+    ] {
+        let error = apply_edit(parent, edit).unwrap_err();
+        assert!(error.contains(expected), "{error}");
+    }
+}
+
 #[tokio::test]
 async fn a_removal_counts_only_running_validators_whose_status_shows_a_complete_backfill() {
     let cluster = MockCluster::start(11).await;
