@@ -1,4 +1,4 @@
-# A faulty bank can delay a record by the settlement interval (open)
+# A faulty bank can delay a record by the settlement interval
 
 **Found by** a model-run fault test with lying validators.
 
@@ -13,7 +13,8 @@
 
 The other validators get the same messages until X votes, so they cannot seal earlier in the second execution than in the first.
 
-A faulty bank without such a validator could be bounded if every validator reported which requests it still awaits. That needs a new message, and removes no delay once a single validator lies, so it was not built.
-A consortium that prefers earlier records to long backlogs lowers `settlement_interval_seconds`.
+A faulty bank without such a validator could be bounded if every validator reported that it keeps requests waiting. That needs a new message, and removes no delay once a single validator lies, so it was not built at first.
 
-**Test.** `a_bank_that_keeps_renewing_its_votes_delays_the_record_by_a_few_vote_timeouts_at_most` is expected to fail. It shows a bank without such a validator.
+**Fix.** Rules version 4 has that message, and a [submitter timeout](submitter-timeout.md). Beside a suspected or lying validator, and under earlier rules, the delay remains.
+
+**Test.** `a_bank_that_keeps_renewing_its_votes_delays_the_record_by_a_few_vote_timeouts_at_most` failed before.
