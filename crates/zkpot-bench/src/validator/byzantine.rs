@@ -62,7 +62,7 @@ impl Adversary {
     ) -> Vec<RoundMessage> {
         use RoundMessage as M;
         match (behavior, message) {
-            (Behavior::Censor, M::Admissions(_))
+            (Behavior::Censor, M::Admissions(_) | M::BatchAdmissions(_))
             | (Behavior::DelaySeal, M::Closed(_) | M::ClosedCertificate(_) | M::Manifest(_)) => {
                 Vec::new()
             }
@@ -94,6 +94,12 @@ impl Adversary {
                     admissions.iter_mut().flat_map(|entry| &mut entry.certificate.signatures);
                 votes.for_each(|vote| vote.signature.0[0] ^= 1);
                 vec![M::Admissions(admissions)]
+            }
+            (Behavior::CorruptData, M::BatchAdmissions(mut admissions)) => {
+                let votes = (admissions.iter_mut())
+                    .flat_map(|entry| &mut Arc::make_mut(&mut entry.certificate).votes);
+                votes.for_each(|vote| vote.signature.0[0] ^= 1);
+                vec![M::BatchAdmissions(admissions)]
             }
             (_, message) => vec![message],
         }
