@@ -72,9 +72,13 @@ The monitor counts the votes that correct validators gave for each pair of membe
 | 1 of 12,000 | A batch's last member was cancelled. The machine finished before it signed the withdrawal, and the round waited 5 s. | It withdraws first. |
 | 6 of 35,000 | The monitor's bound on a receipt's latency lacked the 20 ms between partial certificates. | The bound of a hosted member includes them. |
 | 1 of 25,000 | The scenario added over-limit members to a spike, whose backlog at one request a second then outlasted the test's wait. | A spike gets no such members. |
+| 1 of 45,000 | With U = 5 s, a handshake and three requests each waited 533 ms in a validator, which is not yet behind. Two uploads took 1.2 s each, and the certificate missed the cutoff. | None in the product. The guarantee now says that such waits count toward U, and the monitor allows for them beside a backlog. |
+
+The rows are successive campaigns with 4 to 7 validators, 122,000 seeds in all. The last 45,000 included the submitter timeout and the new catch-up. Committees of 31 ran only the tests' four seeds.
 
 There are 18 new mutant patches. Two were not caught at first. The directed test of a withdrawal across batches sent no withdrawal. That was the second bug above, and was taken for harmless until a random seed failed on it.
 A disclosure after a refusal needs votes that arrive after the settlement, which no seed of 2,000 produced. A test of the submission machine catches it, so `mutants/run.sh` now runs those tests too.
+For one check, 100 of the 105 patches were compiled into one binary, as alternative function bodies that an environment variable selects. Each was caught. So was `a9-authorization` in an earlier build; the other four, which predate batches or concern S7, were not run.
 
 False snapshots had been sent in none of 2,000 seeds, although the coverage test requires one. A first guess, that liars were rarely asked, raised the count to 2. The cause was that rounds do not pass
 during a validator's absence unless the liars take part in them. With liars that misbehave only in catch-up, the count is 20.

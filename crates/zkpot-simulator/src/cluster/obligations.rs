@@ -1,7 +1,7 @@
 //! When a healthy quorum owes a transaction its receipt, and which backlog excuses it.
 
 use zkpot_api::{ApiError, ErrorCode};
-use zkpot_consensus::Refusal;
+use zkpot_consensus::{MAX_CLIENT_WAIT, Refusal};
 use zkpot_ledger::{Header, Round, Threshold, TransactionId, VOTE_TIMEOUT};
 
 use super::requests::RequestLog;
@@ -251,8 +251,16 @@ impl Cluster {
     pub(super) fn is_out_of_time(&self, bank: &BankProcess, needs_witnesses: bool) -> bool {
         let BankProcess { ref submission, started_at_ms, .. } = *bank;
         let witness_ms = u64::from(needs_witnesses) * self.compute_max_vote_ms(submission);
-        started_at_ms + self.compute_max_receipt_ms(submission, needs_witnesses)
-            >= self.compute_earliest_cutoff_ms(submission.round)
+        let receipt_at_ms =
+            started_at_ms + self.compute_max_receipt_ms(submission, needs_witnesses);
+        let (cutoff_ms, settlement_ms) = (
+            self.compute_earliest_cutoff_ms(submission.round),
+            self.compute_earliest_settlement_ms(submission.round),
+        );
+        // Rule S8: a wait below `MAX_CLIENT_WAIT` at the handshake or at a request moves no cutoff.
+        let has_backlog = self.get_backlog_end_ms() > started_at_ms && cutoff_ms < settlement_ms;
+        let wait_count = u64::from(has_backlog) * (3 + u64::from(needs_witnesses));
+        receipt_at_ms + wait_count * MAX_CLIENT_WAIT.as_millis() as u64 >= cutoff_ms
             || self.is_overloaded(submission.round, started_at_ms, ADMISSION_MARGIN_MS + witness_ms)
     }
 
