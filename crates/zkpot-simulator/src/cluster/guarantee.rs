@@ -1,6 +1,7 @@
 //! What a healthy quorum owes a round: every transaction of a live bank that it accepted, and a
 //! prompt seal and record.
 
+use zkpot_consensus::MAX_CLIENT_WAIT;
 use zkpot_ledger::{BatchRequest, Intent, Record, Round, Threshold};
 
 use super::obligations::VOTE_TIMEOUT_MS;
@@ -14,6 +15,8 @@ const MAX_SEALING_STEP_COUNT: u64 = 5;
 /// The same from the seal to the record: the manifest, the proposal and two ballots, and the requests
 /// and replies for the id sets and admissions of the first two.
 const MAX_AGREEMENT_STEP_COUNT: u64 = 12;
+/// What each bank's first admission can add to the cutoff (rule S7).
+const ADMISSION_CREDIT_MS: u64 = 25;
 
 impl Cluster {
     /// Checks that no quorum of manifests lacks a transaction that the guarantee of admission covers.
@@ -133,7 +136,20 @@ impl Cluster {
             return (settlement_ms + sealing_ms, Counter::SettlementTimeChecked);
         }
         let admission_ms = self.compute_admission_end_ms(round) - deadline_ms;
-        (admission_ms.min(settlement_ms) + sealing_ms, Counter::EarlySealChecked)
+        let closing_ms = admission_ms.min(settlement_ms).min(self.compute_max_cutoff_ms(round));
+        (closing_ms + sealing_ms, Counter::EarlySealChecked)
+    }
+
+    /// Bounds the time from the deadline of `round` until healthy validators without a backlog stop
+    /// waiting for banks (rule S7). A slow verdict makes a validator behind, which rules out the bound.
+    fn compute_max_cutoff_ms(&self, round: Round) -> u64 {
+        let verdict_ms = self.setup.max_verification_delay_ms;
+        let log = self.monitor.get_round(round);
+        let log = log.filter(|_| u128::from(verdict_ms) < MAX_CLIENT_WAIT.as_millis());
+        let credit_ms = ADMISSION_CREDIT_MS * self.setup.bank_count as u64;
+        log.map_or(u64::MAX, |log| {
+            self.get_clock_error_ms() + log.get_submitter_timeout_ms() + credit_ms + verdict_ms
+        })
     }
 
     /// Bounds the time until which rule S2 makes healthy validators without a backlog wait for banks.
