@@ -1,6 +1,8 @@
 //! A validator that signs before it holds the admissions of its recovery answers (rules R4 and R14).
 
-use zkpot_simulator::{Action, Cluster, Crash, DiskFault, HostSet, MessageKind, Setup};
+use zkpot_simulator::{
+    Action, Behavior, Cluster, Counter, Crash, DiskFault, HostSet, MessageKind, Setup,
+};
 
 use crate::support::{ROUND_MS, Steps, TestResult, select_host, start_cluster};
 
@@ -81,4 +83,24 @@ fn a_validator_with_a_new_disk_signs_nothing_until_f_plus_1_answers_are_complete
         );
         cluster.finish_without(HostSet::EMPTY)
     })
+}
+
+#[test]
+fn a_false_difference_neither_completes_nor_blocks_the_answers_of_others() -> TestResult {
+    let (byzantine, behaviors) = (select_host(3), Behavior::LieInCatchUp.into());
+    let setup =
+        Setup { byzantine, behaviors, bank_count: 16, round_duration_ms: 600_000, ..Setup::new(4) };
+    let mut cluster = start_cluster(setup)?;
+    cluster.stop_hosts(select_host(0))?;
+    (0..8).try_for_each(|bank| cluster.save_submission(bank).map(drop))?;
+    cluster.cut_links(ALL - byzantine, select_host(0), MessageKind::RoundData)?;
+    let initial_count = cluster.get_coverage()[Counter::FalseDifferenceSent];
+    cluster.apply_action(Action::Restart(select_host(0)))?;
+    cluster.run_for(10_000)?;
+    assert!(cluster.get_coverage()[Counter::FalseDifferenceSent] > initial_count);
+    assert!(is_signing_early(&cluster, 0));
+    cluster.apply_action(Action::RepairLinks)?;
+    cluster.run_for(10_000)?;
+    assert!(!cluster.is_recovering(0));
+    Ok(())
 }
