@@ -105,9 +105,10 @@ impl<'a> Scheduler<'a> {
         let first_index = first_index.expect("the download is incomplete");
         let following = (first_index + 1..).take_while(|&index| self.is_unrequested(index));
         let chunk_duration = source.chunk_duration.unwrap_or(Duration::MAX);
-        // A round trip is part of each request's time, however few chunks it has.
+        // A round trip is part of each request's time, however few chunks it has. TCP may also pace one
+        // chunk over that time, so only a longer request shows whether the link has more capacity.
         let duration = self.hedge_delay / 3 + self.min_duration.min(self.hedge_delay / 3);
-        let chunk_count = duration.div_duration_f64(chunk_duration) as usize;
+        let chunk_count = duration.div_duration_f64(chunk_duration).ceil() as usize;
         let chunk_count = chunk_count.clamp(1, MAX_CHUNKS_PER_REQUEST.min(1 + following.count()));
         let chunk_indexes = first_index..first_index + chunk_count;
         let cancellation = CancellationToken::new();

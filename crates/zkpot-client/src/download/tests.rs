@@ -98,10 +98,10 @@ async fn a_long_round_trip_does_not_limit_requests_to_one_chunk() {
     let (manifest, start_time) =
         (Manifest::from_reader(&file[..], 2_700_000).unwrap(), Instant::now());
     let fetch_range = |_, range: Range<usize>| {
-        sleep(Duration::from_millis(260)).map(|()| Ok(file[range].to_vec()))
+        sleep(Duration::from_millis(380)).map(|()| Ok(file[range].to_vec()))
     };
     download_chunks(&manifest, VALIDATOR_COUNT, fetch_range).await.unwrap();
-    assert!(start_time.elapsed() < Duration::from_secs(3), "{:?}", start_time.elapsed());
+    assert!(start_time.elapsed() < Duration::from_secs(5), "{:?}", start_time.elapsed());
 }
 
 #[test]
