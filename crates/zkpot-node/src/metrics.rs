@@ -111,7 +111,7 @@ define_metrics! {
     peer_queued_bytes: Gauge = Gauge::default(),
     /// The open connections of the API.
     api_connections: Gauge = Gauge::default(),
-    /// The answers to admission requests, one per member, by outcome: vote, unverified_vote, pending, admitted, ack, saved or an error code.
+    /// The answers to admission requests, one per member of each response, by outcome: vote, unverified_vote, pending, admitted, ack, saved or an error code.
     attempts: Family<[(&'static str, &'static str); 1], Counter> = Family::default(),
     /// The requests past their client's quota, which were served at a low priority.
     requests_past_quota: Counter = Counter::default(),

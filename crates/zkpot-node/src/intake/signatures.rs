@@ -16,20 +16,17 @@ use crate::NodeError;
 use crate::intake::inbox::Inbox;
 use crate::intake::requests::ClientRequest;
 use crate::process::supervisor::Supervisor;
-use crate::view::ReplicaView;
 
 /// A batch is full at this many transactions to vote for, or other requests.
 const MAX_BATCH_SIZE: usize = 128;
 /// The least time between the starts of two batches that are not full. A request to an idle validator
 /// does not wait, and a busy one wakes its other threads and writes its log less often.
 const BATCH_INTERVAL: Duration = Duration::from_millis(4);
-/// Above this rate, in the unit of [`MAX_BATCH_SIZE`] per second, the interval grows. Each batch costs a
-/// wake-up of every thread, a commit and the validators' keys in its equation, and the verifiers then need
-/// that time. See `journal/batched-admission.md`.
+/// The same above [`HIGH_RATE`]. Each batch costs a wake-up of every thread, a commit and the validators'
+/// keys in its equation, and at that rate the verifiers need the time. See `journal/batched-admission.md`.
+const HIGH_RATE_BATCH_INTERVAL: Duration = Duration::from_millis(10);
+/// In the unit of [`MAX_BATCH_SIZE`] per second.
 const HIGH_RATE: f64 = 1_000.0;
-/// It grows to this part of the round trip to a quorum, or to the time for which a vote waits anyway.
-const ROUND_TRIP_DIVISOR: u32 = 12;
-const MAX_BATCH_INTERVAL: Duration = Duration::from_millis(20);
 
 type Request = (Event, ClientRequest);
 
@@ -41,8 +38,6 @@ pub(crate) struct RequestChecker(UnboundedSender<Request>);
 /// One thread at a time collects a batch.
 struct BatchCollector {
     requests: UnboundedReceiver<Request>,
-    view: Arc<ReplicaView>,
-    verdict_timeout: Duration,
     last_batch_time: Instant,
     /// The least time from then to the next batch.
     interval: Duration,
@@ -53,14 +48,11 @@ impl RequestChecker {
         thread_count: usize,
         checker: &Checker,
         inbox: &Inbox,
-        view: Arc<ReplicaView>,
-        verdict_timeout: Duration,
         supervisor: &Supervisor,
     ) -> Result<Self, NodeError> {
         let (sender, requests) = mpsc::unbounded_channel();
         let (last_batch_time, interval) = (Instant::now(), Duration::ZERO);
-        let collector =
-            BatchCollector { requests, view, verdict_timeout, last_batch_time, interval };
+        let collector = BatchCollector { requests, last_batch_time, interval };
         let collector = Arc::new(Mutex::new(collector));
         for (collector, checker, inbox) in
             vec![(collector, checker.clone(), inbox.clone()); thread_count]
@@ -98,24 +90,12 @@ impl BatchCollector {
             *time += self.interval.saturating_sub(BATCH_INTERVAL);
         }
         let elapsed = mem::replace(&mut self.last_batch_time, Instant::now()).elapsed();
-        let round_trip = self.view.get_status().quorum_round_trip;
-        self.interval = compute_interval(size, elapsed, round_trip, self.verdict_timeout);
+        self.interval = match size {
+            MAX_BATCH_SIZE.. => Duration::ZERO,
+            _ if size as f64 > HIGH_RATE * elapsed.as_secs_f64() => HIGH_RATE_BATCH_INTERVAL,
+            _ => BATCH_INTERVAL,
+        };
         Some(batch)
-    }
-}
-
-/// Returns the interval after a batch of `size` that has collected the requests of `elapsed`.
-fn compute_interval(
-    size: usize,
-    elapsed: Duration,
-    round_trip: Duration,
-    verdict_timeout: Duration,
-) -> Duration {
-    let long_interval = verdict_timeout.max(round_trip / ROUND_TRIP_DIVISOR);
-    match size {
-        MAX_BATCH_SIZE.. => Duration::ZERO,
-        _ if size as f64 <= HIGH_RATE * elapsed.as_secs_f64() => BATCH_INTERVAL,
-        _ => long_interval.clamp(BATCH_INTERVAL, MAX_BATCH_INTERVAL),
     }
 }
 
@@ -140,20 +120,4 @@ pub(crate) fn check_requests(checker: &Checker, requests: Vec<Request>, inbox: &
             quotas.charge_members(&request.quota, event.get_member_senders());
         }
     }));
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn only_a_high_rate_lengthens_the_interval_and_only_a_long_round_trip_beyond_a_votes_wait() {
-        let cases =
-            [(9, 250, 4), (11, 1, 10), (11, 180, 15), (11, 900, 20), (MAX_BATCH_SIZE, 250, 0)];
-        for (size, round_trip_ms, expected_ms) in cases {
-            let [elapsed, round_trip, timeout] = [10, round_trip_ms, 10].map(Duration::from_millis);
-            let interval = compute_interval(size, elapsed, round_trip, timeout);
-            assert_eq!(interval, Duration::from_millis(expected_ms), "{size}, {round_trip_ms} ms");
-        }
-    }
 }

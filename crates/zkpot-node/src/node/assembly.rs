@@ -274,8 +274,6 @@ impl Assembly<'_> {
             config.get_api_thread_count().div_ceil(2),
             &self.checker,
             inbox,
-            Arc::clone(&self.view),
-            config.parameters.verdict_timeout,
             supervisor,
         )?;
         let settings = ApiSettings {
