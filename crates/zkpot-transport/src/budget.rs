@@ -82,6 +82,11 @@ impl EvictingBudget {
         Self { state: Arc::new(Mutex::new(State { capacity, ..State::default() })) }
     }
 
+    /// Returns the capacity.
+    pub fn get_capacity(&self) -> usize {
+        self.state.lock().capacity
+    }
+
     /// Changes the capacity for the next reservation.
     pub fn set_capacity(&self, capacity: usize) {
         self.state.lock().capacity = capacity;

@@ -2,6 +2,7 @@
 
 mod acceptor;
 mod admission;
+mod backpressure;
 mod benchmarks;
 mod client;
 mod downloads;
@@ -45,6 +46,7 @@ use zkpot_tls::Identity;
 use zkpot_transport::Transport;
 use zkpot_transport::budget::EvictingBudget;
 
+use self::backpressure::ReceptionGate;
 use self::benchmarks::ManifestCache;
 use self::client::Client;
 use self::downloads::DownloadPacer;
@@ -120,6 +122,7 @@ struct Api {
     received_request_bytes: [EvictingBudget; 2],
     /// The bytes of the ordinary and of the background requests between the API and the replica.
     queued_request_bytes: [Arc<Semaphore>; 2],
+    reception_gate: ReceptionGate,
     upload_budgets: UploadBudgets,
     /// The descriptors of the benchmark files that requests hold.
     open_files: EvictingBudget,
@@ -158,6 +161,7 @@ pub(crate) async fn serve_api(settings: ApiSettings, listener: ApiListener) {
         handshakes: EvictingBudget::new(acceptor::MIN_CONNECTION_LIMIT),
         received_request_bytes: [(); 2].map(|()| EvictingBudget::new(MEMORY_BUDGET)),
         queued_request_bytes: [(); 2].map(|()| Arc::new(Semaphore::new(MEMORY_BUDGET))),
+        reception_gate: ReceptionGate::default(),
         upload_budgets: UploadBudgets::default(),
         open_files: EvictingBudget::new(acceptor::MIN_OPEN_FILE_LIMIT),
         disk_gauge_lock: Arc::default(),

@@ -17,6 +17,7 @@ use zkpot_transport::budget::Reservation;
 
 use super::Api;
 use super::admission::{DirectResult, ReceivedRequest};
+use super::backpressure::ReceptionGate;
 use super::client::Client;
 use super::request::{decode_bytes, get_body_timeout, refuse_length};
 use crate::ByteStream;
@@ -115,7 +116,14 @@ async fn read_frame(
     if length > MAX_FRAME_LENGTH {
         return Ok(Err(refuse_length(MAX_FRAME_LENGTH)));
     }
-    let reservation = api.get_reception_budget(client).acquire_reservation(&client.holder, length);
+    let (budget, [queue_bytes, _]) = (api.get_reception_budget(client), &api.queued_request_bytes);
+    if ReceptionGate::is_closed(length, budget, queue_bytes)
+        && !client.socket.moved_to_background.is_cancelled()
+    {
+        let waiting = api.reception_gate.wait_for_room(length, budget, queue_bytes);
+        Box::pin(client.socket.pause_reading(waiting)).await;
+    }
+    let reservation = budget.acquire_reservation(&client.holder, length);
     let mut bytes = vec![0; length];
     client
         .socket

@@ -18,6 +18,8 @@ use crate::connection::transport::{Frame, Progress, Request, Response, Transport
 
 /// An idle stream is pinged after at most this long, and at least half as long.
 const MAX_PING_INTERVAL: Duration = Duration::from_secs(30);
+/// Behind this many unwritten frames, as at a paused validator, pings and detached notices are dropped.
+const MAX_OUTBOX_LENGTH: usize = 512;
 
 enum State {
     /// The ClientHello carries the notice.
@@ -131,6 +133,9 @@ impl Stream {
 
     pub fn queue_frame(&mut self, frame: Frame, now: Duration) {
         let is_ping = matches!(frame, Frame::Ping | Frame::DetachedNotice(_));
+        if is_ping && self.outbox.len() >= MAX_OUTBOX_LENGTH {
+            return;
+        }
         if is_ping || matches!(&frame, Frame::Request(request) if request.kind.is_some()) {
             self.silence_start_time.get_or_insert(now);
         }
