@@ -76,7 +76,7 @@ def run_devnet(
 ) -> Iterator[Devnet]:
     benchmark.save(directory / "benchmark.zkb")
     paths = "--directory", directory / "devnet", "--benchmark", directory / "benchmark.zkb"
-    sizes = "--validators", 4, "--banks", 32, "--round-seconds", round_seconds
+    sizes = "--validators", 4, "--banks", 40, "--round-seconds", round_seconds
     with run_process("devnet", *paths, *sizes, *options) as process:
         assert process.stdout is not None
         validators = json.loads(process.stdout.readline())["validators"]

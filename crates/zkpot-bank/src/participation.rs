@@ -265,14 +265,17 @@ impl Bank {
         round: Round,
         query @ (_, bank_id, _): AdmissionQuery,
     ) -> Result<Option<Commitment>, ReadError> {
-        let known = *self.admitted_commitment.lock().await;
+        if !self.shared.is_processor {
+            return self.get_reader().fetch_admitted_commitment(round, bank_id).await;
+        }
+        // The bank's other steps wait for this answer instead of queueing for their own.
+        let mut known = self.admitted_commitment.lock().await;
         if let Some((_, answer)) = known.filter(|(known_query, _)| *known_query == query) {
             return Ok(answer);
         }
         let _permit = self.shared.acquire_read_permit().await;
         let answer = self.get_reader().fetch_admitted_commitment(round, bank_id).await?;
-        *self.admitted_commitment.lock().await =
-            self.shared.is_processor.then_some((query, answer));
+        *known = Some((query, answer));
         Ok(answer)
     }
 

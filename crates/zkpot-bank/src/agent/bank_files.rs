@@ -2,7 +2,7 @@
 //! derivation, so that runs in a task of its own while the agent continues with the previous key and model.
 
 use std::collections::BTreeSet;
-use std::io::ErrorKind;
+use std::io::{self, ErrorKind};
 use std::os::unix::fs::MetadataExt;
 use std::path::Path;
 use std::sync::Arc;
@@ -11,6 +11,7 @@ use std::time::{Duration, SystemTime};
 use tokio::sync::mpsc::Sender;
 use tokio::time::sleep;
 use zkpot_client::Session;
+use zkpot_files::describe_io;
 use zkpot_ledger::{BankId, PublicKey, Round, Signer};
 use zkpot_secrets::{KeyLocation, Keyring};
 use zkpot_train::ModelFile;
@@ -33,13 +34,29 @@ type FileVersion = (u64, u64, i64, i64);
 pub(super) struct VersionedPath {
     path: Arc<Path>,
     version: Result<FileVersion, ErrorKind>,
+    /// Whether it is a pipe, a device or a directory.
+    is_special: bool,
 }
 
 impl VersionedPath {
     pub fn read_version(path: impl Into<Arc<Path>>) -> Self {
         let path = path.into();
-        let version = path.metadata().map(|f| (f.ino(), f.len(), f.ctime(), f.ctime_nsec()));
-        Self { path, version: version.map_err(|error| error.kind()) }
+        let metadata = path.metadata().map_err(|error| error.kind());
+        let is_special = metadata.as_ref().is_ok_and(|file| !file.is_file());
+        let version = metadata.map(|f| (f.ino(), f.len(), f.ctime(), f.ctime_nsec()));
+        Self { path, version, is_special }
+    }
+
+    pub fn get_path(&self) -> &Path {
+        &self.path
+    }
+
+    /// Refuses a pipe, whose read would still hang after a valid file has replaced it.
+    pub fn check_type(&self) -> Result<(), BankError> {
+        match self.is_special {
+            true => Err(describe_io(&self.path)(io::Error::other("not a regular file")).into()),
+            false => Ok(()),
+        }
     }
 
     pub fn is_current(&self) -> bool {
@@ -87,9 +104,9 @@ fn is_absence(kind: ErrorKind) -> bool {
 /// Waits until a key derivation may start, if a file at `paths` needs one. A waiting task has no thread.
 pub(super) async fn acquire_derivation_permit(
     state: &AgentState,
-    paths: &[&Path],
+    paths: &[&VersionedPath],
 ) -> impl Send + use<> {
-    match paths.iter().any(|path| Keyring::is_encrypted_file(path)) {
+    match paths.iter().any(|file| !file.is_special && Keyring::is_encrypted_file(&file.path)) {
         true => {
             Some(acquire_expiring_permit(&state.derivation_permits, MAX_DERIVATION_DURATION).await)
         }
@@ -151,8 +168,8 @@ impl KeyWatcher {
         if self.known_path.as_ref() == Some(&path) {
             return None;
         }
-        let _permit = acquire_derivation_permit(&tasks.state, &[&path.path]).await;
-        let result = self.open_session(&path.path, tasks);
+        let _permit = acquire_derivation_permit(&tasks.state, &[&path]).await;
+        let result = path.check_type().and_then(|()| self.open_session(&path.path, tasks));
         let session = result.inspect_err(|error| tasks.report_error(Step::ReadKey, error)).ok()?;
         self.known_path = Some(path);
         session.inspect(|session| self.session = Arc::clone(session))
@@ -234,8 +251,11 @@ impl FileWatcher {
         if !needs_read && owner == self.unlocked {
             return None;
         }
-        let _permit = acquire_derivation_permit(&self.tasks.state, &[&path.path]).await;
-        let read_model = || read_model_file_with_keyring(&path.path, session.get_keyring());
+        let _permit = acquire_derivation_permit(&self.tasks.state, &[&path]).await;
+        let read_model = || {
+            path.check_type()?;
+            read_model_file_with_keyring(&path.path, session.get_keyring())
+        };
         // A new key or model may have needed a passphrase.
         let result = needs_read.then(read_model).transpose().and_then(|model_file| {
             self.bank.models.unlock(&session)?;

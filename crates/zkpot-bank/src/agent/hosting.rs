@@ -96,9 +96,10 @@ impl Subdirectory {
     }
 
     async fn wait_for_bank(mut self) -> Option<(Box<BankAgent>, Membership)> {
-        let paths = [KEY_FILE, MODEL_FILE].map(|name| self.path.join(name));
         loop {
-            if !paths.iter().any(|path| VersionedPath::read_version(path.as_path()).is_absent()) {
+            let paths = [KEY_FILE, MODEL_FILE]
+                .map(|name| VersionedPath::read_version(self.path.join(name)));
+            if !paths.iter().any(VersionedPath::is_absent) {
                 match self.open_bank(&paths).await {
                     Ok(opened) => return Some(opened),
                     Err((step, error)) => self.tasks.report_error(step, &error),
@@ -115,13 +116,17 @@ impl Subdirectory {
 
     async fn open_bank(
         &mut self,
-        [key_path, model_path]: &[PathBuf; 2],
+        [key_path, model_path]: &[VersionedPath; 2],
     ) -> Result<(Box<BankAgent>, Membership), (Step, BankError)> {
+        key_path.check_type().map_err(|error| (Step::ReadKey, error))?;
+        model_path.check_type().map_err(|error| (Step::ReadModel, error))?;
         let _permit = acquire_derivation_permit(&self.tasks.state, &[key_path, model_path]).await;
         let directory = HostedDirectory::read_identity(self.path.as_path());
         let keyring = self.load_keyring(&directory);
-        let bank = self.open_key(key_path, keyring).map_err(|error| (Step::ReadKey, error))?;
-        let opened = OpenedBank::read_files(bank, model_path).map_err(|e| (Step::ReadModel, e))?;
+        let bank =
+            self.open_key(key_path.get_path(), keyring).map_err(|error| (Step::ReadKey, error))?;
+        let opened = OpenedBank::read_files(bank, model_path.get_path())
+            .map_err(|e| (Step::ReadModel, e))?;
         let opened = OpenedBank { directory: Some(directory), ..opened };
         let membership =
             Membership::add_bank(&self.tasks, &opened.bank).map_err(|e| (Step::ReadKey, e))?;

@@ -138,13 +138,14 @@ fn warns_before_a_round_whose_proofs_it_cannot_finish() {
 #[test]
 fn broken_banks_cost_the_others_nothing() {
     let cluster = Cluster::start_with(Workspace::with_generated_data(), 1, |_| {});
-    for (name, index) in [("healthy", 0), ("damaged", 1), ("hung", 1), ("locked", 2)] {
+    for (name, index) in [("healthy", 0), ("damaged", 1), ("hung", 1), ("pipe", 1), ("locked", 2)] {
         host_bank(&cluster, &format!("hosted/{name}"), index, "model-1");
     }
     cluster.write_text("hosted/damaged/model.zkm", "text");
-    fs::remove_file(cluster.get_path("hosted/hung/model.zkm")).unwrap();
-    let status = Command::new("mkfifo").arg(cluster.get_path("hosted/hung/model.zkm")).status();
-    assert!(status.unwrap().success());
+    fs::remove_file(cluster.get_path("hosted/pipe/model.zkm")).unwrap();
+    let pipes =
+        ["hosted/pipe/model.zkm", "hosted/hung/bank.toml"].map(|name| cluster.get_path(name));
+    assert!(Command::new("mkfifo").args(pipes).status().unwrap().success());
     let _lock =
         zkpot_files::lock_path(&cluster.get_path("hosted/locked/state/banks/2/submissions"));
     cluster.generate_key("hosted/foreign/bank.key");
@@ -158,14 +159,15 @@ fn broken_banks_cost_the_others_nothing() {
         ("damaged", "not a zkpot"),
         ("foreign", "not a member"),
         ("copy", "already in use for the subdirectory \"healthy\""),
+        ("pipe", "not a regular file"),
         ("hung", "has not returned"),
         ("locked", "has not returned"),
     ] {
         wait_for_error(&agent, bank, text);
     }
     wait_for_result(&agent, "healthy", cluster.get_open_round());
-    copy_file(&cluster, "model-1", "hosted/damaged/model.zkm");
-    wait_for_result(&agent, "damaged", 1);
+    copy_file(&cluster, "model-1", "hosted/pipe/model.zkm");
+    wait_for_result(&agent, "pipe", 1);
 
     fs::remove_dir_all(cluster.get_path("hosted/copy")).unwrap();
     let last_round = cluster.get_open_round() + 1;
