@@ -51,6 +51,7 @@ class Observer:
     """Follows the agent's events, and samples its process."""
 
     consortium: Consortium
+    program: Path
     usage: dict[int, RoundUsage] = field(default_factory=dict)
     # By the event's name and its round.
     event_counts: Counter[tuple[str, int]] = field(default_factory=Counter)
@@ -65,7 +66,7 @@ class Observer:
         environment = {"RAYON_NUM_THREADS": str(len(os.sched_getaffinity(0)))}
         self.start_time, self.cpu_seconds = time.time(), 0
         self.consortium.start_process(
-            "agent", f"agent --config bank-0.toml {options}", None, environment
+            "agent", f"agent --config bank-0.toml {options}", self.program, environment
         )
 
     def get_usage(self, round_number: int) -> RoundUsage:
@@ -138,7 +139,6 @@ def create_consortium(consortium: Consortium, arguments: argparse.Namespace) -> 
         arguments.validators,
         arguments.members,
         arguments.round_seconds,
-        settings=f"rules_version = {arguments.rules_version}" if arguments.rules_version else "",
         tables=consortium.create_member("curators", "curator") + PUBLIC_SCHEDULE,
         start_delay_seconds=5 + arguments.members // 1000,
     )
@@ -230,7 +230,7 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--round-seconds", type=int, default=90)
     parser.add_argument("--rows", type=int, default=200)
     parser.add_argument("--trees", type=int, help="host forests instead of logistic regressions")
-    parser.add_argument("--rules-version", type=int)
+    parser.add_argument("--ledger-program", type=Path, help="another binary for all but the agent")
     parser.add_argument("--steady", action="store_true", help="no change, kill or holdout")
     return parser.parse_args()
 
@@ -240,10 +240,10 @@ def main() -> int:
     signal.signal(signal.SIGTERM, lambda *_: sys.exit(1))
     with (
         tempfile.TemporaryDirectory(prefix="zkpot-processor-") as directory,
-        Consortium(arguments.program, directory) as consortium,
+        Consortium(arguments.ledger_program or arguments.program, directory) as consortium,
     ):
         create_consortium(consortium, arguments)
-        observer = Observer(consortium)
+        observer = Observer(consortium, arguments.program.resolve())
         try:
             run_rounds(observer, arguments)
         finally:

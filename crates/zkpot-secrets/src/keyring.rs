@@ -28,7 +28,7 @@ struct State {
     may_prompt: bool,
     /// The one that was last added or that last matched comes first.
     passphrases: Vec<Passphrase>,
-    /// The passphrase that is tried if there is no passphrase file.
+    /// The passphrase that siblings share with its keys. It is tried if there is no passphrase file.
     fallback: Option<Passphrase>,
 }
 
@@ -59,8 +59,14 @@ impl Keyring {
             passphrase_path: passphrase_path.or(state.passphrase_path.clone()),
             may_prompt: false,
             passphrases: Vec::new(),
-            fallback: state.passphrases.first().or(state.fallback.as_ref()).cloned(),
+            fallback: state.fallback.as_ref().or(state.passphrases.first()).cloned(),
         })))
+    }
+
+    /// Returns the passphrase of the passphrase file, or else the last one. All later siblings share its keys.
+    pub(crate) fn share_passphrase(&self) -> Option<Passphrase> {
+        let passphrase = self.read_passphrase_file().ok()?.or(self.get_last_passphrase())?;
+        Some(self.lock_state().fallback.insert(passphrase.copy_without_keys()).clone())
     }
 
     /// Returns whether the file at `path` is encrypted, or false if it cannot be read.
@@ -72,9 +78,10 @@ impl Keyring {
 
     /// Makes `passphrase` the first that is tried.
     pub fn add_passphrase(&self, passphrase: Passphrase) {
-        let passphrases = &mut self.lock_state().passphrases;
+        let State { passphrases, fallback, .. } = &mut *self.lock_state();
         let known = passphrases.extract_if(.., |known| *known == passphrase).next();
-        passphrases.insert(0, known.unwrap_or(passphrase));
+        let shared = fallback.clone().filter(|shared| *shared == passphrase);
+        passphrases.insert(0, known.or(shared).unwrap_or(passphrase));
     }
 
     /// Makes a missing passphrase an error from now on, for a process that runs unattended.

@@ -9,6 +9,7 @@
 
 mod directory;
 mod encryption;
+mod key_cache;
 mod keyring;
 mod member_key;
 mod passphrase;
@@ -16,6 +17,7 @@ mod source;
 mod token;
 
 pub use directory::SecretDirectory;
+pub use key_cache::KeyCache;
 pub use keyring::Keyring;
 pub use member_key::{KeyError, KeyLocation, MemberKey, TrackedSigner};
 pub use passphrase::{MAX_CONCURRENT_DERIVATION_COUNT, Passphrase};

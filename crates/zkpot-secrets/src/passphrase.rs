@@ -7,7 +7,7 @@ use std::sync::{Arc, Condvar, Mutex, MutexGuard};
 
 use age::secrecy::{ExposeSecret, SecretString};
 use age::{DecryptError, EncryptError, Identity, Recipient, scrypt};
-use age_core::format::{FileKey, Stanza};
+use age_core::format::{FILE_KEY_BYTES, FileKey, Stanza};
 use zkpot_files::{FileError, FileErrorKind, FileFormat, IfExists, attach_path};
 
 use crate::{encryption, source};
@@ -43,8 +43,8 @@ impl Drop for DerivationPermit {
     }
 }
 
-/// A recipient whose derivation holds a [`DerivationPermit`].
-struct LimitedRecipient(scrypt::Recipient);
+/// A recipient whose derivation holds a [`DerivationPermit`], and whose passphrase remembers the result.
+struct LimitedRecipient(scrypt::Recipient, Passphrase);
 
 impl Recipient for LimitedRecipient {
     fn wrap_file_key(
@@ -52,19 +52,40 @@ impl Recipient for LimitedRecipient {
         file_key: &FileKey,
     ) -> Result<(Vec<Stanza>, HashSet<String>), EncryptError> {
         let _permit = DerivationPermit::acquire();
-        self.0.wrap_file_key(file_key)
+        let (stanzas, labels) = self.0.wrap_file_key(file_key)?;
+        let create_entry =
+            |stanza| (get_stanza_id(stanza), Some(copy_key(file_key.expose_secret())));
+        self.1.lock_file_keys().used.extend(stanzas.iter().map(create_entry));
+        Ok((stanzas, labels))
     }
 }
 
 /// The salt, the work factor and the wrapped key of one file.
 type StanzaId = (Vec<String>, Vec<u8>);
 
+pub(crate) type FileKeyEntry = (StanzaId, [u8; FILE_KEY_BYTES]);
+
+fn get_stanza_id(stanza: &Stanza) -> StanzaId {
+    (stanza.args.clone(), stanza.body.clone())
+}
+
+fn copy_key(bytes: &[u8; FILE_KEY_BYTES]) -> FileKey {
+    FileKey::new(Box::new(*bytes))
+}
+
+#[derive(Default)]
+struct FileKeys {
+    /// `None` marks a file that has another passphrase.
+    used: HashMap<StanzaId, Option<FileKey>>,
+    /// Those of an earlier process, until their first use.
+    imported: HashMap<StanzaId, FileKey>,
+}
+
 /// Encrypts files. It remembers the key of each file that it was tried on, and clones share those.
 #[derive(Clone)]
 pub struct Passphrase {
     text: SecretString,
-    /// `None` marks a file that has another passphrase.
-    file_keys: Arc<Mutex<HashMap<StanzaId, Option<FileKey>>>>,
+    file_keys: Arc<Mutex<FileKeys>>,
 }
 
 impl Passphrase {
@@ -121,21 +142,47 @@ impl Passphrase {
         encryption::write_bytes(&self.create_recipient(), plaintext, path, if_exists)
     }
 
+    pub(crate) fn copy_without_keys(&self) -> Self {
+        Self { text: self.text.clone(), file_keys: Arc::default() }
+    }
+
+    pub(crate) fn import_file_keys(&self, entries: &[FileKeyEntry]) {
+        let entries = entries.iter().map(|(id, bytes)| (id.clone(), copy_key(bytes)));
+        self.lock_file_keys().imported.extend(entries);
+    }
+
+    /// Returns the keys of the files that this passphrase has decrypted or encrypted.
+    pub(crate) fn export_file_keys(&self) -> Vec<FileKeyEntry> {
+        let used = &self.lock_file_keys().used;
+        used.iter()
+            .filter_map(|(id, key)| Some((id.clone(), *key.as_ref()?.expose_secret())))
+            .collect()
+    }
+
+    pub(crate) fn count_file_keys(&self) -> usize {
+        self.lock_file_keys().used.values().flatten().count()
+    }
+
     fn create_recipient(&self) -> LimitedRecipient {
         let mut recipient = scrypt::Recipient::new(self.text.clone());
         recipient.set_work_factor(WORK_FACTOR);
-        LimitedRecipient(recipient)
+        LimitedRecipient(recipient, self.clone())
     }
 
-    fn lock_file_keys(&self) -> MutexGuard<'_, HashMap<StanzaId, Option<FileKey>>> {
+    fn lock_file_keys(&self) -> MutexGuard<'_, FileKeys> {
         self.file_keys.lock().expect("the lock is never held across a panic")
     }
 }
 
 impl Identity for Passphrase {
     fn unwrap_stanza(&self, stanza: &Stanza) -> Option<Result<FileKey, DecryptError>> {
-        let id = (stanza.args.clone(), stanza.body.clone());
-        if !self.lock_file_keys().contains_key(&id) {
+        let id = get_stanza_id(stanza);
+        let is_known = {
+            let FileKeys { used, imported } = &mut *self.lock_file_keys();
+            used.extend(imported.remove_entry(&id).map(|(id, file_key)| (id, Some(file_key))));
+            used.contains_key(&id)
+        };
+        if !is_known {
             let mut identity = scrypt::Identity::new(self.text.clone());
             identity.set_max_work_factor(MAX_WORK_FACTOR);
             let _permit = DerivationPermit::acquire();
@@ -144,10 +191,10 @@ impl Identity for Passphrase {
                 Err(DecryptError::DecryptionFailed) => None,
                 Err(error) => return Some(Err(error)),
             };
-            self.lock_file_keys().insert(id.clone(), file_key);
+            self.lock_file_keys().used.insert(id.clone(), file_key);
         }
         let file_keys = self.lock_file_keys();
-        Some(Ok(FileKey::new(Box::new(*file_keys[&id].as_ref()?.expose_secret()))))
+        Some(Ok(copy_key(file_keys.used[&id].as_ref()?.expose_secret())))
     }
 }
 

@@ -1,6 +1,7 @@
 //! Takes part for the bank in one subdirectory of a processor's directory.
 
 use std::collections::BTreeSet;
+use std::convert::Infallible;
 use std::ffi::OsString;
 use std::fs;
 use std::panic::AssertUnwindSafe;
@@ -10,11 +11,11 @@ use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use futures::FutureExt;
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep};
 use zkpot_client::{ClientConfig, SessionError};
 use zkpot_files::{FileError, describe_io};
 use zkpot_ledger::Signer;
-use zkpot_secrets::{KeyLocation, Keyring};
+use zkpot_secrets::{KeyCache, KeyLocation, Keyring};
 
 use super::bank_agent::{BankAgent, End};
 use super::bank_files::{HostedDirectory, OpenedBank, VersionedPath, acquire_derivation_permit};
@@ -28,6 +29,9 @@ const MODEL_FILE: &str = "model.zkm";
 const PASSPHRASE_FILE: &str = "passphrase";
 /// The bank's configuration for other commands. The agent takes only its `state_directory`.
 const CONFIG_FILE: &str = "bank.toml";
+/// The cache of file keys is stored after this time without a new key, and otherwise at the interval below.
+const KEY_CACHE_IDLE_TIME: Duration = Duration::from_secs(2);
+const KEY_CACHE_INTERVAL: Duration = Duration::from_secs(60);
 /// How long a bank stays closed after a panic.
 const RESTART_DELAY: Duration = Duration::from_secs(30);
 
@@ -39,6 +43,21 @@ pub(super) fn list_names(directory: &Path) -> Result<BTreeSet<OsString>, FileErr
     let mut names = names.map_err(describe_io(directory))?;
     names.retain(|name| !name.as_encoded_bytes().starts_with(b"."));
     Ok(names)
+}
+
+/// Stores `cache` whenever its keys have stopped growing, and at intervals while they grow.
+pub(super) async fn store_file_keys(tasks: Arc<BankTasks>, mut cache: KeyCache) -> Infallible {
+    let (mut key_count, mut store_time) = (0, Instant::now());
+    loop {
+        sleep(KEY_CACHE_IDLE_TIME).await;
+        let is_idle = std::mem::replace(&mut key_count, cache.count_keys()) == key_count;
+        if is_idle || store_time.elapsed() >= KEY_CACHE_INTERVAL {
+            store_time = Instant::now();
+            if let Err(error) = cache.store_keys() {
+                tasks.report_error(Step::ReadKey, &error.into());
+            }
+        }
+    }
 }
 
 /// Counts a bank as hosted until it is dropped.

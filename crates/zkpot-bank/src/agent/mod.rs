@@ -33,6 +33,7 @@ use std::sync::atomic::AtomicUsize;
 use zkpot_client::Session;
 use zkpot_files::describe_io;
 use zkpot_ledger::Round;
+use zkpot_secrets::KeyCache;
 
 use self::bank_files::OpenedBank;
 pub use self::event::{BankEvent, Event, Step};
@@ -45,10 +46,12 @@ use crate::{Bank, BankError};
 /// The blocking threads that a runtime should allow an [`Agent`]. Each hung file occupies one.
 pub const MAX_BLOCKING_THREAD_COUNT: usize = 16_384;
 
+const KEY_CACHE_FILE: &str = "file-keys.age";
+
 enum Banks {
     Lone(Box<OpenedBank>),
-    /// The directory with a subdirectory for each.
-    Hosted(PathBuf),
+    /// The directory with a subdirectory for each, and the keys of their files that have the agent's passphrase.
+    Hosted(PathBuf, Option<KeyCache>),
 }
 
 /// Takes part in every round, for one bank or for all those in a directory.
@@ -74,10 +77,12 @@ impl Agent {
     pub fn for_processor(session: Session, bank_directory: &Path) -> Result<Self, BankError> {
         fs::read_dir(bank_directory).map_err(describe_io(bank_directory))?;
         session.get_keyring().disable_prompt();
+        let key_cache =
+            KeyCache::open(session.get_keyring(), session.get_state_path(KEY_CACHE_FILE));
         Ok(Self {
             session: Arc::new(session.into_processor()),
             shared: SharedState::new(true),
-            banks: Banks::Hosted(bank_directory.to_owned()),
+            banks: Banks::Hosted(bank_directory.to_owned(), key_cache),
             unwritten_event_count: Arc::default(),
         })
     }
@@ -104,7 +109,9 @@ impl Agent {
         let state = AgentState::new(self.session, self.shared, events, last_round);
         let supervisor = match self.banks {
             Banks::Lone(bank) => Supervisor::start_lone(state, *bank),
-            Banks::Hosted(directory) => Supervisor::start_hosting(state, directory),
+            Banks::Hosted(directory, key_cache) => {
+                Supervisor::start_hosting(state, directory, key_cache)
+            }
         };
         supervisor.run(receiver, report_event).await
     }

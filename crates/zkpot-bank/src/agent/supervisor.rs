@@ -13,11 +13,12 @@ use tokio::time::{Instant, sleep, sleep_until};
 use zkpot_client::get_time_ms;
 use zkpot_files::FileError;
 use zkpot_ledger::{ConfigurationHash, PublicKey, Round};
+use zkpot_secrets::KeyCache;
 
 use super::bank_agent::BankAgent;
 use super::bank_files::{KeyWatcher, OpenedBank};
 use super::bank_tasks::BankTasks;
-use super::hosting::{Subdirectory, list_names};
+use super::hosting::{Subdirectory, list_names, store_file_keys};
 use super::ledger_steps::{prefetch_benchmark, synchronize_configuration};
 use super::state::{AgentState, LedgerProgress, STEP_INTERVAL};
 use super::{BankEvent, Event, Step};
@@ -91,7 +92,11 @@ impl Supervisor {
         supervisor
     }
 
-    pub fn start_hosting(state: Arc<AgentState>, path: PathBuf) -> Self {
+    pub fn start_hosting(
+        state: Arc<AgentState>,
+        path: PathBuf,
+        key_cache: Option<KeyCache>,
+    ) -> Self {
         let directory =
             BankDirectory { path, is_listed: false, next_listing_time: Some(Instant::now()) };
         let mut supervisor = Self::new(state, Some(directory));
@@ -103,6 +108,11 @@ impl Supervisor {
                 sleep(STEP_INTERVAL).await;
             }
         }));
+        if let Some(cache) = key_cache {
+            let store = store_file_keys(Arc::clone(&supervisor.own_tasks), cache);
+            let store = supervisor.executor.clone().run_future(store, || ());
+            supervisor.tasks.spawn(async { match store.await {} });
+        }
         supervisor
     }
 
