@@ -99,7 +99,7 @@ Agents that share a state directory decoded `configurations.zkt` under its lock.
 | Memory | Each proof had a new thread, and the blocking pool grew to 600. So 260 arenas of glibc each came to keep the 7 MB of one proof. | Pools of one thread are reused, and the polls have a queue of their own. The two were not measured apart. | 1,893 MiB after 2 rounds | 347 MiB after 2, and 628 after 7 with a restart |
 | Connections | After a restart, each bank read the header of an earlier round. | A result takes the header from its own proof, and concurrent reads of a header are one. | 737 to one validator | 5 |
 | Inodes | Each round left a directory and a receipt: 864,000 inodes a day, and three listings of all of them in each round. | Old receipts move to tar files. | unbounded | at most about 250 for a bank, and one archive in 48 rounds, by calculation |
-| Encrypted files | Six banks with an encrypted key and model took 15 CPU-s in their first round alone, for three derivations each. At 3,000 banks, each start would miss rounds. | The keys of the files that have the agent's passphrase are stored in one file, under that passphrase. | 3 derivations for each bank | 1 for all, after the first start |
+| Encrypted files | Six banks with an encrypted key and model took 15 CPU-s in their first round alone, for three derivations each. At 3,000 banks, each start would miss rounds. | The keys of the files that have the agent's passphrase are stored in one file, under that passphrase. | 7.0 CPU-s until three banks with encrypted keys had submitted | 1.5 after a restart, with one derivation for all |
 
 With the first three changes, 3,000 of 12,000 banks missed no round of 70 s across a change, a `kill -9` during the third round's sending, and a new holdout. [The manual](../docs/processor.md#resources) has the figures.
 Of about 36 ms for a bank and round, 4 are not the proof's, so the prover is the limit. All receipts of a round had arrived 9 to 22 s after its opening, which includes a random start of up to 17.5 s.
