@@ -208,15 +208,21 @@ pub(super) struct FileWatcher {
     key: KeyWatcher,
     bank: Bank,
     model_path: VersionedPath,
+    directory: Option<HostedDirectory>,
     is_model_valid: bool,
     /// The key and id for which the stored copies have been unlocked.
     unlocked: Option<(PublicKey, Option<BankId>)>,
 }
 
 impl FileWatcher {
-    pub fn new(tasks: Arc<BankTasks>, bank: Bank, model_path: VersionedPath) -> Self {
+    pub fn new(
+        tasks: Arc<BankTasks>,
+        bank: Bank,
+        model_path: VersionedPath,
+        directory: Option<HostedDirectory>,
+    ) -> Self {
         let key = KeyWatcher::new(Arc::clone(&bank.session));
-        Self { tasks, key, bank, model_path, is_model_valid: true, unlocked: None }
+        Self { tasks, key, bank, model_path, directory, is_model_valid: true, unlocked: None }
     }
 
     /// Runs until a hosted bank's key or model is gone, or the receiver of `changes` is dropped.
@@ -231,6 +237,10 @@ impl FileWatcher {
             if let Some(path) = key_path
                 && let Some(session) = Box::pin(self.key.read_key_at(path, &self.tasks)).await
             {
+                // With another bank's key, `read_model_at` would encrypt its copies with this passphrase.
+                if self.directory.as_ref().is_some_and(HostedDirectory::is_gone) {
+                    return None;
+                }
                 self.bank.session = Arc::clone(&session);
                 changes.send(FileChange::Key(session)).await.ok()?;
             }

@@ -99,8 +99,12 @@ fn a_bank_that_takes_over_a_name_gets_nothing_of_the_previous_one() {
     link_directory("second");
     wait_for_result(&agent, "north", cluster.get_open_round() + 2);
     let copies = zkpot_files::list_directory(&cluster.get_path("second/state/banks/1/models"));
-    let contents = BTreeSet::from_iter(copies.unwrap().iter().map(|path| fs::read(path).unwrap()));
-    assert!(contents == BTreeSet::from([fs::read(cluster.get_path("model-1")).unwrap()]));
+    let copies = copies.unwrap();
+    let contents = BTreeSet::from_iter(copies.iter().map(|path| fs::read(path).unwrap()));
+    assert!(
+        contents == BTreeSet::from([fs::read(cluster.get_path("model-1")).unwrap()]),
+        "{copies:?}"
+    );
 }
 
 #[test]

@@ -123,8 +123,9 @@ impl BankAgent {
     /// Runs until the last round is final and checked, or a hosted bank's files are gone.
     pub async fn run_rounds(mut self: Box<Self>) -> End {
         let (tasks, (sender, mut changes)) = (Arc::clone(&self.tasks), channel(1));
-        let StepContext { bank, model_path, .. } = self.context.clone();
-        let watch = FileWatcher::new(Arc::clone(&tasks), bank, model_path).watch_files(sender);
+        let StepContext { bank, model_path, directory, .. } = self.context.clone();
+        let watch =
+            FileWatcher::new(Arc::clone(&tasks), bank, model_path, directory).watch_files(sender);
         let watcher = spawn_task(tasks.run_blocking(Step::ReadModel, watch));
         self.resend_submissions();
         loop {
