@@ -26,8 +26,9 @@ pub(crate) enum LocalEvent {
     /// A quorum has admitted this transaction after its proof was found invalid. The content is given
     /// if it is held but not stored.
     InvalidAdmission(Round, TransactionId, Option<Transaction>),
-    /// A vote for these members of the batch has been released to its submitter.
-    VoteSent(Round, Batch, MemberSet),
+    /// A vote for these members of the batch has been released to its submitter. The replica got the
+    /// request at this monotonic time.
+    VoteSent(Round, Batch, MemberSet, Duration),
     /// The record of this round is durable.
     RecordStored(Round),
     /// This reporting state is durable.

@@ -569,11 +569,10 @@ impl Replica {
             LocalEvent::InvalidAdmission(round, id, transaction) => {
                 self.stop_reporting(round, id, transaction);
             }
-            LocalEvent::VoteSent(round, batch, members) => {
-                self.rounds
-                    .get_mut(round)
-                    .into_iter()
-                    .for_each(|round| round.handle_vote_sent(&batch, members, &self.context));
+            LocalEvent::VoteSent(round, batch, members, opened_at) => {
+                if let Some(round) = self.rounds.get_mut(round) {
+                    round.handle_vote_sent(&batch, members, opened_at, &self.context);
+                }
             }
             LocalEvent::CoverageStored(coverage) => {
                 self.history_fetcher.stored_coverage = coverage;

@@ -202,8 +202,20 @@ impl ActiveRound {
         }
     }
 
-    pub fn handle_vote_sent(&mut self, batch: &Batch, members: MemberSet, context: &Context) {
-        self.admitter.handle_vote_sent(batch, members, context.clock.get_time());
+    /// `opened_at` is when the replica got the vote's request.
+    pub fn handle_vote_sent(
+        &mut self,
+        batch: &Batch,
+        members: MemberSet,
+        opened_at: Duration,
+        context: &Context,
+    ) {
+        let now = context.clock.get_time();
+        self.admitter.handle_vote_sent(batch, members, now);
+        // Rule S8: the waits for the verdict, for an earlier write and for the own one add up.
+        if now >= opened_at + MAX_CLIENT_WAIT && !self.sealer.is_admitting() {
+            self.sealer.submitter_timeout.record_own_delay(now);
+        }
     }
 
     pub fn handle_input(

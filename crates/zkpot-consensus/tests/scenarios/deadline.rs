@@ -7,9 +7,10 @@ use zkpot_ledger::claims::Closed;
 use zkpot_ledger::testing::TestConsortium;
 use zkpot_ledger::{CertificateError, DirectRequest, Intent, VOTE_TIMEOUT};
 
-use crate::bank::{Bank, count_acks};
+use crate::bank::{Bank, count_acks, extract_vote};
 use crate::cluster::{
-    Cluster, INVALID_PROOF, ROUND_DURATION, SETTLEMENT_INTERVAL, milliseconds, seconds,
+    Cluster, INVALID_PROOF, ROUND_DURATION, SETTLEMENT_INTERVAL, VERIFICATION_TIME, WRITE_TIME,
+    milliseconds, seconds,
 };
 
 const LATE: Response = Response::Refused(Refusal::Late { round: 1, deadline_ms: 60_000 });
@@ -229,6 +230,56 @@ fn an_unread_request_or_admission_delays_closing() {
     let response = deliver_slowly(&mut cluster, DirectRequest::Admission(admission));
     assert!(matches!(response, Response::Progress(zkpot_ledger::Progress::Ack { .. })));
     assert_eq!(cluster.wait_for_report(1, AGREEMENT_TIME), [bank.id]);
+}
+
+/// No single wait lasts `MAX_CLIENT_WAIT`, but their sum exceeds the default submitter timeout.
+#[test]
+fn consecutive_short_waits_in_validators_cost_no_submission() {
+    let (wait, round_trip) = (MAX_CLIENT_WAIT - milliseconds(10), milliseconds(250));
+    let (mut cluster, bank) = start_before_deadline(4, seconds(1));
+    cluster.nodes[2..].iter_mut().for_each(|node| node.clock_offset_ms = 100);
+    cluster.run_to(ROUND_DURATION - milliseconds(50));
+    assert_eq!(bank.request_votes(&mut cluster, 2..4), []);
+    (cluster.write_time, cluster.verification_time) = (wait, wait);
+
+    // Each vote waits for its verdict, for the write of the next round's transaction, and for its own.
+    let mut queue_other_write = {
+        let mut bank_indexes = 1..;
+        move |cluster: &mut Cluster, indexes| {
+            let transaction = cluster.sign_submission(bank_indexes.next().unwrap(), 2);
+            Bank::new(transaction).send_requests(cluster, indexes);
+            cluster.run_for(milliseconds(20));
+        }
+    };
+    let requests = [0, 1].map(|index| {
+        let request = bank.build_request(&cluster, index);
+        let (arrival, [request]) = cluster.check_requests(index, [request]);
+        cluster.get_replica(index).set_request_backlog(Some(arrival));
+        (index, arrival, request)
+    });
+    // The handshake and the request each wait to be read.
+    cluster.run_for(2 * wait + round_trip);
+    queue_other_write(&mut cluster, 0..2);
+    let request_ids = requests.map(|(index, arrival, (request_id, event))| {
+        cluster.get_replica(index).set_request_backlog(None);
+        cluster.deliver_checked(index, arrival, event);
+        request_id
+    });
+    let witnesses = request_ids.map(|id| extract_vote(&cluster.wait_for_response(id)).unwrap());
+
+    let bank = Bank { witnesses: witnesses.into(), ..bank };
+    cluster.run_for(round_trip + wait);
+    bank.send_intent(&mut cluster, 0..2, Intent::Renew);
+    queue_other_write(&mut cluster, 2..4);
+    let votes = [bank.request_votes(&mut cluster, 2..4), bank.witnesses.clone()].concat();
+    let admission = bank.build_admission(&cluster.get_committee(1), votes).unwrap();
+
+    (cluster.write_time, cluster.verification_time) = (WRITE_TIME, VERIFICATION_TIME);
+    bank.send_intent(&mut cluster, 0..4, Intent::Renew);
+    cluster.run_for(round_trip + wait);
+    assert!(cluster.now > ROUND_DURATION + seconds(10), "the waits end at {:?}", cluster.now);
+    assert_eq!(count_acks(&mut cluster, &admission, 0..4), 4);
+    assert_eq!(cluster.wait_for_report(1, seconds(2)), [bank.id]);
 }
 
 #[test]

@@ -125,7 +125,7 @@ impl Admitter {
             true => Err(Refusal::Sealed { round: round.scope.get_round() }),
             false => round.scope.check_quorum(round.context),
         };
-        let mut request = OpenRequest::new(requester, answers);
+        let mut request = OpenRequest::new(requester, answers, round.context.clock.get_time());
         for member in members {
             let (index, id) = (member.index, member.id);
             if let Some(admission) = round.store.get_admissions().get(&id) {
@@ -375,7 +375,12 @@ fn send_response(
         !round.store.is_admitted(&claim.transaction_id) && open_votes.insert_vote(claim)
     });
     if !members.is_empty() {
-        let event = LocalEvent::VoteSent(round.scope.get_round(), batch.clone(), members);
+        let event = LocalEvent::VoteSent(
+            round.scope.get_round(),
+            batch.clone(),
+            members,
+            request.opened_at,
+        );
         round.context.effects.notify_when_durable(event);
     }
 }

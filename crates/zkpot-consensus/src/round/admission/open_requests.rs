@@ -27,6 +27,8 @@ struct VotedMembers {
 #[derive(Debug)]
 pub(super) struct OpenRequest {
     pub requester: Requester,
+    /// The monotonic time at which the replica got it.
+    pub opened_at: Duration,
     /// The members that await their verdicts.
     pub pending: MemberSet,
     /// The certificates and refusals that no response has had.
@@ -40,9 +42,10 @@ pub(super) struct OpenRequest {
 }
 
 impl OpenRequest {
-    pub fn new(requester: Requester, answers: MemberAnswers) -> Self {
+    pub fn new(requester: Requester, answers: MemberAnswers, opened_at: Duration) -> Self {
         Self {
             requester,
+            opened_at,
             pending: MemberSet::EMPTY,
             answers,
             withdrawn: MemberSet::EMPTY,
