@@ -71,8 +71,8 @@ The monitor counts the votes that correct validators gave for each pair of membe
 | 7 of 5,000 | A recorded member was sent again after its round was final. Every validator answered `outcome_unknown`, the submitter retried for 10 s, and reported `refused`. The model has no final round. | With f + 1 such answers it reads the record. |
 | 1 of 12,000 | A batch's last member was cancelled. The machine finished before it signed the withdrawal, and the round waited 5 s. | It withdraws first. |
 | 6 of 35,000 | The monitor's bound on a receipt's latency lacked the 20 ms between partial certificates. | The bound of a hosted member includes them. |
-| 1 of 25,000 | The scenario added over-limit members to a spike, whose backlog at one request a second then outlasted the test's wait. | A spike gets no such members. |
-| 1 of 45,000 | With U = 5 s, a handshake and three requests each waited 533 ms in a validator, which is not yet behind. Two uploads took 1.2 s each, and the certificate missed the cutoff. | None in the product. The guarantee now says that such waits count toward U, and the monitor allows for them beside a backlog. |
+| 1 of 25,000 | The scenario added over-limit members to a spike, whose backlog at one request a second then outlasted the test's wait. | The wait [starts when that backlog has ended](changed-fault-tests-batches.md). |
+| 1 of 45,000 | With U = 5 s, a handshake and three requests each waited 533 ms in a validator, which is not yet behind. Two uploads took 1.2 s each, and the certificate missed the cutoff. | The guarantee now says that such waits count toward U, and the monitor allows for them beside a backlog. [A review](changed-fault-tests-batches.md) found the same loss at the default U, and that is fixed. |
 
 The rows are successive campaigns with 4 to 7 validators, 122,000 seeds in all. The last 45,000 included the submitter timeout and the new catch-up. Committees of 31 ran only the tests' four seeds.
 

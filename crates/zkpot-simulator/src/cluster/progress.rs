@@ -69,6 +69,12 @@ impl Cluster {
         })?;
 
         let request_count = self.requests.len();
+        // A request keeps the cost that it had on arrival, so a slow API's fault lasts until its queue is empty.
+        let hosts = self.list_healthy_hosts().iter();
+        let backlog_end_ms = hosts.map(|host| self.hosts[host].api_busy_until_ms).max();
+        if let Some(end_ms) = backlog_end_ms.filter(|end_ms| *end_ms > self.get_time_ms()) {
+            self.run_until(end_ms)?;
+        }
         self.wait_until("a response to every request", |cluster| {
             let mut logs = cluster.requests[..request_count].iter();
             logs.all(|log| log.is_answered || !cluster.owes_responses(log.host, log.boot_count))

@@ -39,8 +39,7 @@ impl Generator {
 
     fn add_batch(&mut self, time_ms: u64, mut members: Vec<Submission>) {
         let (round, bank) = (members[0].round, self.random.random_range(0..BANK_COUNT));
-        // A spike's backlog follows from its number of banks, so it gets no further members.
-        if self.random.random_ratio(1, 20) && !self.has_spike() {
+        if self.random.random_ratio(1, 20) {
             let limit = self.scenario.setup.parameters.max_transactions_per_sender as u32;
             let kinds = (40..=40 + limit).map(TransactionKind::Submission);
             members.extend(kinds.map(|kind| Submission::new(bank, round, kind)));

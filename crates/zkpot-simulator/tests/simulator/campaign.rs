@@ -35,6 +35,12 @@ fn rule_s6_omits_no_acked_transaction_within_the_fault_model() {
     }
 }
 
+/// Over-limit members join a spike, and one API needs 1 s for each of 270 requests.
+#[test]
+fn over_limit_members_in_a_spike_break_no_promise() {
+    assert_no_failure(&run_campaign(62_086..62_087, 6..=6, 1));
+}
+
 /// A known issue: two of the four validators that the bank knows are retired, and it does not retry.
 #[test]
 #[should_panic(expected = "but it reached a healthy quorum")]

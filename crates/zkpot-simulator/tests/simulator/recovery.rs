@@ -122,7 +122,7 @@ fn forged_and_replayed_answers_do_not_end_a_recovery() -> TestResult {
         cluster.cut_links(ALL, HostSet::of(1..6), MessageKind::Recovery)?;
         wipe_disks(&mut cluster, select_host(0))?;
         cluster.run_for(3 * ROUND_MS)?;
-        assert!(cluster.is_recovering(0));
+        assert!(cluster.is_awaiting_answers(0));
         cluster.finish_without(HostSet::EMPTY)
     })
 }

@@ -46,7 +46,7 @@ fn roll_back_quorum(
     // Rule R8: f intact validators release nobody, so one operator confirms the last round.
     if detected_hosts.len() == get_quorum_size(count) {
         cluster.run_for(ROUND_MS)?;
-        assert!(detected_hosts.iter().all(|&host| cluster.is_recovering(host)));
+        assert!(detected_hosts.iter().all(|&host| cluster.is_awaiting_answers(host)));
         cluster.stop_hosts(select_host(detected_hosts[0]))?;
         cluster.confirm_ledger(detected_hosts[0]);
     }
@@ -113,7 +113,7 @@ fn a_quorum_that_starts_with_unset_clocks_waits_for_the_others() -> TestResult {
         cluster.run_for(300_000)?;
         cluster.apply_action(Action::Restart(HostSet::ALL))?;
         cluster.run_for(ROUND_MS)?;
-        assert!(quorum.iter().all(|host| cluster.is_recovering(host)));
+        assert!(quorum.iter().all(|host| cluster.is_awaiting_answers(host)));
         cluster.stop_hosts(select_host(0))?;
         cluster.confirm_ledger(0);
         cluster.finish_without(HostSet::EMPTY)?;

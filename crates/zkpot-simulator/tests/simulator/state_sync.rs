@@ -232,10 +232,8 @@ fn a_wiped_quorum_continues_the_history_of_the_f_others() -> TestResult {
     (0..5).try_for_each(|host| wipe_host(&mut cluster, host))?;
     cluster.run_for(20_000)?;
     // Rule R8: the f others may have missed a round, so one operator confirms that they have not.
-    assert!(
-        (0..5).all(|host| cluster.is_recovering(host)
-            && cluster.read_record(host, DISTANT_ROUND).is_some())
-    );
+    assert!((0..5).all(|host| cluster.is_awaiting_answers(host)
+        && cluster.read_record(host, DISTANT_ROUND).is_some()));
     cluster.stop_hosts(select_host(0))?;
     cluster.confirm_ledger(0);
     cluster.finish_without(HostSet::EMPTY)

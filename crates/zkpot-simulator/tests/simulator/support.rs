@@ -99,6 +99,9 @@ pub trait Steps {
 
     /// Returns whether `host` is down, or either stage of its recovery has yet to end.
     fn is_recovering(&self, host: HostIndex) -> bool;
+
+    /// Returns whether `host` is up and in the first stage of its recovery, in which it signs nothing.
+    fn is_awaiting_answers(&self, host: HostIndex) -> bool;
 }
 
 impl Steps for Cluster {
@@ -180,6 +183,10 @@ impl Steps for Cluster {
     fn is_recovering(&self, host: HostIndex) -> bool {
         self.get_status(host)
             .is_none_or(|status| status.is_recovering || status.is_fetching_admissions)
+    }
+
+    fn is_awaiting_answers(&self, host: HostIndex) -> bool {
+        self.get_status(host).is_some_and(|status| status.is_recovering)
     }
 }
 

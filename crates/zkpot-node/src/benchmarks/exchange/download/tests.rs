@@ -22,7 +22,7 @@ fn create_old_peer(chunk_ms: u64, is_visible: bool) -> Peer {
     Peer { hash_byte: None, chunk_ms, is_visible }
 }
 
-/// Returns the seconds and the received chunks of a download of `chunk_count` chunks, the last of which is
+/// Returns the seconds and the requested chunks of a download of `chunk_count` chunks, the last of which is
 /// short. The `peers` offer it in order, and share a link on which a chunk takes `shared_chunk_ms`.
 fn simulate_download(peers: &[Peer], chunk_count: usize, shared_chunk_ms: u64) -> (f64, f64) {
     let length = chunk_count * CHUNK_LENGTH - 1;
@@ -30,7 +30,7 @@ fn simulate_download(peers: &[Peer], chunk_count: usize, shared_chunk_ms: u64) -
         (Duration::ZERO, Download::new(PublicKey([255; 32]), Duration::ZERO));
     // Each reply's indexes, length and remaining length.
     let mut queues = vec![VecDeque::<(Vec<u32>, usize, f64)>::new(); peers.len()];
-    let mut received_length = 0;
+    let mut requested_length: usize = 0;
     loop {
         let is_receiving = |key: &PublicKey| {
             peers[usize::from(key.0[0])].is_visible && !queues[usize::from(key.0[0])].is_empty()
@@ -57,6 +57,7 @@ fn simulate_download(peers: &[Peer], chunk_count: usize, shared_chunk_ms: u64) -
             let get_length =
                 |index: &u32| length.saturating_sub(*index as usize * part_length).min(part_length);
             let reply_length = indexes.iter().map(get_length).sum();
+            requested_length += reply_length;
             queues[usize::from(key.0[0])].push_back((indexes, reply_length, reply_length as f64));
         }
         now += STEP;
@@ -67,14 +68,14 @@ fn simulate_download(peers: &[Peer], chunk_count: usize, shared_chunk_ms: u64) -
             let mut budget = CHUNK_LENGTH as f64 * STEP.as_millis() as f64 / chunk_ms as f64;
             while let Some((indexes, reply_length, _)) = queue.pop_front_if(|(.., remaining)| {
                 (*remaining, budget) = (*remaining - budget, (budget - *remaining).max(0.0));
-                *remaining <= 0.0
+                // A rounding error must not cost a step.
+                *remaining < 0.001
             }) {
                 let key = PublicKey([index as u8; 32]);
-                received_length += reply_length;
                 let Some(copy) = download.find_copy(&key) else { continue };
                 copy.handle_parts(key, &indexes, reply_length, now);
                 if copy.is_complete() && peers[index].hash_byte.is_none_or(|byte| byte == 0) {
-                    return (now.as_secs_f64(), received_length as f64 / CHUNK_LENGTH as f64);
+                    return (now.as_secs_f64(), requested_length as f64 / CHUNK_LENGTH as f64);
                 } else if copy.is_complete() {
                     download.discard_copy(&key);
                 }
@@ -173,7 +174,7 @@ fn trials_cost_one_chunk_for_each_old_peer_over_a_shared_link_of_any_rate() {
 fn equally_slow_old_peers_send_at_most_three_copies() {
     for chunk_ms in [20, 500, 6_000, 30_000] {
         let (seconds, count) = simulate_download(&[create_old_peer(chunk_ms, false); 30], 100, 0);
-        assert!(seconds <= 0.11 * chunk_ms as f64, "{seconds} s for {chunk_ms} ms");
+        assert_eq!(seconds as u64, chunk_ms / 10, "{seconds} s for {chunk_ms} ms");
         assert!(count <= 300.0, "{count} for {chunk_ms} ms");
     }
 }
