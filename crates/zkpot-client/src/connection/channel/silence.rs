@@ -323,6 +323,7 @@ impl Task {
         let original = self.slots[slot_index].stream.take().expect("a spare has an original");
         stream.repeat_requests(&original, self.now);
         (stream.reserving_link, stream.arrivals) = (original.reserving_link, original.arrivals);
+        stream.request_arrivals = original.request_arrivals;
         self.slots[slot_index].stream = Some(stream);
         self.is_probe_due = !self.probes.is_empty();
         // Whatever has dropped the stream has probably dropped the idle connections too.

@@ -8,6 +8,7 @@ use std::time::Duration;
 use futures::future::BoxFuture;
 use tokio::time::Instant;
 use zkpot_ledger::Notice;
+use zkpot_submission::ON_TIME_MARGIN;
 
 use super::LinkId;
 use super::warming::Warming;
@@ -56,6 +57,8 @@ pub(super) struct Stream {
     pub last_link: Option<LinkId>,
     /// The links, by deadline, whose arrival time depends on bytes here that may be unread.
     pub arrivals: BTreeSet<(Instant, LinkId)>,
+    /// Likewise the links whose vote request is here, and whose notice is on another stream.
+    pub request_arrivals: BTreeSet<(Instant, LinkId)>,
     /// Since when the validator has owed something, and has neither sent nor accepted a byte.
     pub silence_start_time: Option<Duration>,
     /// Whether a ping has been sent in this silence.
@@ -88,6 +91,7 @@ impl Stream {
             reserving_link: None,
             last_link: None,
             arrivals: BTreeSet::new(),
+            request_arrivals: BTreeSet::new(),
             silence_start_time: Some(now),
             is_pinged: false,
             answered_ping_count: 0,
@@ -126,9 +130,17 @@ impl Stream {
         }
     }
 
-    /// Returns whether one of the `arrivals` has its deadline within `margin`, or in the past.
+    /// Returns whether an arrival of either kind has its deadline within `margin`, or in the past.
     pub fn has_arrival_within(&self, margin: Duration) -> bool {
-        self.arrivals.first().is_some_and(|(deadline, _)| *deadline <= Instant::now() + margin)
+        is_due_within(&self.arrivals, margin) || is_due_within(&self.request_arrivals, margin)
+    }
+
+    /// Returns whether a further frame could make an on-time request late at a paused validator. In a
+    /// burst every stream of proofs has `request_arrivals`, so those count only during a silence.
+    pub fn is_protecting_arrival(&self, now: Duration) -> bool {
+        let is_silent = self.silence_start_time.is_some_and(|time| now >= time + ON_TIME_MARGIN);
+        is_due_within(&self.arrivals, ON_TIME_MARGIN)
+            || is_silent && is_due_within(&self.request_arrivals, ON_TIME_MARGIN)
     }
 
     pub fn queue_frame(&mut self, frame: Frame, now: Duration) {
@@ -202,4 +214,8 @@ impl Stream {
             }
         }
     }
+}
+
+fn is_due_within(arrivals: &BTreeSet<(Instant, LinkId)>, margin: Duration) -> bool {
+    arrivals.first().is_some_and(|(deadline, _)| *deadline <= Instant::now() + margin)
 }

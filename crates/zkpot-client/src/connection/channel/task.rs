@@ -240,7 +240,7 @@ impl Task {
     /// shortly before a deadline, a stream that holds an arrival is skipped until that is answered.
     fn select_stream(&self, class: Class) -> Option<usize> {
         let is_usable =
-            |stream: &Stream| stream.is_open() && !stream.has_arrival_within(ON_TIME_MARGIN);
+            |stream: &Stream| stream.is_open() && !stream.is_protecting_arrival(self.now);
         ([class, Class::Control, Class::Notice, Class::Proof].into_iter())
             .map(|class| class as usize)
             .find(|index| self.slots[*index].stream.as_ref().is_some_and(is_usable))
@@ -294,13 +294,18 @@ impl Task {
     }
 
     fn send_detached_notice(&mut self, index: usize, id: LinkId, notice: Notice) {
-        let (deadline, now) = (self.links[&id].attachment.deadline, self.now);
+        let (arrival, now) = (self.find_shared_arrival(index, id), self.now);
         let stream = self.get_stream_mut(index);
-        // The control stream must stay writable, and the guarantee ends at the margin.
-        if index != Class::Control as usize && Instant::now() + ON_TIME_MARGIN < deadline {
-            stream.arrivals.insert((deadline, id));
-        }
+        stream.arrivals.extend(arrival);
         stream.queue_frame(Frame::DetachedNotice(notice), now);
+    }
+
+    /// Returns the arrival that the stream at `index` must protect once it has the link's notice or request.
+    fn find_shared_arrival(&self, index: usize, id: LinkId) -> Option<(Instant, LinkId)> {
+        let deadline = self.links.get(&id).filter(|link| link.needs_arrival)?.attachment.deadline;
+        // The control stream must stay writable, and the guarantee ends at the margin.
+        (index != Class::Control as usize && Instant::now() + ON_TIME_MARGIN < deadline)
+            .then_some((deadline, id))
     }
 
     /// Returns a slot that may connect now, and adds slots if all have a stream.
@@ -362,7 +367,10 @@ impl Task {
             && std::mem::take(&mut link.needs_arrival)
         {
             let entry = (link.attachment.deadline, id);
-            self.iterate_streams_mut().for_each(|stream| _ = stream.arrivals.remove(&entry));
+            for stream in self.iterate_streams_mut() {
+                stream.arrivals.remove(&entry);
+                stream.request_arrivals.remove(&entry);
+            }
         }
     }
 
@@ -391,8 +399,12 @@ impl Task {
             return self.warm_stream(index);
         };
         if let Item::Request(request) = item {
+            // Any other request has released the link's arrival.
+            let arrival = self.find_shared_arrival(index, id);
             let id = self.links.contains_key(&id).then_some(id);
-            self.get_stream_mut(index).queue_request(id, request, now);
+            let stream = self.get_stream_mut(index);
+            stream.request_arrivals.extend(arrival);
+            stream.queue_request(id, request, now);
         }
         true
     }

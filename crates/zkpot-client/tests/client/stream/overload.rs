@@ -146,6 +146,29 @@ async fn nothing_follows_an_unanswered_notice_from_shortly_before_the_deadline()
     }
 }
 
+/// A paused validator would stamp the request with the arrival of any later frame, and count the time
+/// before that frame against the detached notice.
+#[tokio::test(start_paused = true)]
+async fn nothing_follows_an_unanswered_request_on_a_silent_shared_stream_near_the_deadline() {
+    for has_second_submission in [false, true] {
+        let (network, submitter) = Network::connect_before_deadline(3_000).await;
+        network.share_channels(&submitter).await;
+        network.pause_validators(2);
+        let _first = network.spawn_submission(&submitter, 1);
+        sleep(Duration::from_millis(2_800)).await;
+        let is_vote =
+            |f: &ClientFrame| matches!(f, ClientFrame::Request(_, DirectRequest::Vote(_)));
+        let has_request = |c: &ServerConnection| c.is_silent && c.frames.iter().any(is_vote);
+        let index = network.lock_connections().iter().position(has_request).unwrap();
+        let expected_count = network.lock_connections()[index].frames.len();
+        let _second = has_second_submission.then(|| network.spawn_submission(&submitter, 2));
+        sleep(Duration::from_secs(9)).await;
+        assert_eq!(network.lock_connections()[index].frames.len(), expected_count);
+        let submission_count = 1 + usize::from(has_second_submission);
+        assert_eq!(network.count_vote_requests(), submission_count * VALIDATOR_COUNT);
+    }
+}
+
 #[tokio::test(start_paused = true)]
 async fn only_a_shared_channel_under_rules_version_4_sends_padding() {
     for (rules_version, is_shared, expected) in
