@@ -14,7 +14,6 @@ import shutil
 import signal
 import sys
 import tempfile
-import time
 from collections import Counter, defaultdict
 from pathlib import Path
 from typing import Any
@@ -136,9 +135,7 @@ def check_receipts(consortium: Consortium, records: dict[int, Any]) -> list[str]
     return failures
 
 
-def check_indexes(
-    consortium: Consortium, records: dict[int, Any], generator: random.Random
-) -> list[str]:
+def check_indexes(consortium: Consortium, records: dict[int, Any], generator: random.Random) -> list[str]:
     """Compares validator 0's answers before and after each kind of damage to its indexes."""
     paths = [f"/v1/banks/{bank}/results?limit={len(records)}" for bank in (0, 41, 79, 80, 9999)]
     for number, record in records.items():
