@@ -52,6 +52,16 @@ The last 4,500 of those seeds have 19,218 rounds. In 4,323 the report names a li
 The first design was the wrong guess. It kept each open vote's signed header, so that a liar could not invent a bank. But a notice holds a validator for 2 s and has no signature, and a bank can hold one validator with a
 transaction that is recorded later. A held validator and a liar that delays only its `Closed` send the same messages, so no rule separates them. The report therefore has a third list, and the signatures and their look-ups went.
 
+Adding processors and the submitter timeout to the scenarios changed their draws, and 2 of the 4,500 seeds then named a correct validator. Both faults were in rules that those changes had not touched, and reading the code showed a third.
+
+| Fault | Named as | Fix |
+| --- | --- | --- |
+| Liars announced the record in a heartbeat and retracted it. The timeline kept the first announcement and the reporter the last, so the timeline saw a quorum and inferred that the second verifier was the remaining wait. | `slow_verifier`, 1,153 ms | The timeline asks the reporter whether a verifier blocks the report. |
+| A clock was 100 ms behind its peers', and banks kept that validator from closing for 137 ms: 87 ms of uploads, and 50 ms for verifying them. Only the uploads counted toward the 100 ms that excuse a missing `Closed`. | `late_messages` | Verdicts before the closing count too, if there was any wait for a bank. |
+| A delayed fetch was charged to the verifiers while they worked on the next round's proofs. No seed had shown it. | `slow_verifier` | Only jobs up to the final round count. |
+
+Each has a directed test, because a seed's scenario changes with the generator. Counting verdicts without any wait for a bank was rejected: it would list a validator with slow verifiers as held.
+
 A paused liar at first escaped too. It became suspected 750 ms after the deadline, which ended the recording when its certificate was only 450 ms late. A recording now continues for 1 s after the report for such a peer.
 
 ## Conflicting signatures

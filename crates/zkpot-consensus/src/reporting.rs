@@ -182,6 +182,16 @@ impl Reporter {
         invalid.into_iter().chain(self.disputed_proof).min()
     }
 
+    /// Returns whether the host's verifiers have yet to confirm `round`, or have stopped its report.
+    pub fn is_blocked_by_verifier(&self, round: Round) -> bool {
+        self.is_unconfirmed(round)
+            || self.get_invalid_admission().is_some_and(|(invalid_round, _)| invalid_round <= round)
+    }
+
+    fn is_unconfirmed(&self, round: Round) -> bool {
+        self.unconfirmed_round.as_ref().is_some_and(|(unconfirmed, _)| *unconfirmed == round)
+    }
+
     /// Returns the last round that is reported once the reporting state is durable.
     pub fn get_reportable_round(&self) -> Round {
         self.current.reported_round
@@ -274,7 +284,7 @@ impl Reporter {
         let is_missed = Some(round) <= self.missed_round || round + 1 < next.get_round();
         let round = if is_missed || backfill.is_verified(round) { round } else { round - 1 };
         // Rule P4: likewise, its second verifier has confirmed the rewarded proofs.
-        let is_unconfirmed = self.unconfirmed_round.as_ref().is_some_and(|(r, _)| *r == round);
+        let is_unconfirmed = self.is_unconfirmed(round);
         let round = if is_unconfirmed && !is_missed { round - 1 } else { round };
         self.get_invalid_admission()
             .map_or(round, |(invalid_round, _)| round.min(invalid_round - 1))

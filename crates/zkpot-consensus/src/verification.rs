@@ -85,9 +85,12 @@ impl Verifications {
         self.running_backfill_ids.len()
     }
 
-    /// Returns whether the host is working on any job.
-    pub fn has_running_job(&self) -> bool {
-        self.jobs.values().any(|(_, state)| *state != JobState::AwaitingBenchmark)
+    /// Returns whether the host is working on any job of `last_round` or an earlier round.
+    pub fn has_running_job(&self, last_round: Round) -> bool {
+        self.jobs.values().any(|(job, state)| {
+            *state != JobState::AwaitingBenchmark
+                && job.transaction.get_header().round <= last_round
+        })
     }
 
     pub fn is_pending(&self, id: &TransactionId) -> bool {

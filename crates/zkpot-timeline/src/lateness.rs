@@ -11,7 +11,7 @@ use crate::round::RoundTimelines;
 use crate::statistics::{Distribution, select_confirmed};
 
 /// A validator misses a round's closing only if it is a `retry_interval` late, so a shorter wait for banks
-/// explains nothing.
+/// and for the verdicts on their requests explains nothing.
 const MIN_CLIENT_WAIT_MS: u32 = 100;
 
 /// The waits for a validator's own machine. A bank's notice can lengthen that for requests.
@@ -72,7 +72,12 @@ pub(crate) fn assess_validators(round: &RoundTimelines) -> Vec<ValidatorReport> 
 fn is_closing_excused(closing: Delay, timeline: &RoundTimeline) -> bool {
     let wait_ms =
         get_wait_ms(timeline, Wait::Bank).saturating_add(get_wait_ms(timeline, Wait::Requests));
-    wait_ms >= MIN_CLIENT_WAIT_MS
+    // A bank's slow upload also postpones the verification of its proof, which is charged to the verifiers.
+    // Their waits after the closing explain nothing.
+    let closed_ms = timeline.phases.closed_ms.or(timeline.phases.decided_ms).unwrap_or(u32::MAX);
+    let verifier_ms = get_wait_ms(timeline, Wait::Verifier).min(closed_ms.saturating_sub(wait_ms));
+    wait_ms > 0
+        && wait_ms.saturating_add(verifier_ms) >= MIN_CLIENT_WAIT_MS
         && closing.duration_ms.saturating_sub(wait_ms) < LATENESS_THRESHOLD_MS
 }
 

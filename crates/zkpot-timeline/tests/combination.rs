@@ -108,6 +108,31 @@ fn a_validator_without_a_timeline_is_late_only_if_the_others_measured_that() {
 }
 
 #[test]
+fn verifying_between_waits_for_banks_excuses_a_missing_closed() {
+    // The waits for requests and for verifiers, when the validator closed, and whether it is held.
+    for (requests_ms, verifier_ms, closed_ms, is_held) in [
+        (87, 50, None, true),
+        (1, 150, Some(151), true),
+        (40, 50, None, false),
+        (0, 150, None, false),
+        (20, 150, Some(20), false),
+    ] {
+        let report = combine_timelines(|_, index| {
+            let mut timeline = create_timeline(300, 0..0);
+            timeline.peers.closed_ms[99] = None;
+            if index == 99 {
+                timeline.phases.closed_ms = closed_ms;
+                timeline.waits_ms =
+                    [(Wait::Requests, requests_ms), (Wait::Verifier, verifier_ms)].into();
+            }
+            Some(timeline)
+        });
+        let row = &report.validators[99];
+        assert_eq!((row.is_held, row.lateness.is_none()), (is_held, is_held), "{row:?}");
+    }
+}
+
+#[test]
 fn only_two_valid_and_contradictory_signatures_are_a_conflict() {
     let report = combine_timelines(|consortium, index| {
         let configuration_hash = consortium.build_genesis().get_hash();

@@ -232,9 +232,11 @@ fn record_reporting(recording: &mut Recording, wall_ms: u64, state: ObservedStat
         Wait::Disk
     } else if context.phase.is_recovering() {
         Wait::Recovery
-    } else if !is_verified && !context.verifications.has_running_job() {
+    } else if !is_verified && !context.verifications.has_running_job(round) {
         Wait::Fetch
-    } else if !is_verified || recording.has_stored_quorum() {
+    } else if !is_verified
+        || reporter.is_blocked_by_verifier(round) && recording.has_stored_quorum()
+    {
         Wait::Verifier
     } else if recording.has_quorum {
         Wait::Stored

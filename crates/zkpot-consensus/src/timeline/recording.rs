@@ -193,7 +193,8 @@ impl Recording {
         }
     }
 
-    /// Returns whether a quorum has announced that it has stored the record.
+    /// Returns whether a quorum has announced that it has stored the record. A faulty validator may have
+    /// retracted its announcement since, so the report can still be waiting for a quorum.
     pub fn has_stored_quorum(&self) -> bool {
         let stored_count = self.peers.iter().filter(|peer| peer.stored_ms.is_some()).count();
         stored_count >= self.committee.get_quorum_size()

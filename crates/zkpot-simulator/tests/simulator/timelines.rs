@@ -4,7 +4,8 @@ use rayon::prelude::*;
 use zkpot_api::{
     OpenVote, PeerTimes, PhaseTimes, ProposalState, RoundTimeline, ViewTimeline, Wait,
 };
-use zkpot_ledger::{Round, Signer, get_fault_limit};
+use zkpot_consensus::{Heartbeat, Message};
+use zkpot_ledger::{BootId, Round, Signer, get_fault_limit};
 use zkpot_simulator::{
     Action, BankFault, Behavior, Cluster, FOREVER_MS, HostIndex, HostSet, LinkFault, LinkRule,
     MessageKind, Scenario, Setup, Submission, get_validator_signer,
@@ -246,6 +247,69 @@ fn liars_hide_neither_a_pause_nor_a_slow_disk() {
         let report = run_round(Setup::new(7), liars, vec![(ROUND_MS - 100, action)]);
         assert_cause(&report, CauseKind::LateMessages, liars);
     }
+}
+
+/// Asserts that host 0 charged over a second to `waits`, and that it is not named as late.
+#[track_caller]
+fn assert_external_wait(cluster: &Cluster, liars: HostSet, waits: &[Wait]) {
+    let (report, _) = combine_timelines(cluster, 1, liars);
+    let row = &report.validators[0];
+    let wait_ms: u32 = waits.iter().filter_map(|wait| row.waits_ms.get(wait)).sum();
+    assert!(wait_ms > 1_000, "{row:?}");
+    assert_eq!(row.lateness, None, "{row:?}");
+}
+
+#[test]
+fn a_retracted_final_round_is_not_charged_to_the_verifier() -> TestResult {
+    let (victim, liars) = (select_host(0), HostSet::of([5, 6]));
+    let mut cluster = start_cluster(Setup { byzantine: liars, ..Setup::new(7) })?;
+    cluster.save_submission(0)?;
+    cluster.run_until(ROUND_MS - 100)?;
+    // Host 0 then lacks one heartbeat of a quorum.
+    let rule = LinkRule::cut_links(HostSet::of(4..7), victim).with_kinds(MessageKind::Heartbeat);
+    cluster.apply_action(Action::DisturbLinks(rule.with_fault(LinkFault::UnreportedCut), 2_000))?;
+    let build_heartbeat = |sequence_number, final_round| Heartbeat {
+        boot_id: BootId([1; 16]),
+        sequence_number,
+        link_epoch: 0,
+        final_round,
+        backfilled_round: 0,
+        is_unable_to_sign: false,
+        is_receiving: true,
+        sent_at_us: 0,
+        echo: None,
+    };
+    // Each liar claims the record, and retracts that before host 0 has stored it.
+    for liar in liars.iter() {
+        for heartbeat in [build_heartbeat(1, 1), build_heartbeat(2, 0)] {
+            cluster.impersonate_validator(liar, 0, Message::Heartbeat(heartbeat));
+            cluster.run_for(10)?;
+        }
+    }
+    cluster.run_until(2 * ROUND_MS - 1)?;
+    assert_external_wait(&cluster, liars, &[Wait::Stored, Wait::Quorum]);
+    Ok(())
+}
+
+#[test]
+fn a_delayed_fetch_is_not_charged_to_the_verifier_of_the_next_round() -> TestResult {
+    let victim = select_host(0);
+    let mut cluster = start_cluster(Setup::new(7))?;
+    cluster.apply_action(Action::SlowVerifiers(victim, 300))?;
+    let rule = LinkRule::cut_links(HostSet::ALL, victim).with_kinds(MessageKind::Transactions);
+    let rule = rule.with_fault(LinkFault::UnreportedCut);
+    cluster.apply_action(Action::DisturbLinks(rule, ROUND_MS + 1_000))?;
+    let process =
+        cluster.start_bank(Submission { reachable: HostSet::of(1..7), ..build_submission(0) })?;
+    cluster.expect_receipt(process)?;
+    cluster.run_until(ROUND_MS + 100)?;
+    for bank in 0..5 {
+        let (reachable, fault) = (victim, BankFault::CrashAfterSending);
+        cluster.start_bank(Submission { round: 2, reachable, fault, ..build_submission(bank) })?;
+    }
+    cluster.run_until(2 * ROUND_MS - 1)?;
+    assert_external_wait(&cluster, HostSet::EMPTY, &[Wait::Fetch]);
+    Ok(())
 }
 
 #[test]
