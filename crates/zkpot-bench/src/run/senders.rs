@@ -29,13 +29,15 @@ impl Senders {
             let entry = self.flooders.entry((scheduled.bank, scheduled.key_generation));
             return (entry.or_insert_with(|| session.create_client(bank, key)).clone(), None);
         }
+        // A hosted bank's invalid and repeated transactions share batches with honest ones.
+        if scheduled.proof.is_some() && session.scenario.topology.get_site(bank).processor.is_some()
+        {
+            return (session.get_agent(scheduled.bank, scheduled.round).client, None);
+        }
         if let Purpose::Extra(_) = scheduled.purpose {
             return (session.create_client(bank, key), None);
         }
         let agent = session.get_agent(scheduled.bank, scheduled.round);
-        if session.scenario.topology.get_site(bank).processor.is_some() {
-            return (agent.client, None);
-        }
         let Agent { client, write_times, .. } = match session.scenario.workload.connections {
             Connections::Connected => agent,
             Connections::New => {
