@@ -17,19 +17,19 @@ const MAX_NOTICE_COUNT: usize = 512;
 /// Consecutive delays are joined up to this length.
 const DELAY_RESOLUTION: Duration = Duration::from_millis(50);
 
-/// One member's notices, oldest first, each with its arrival time until its request is read.
+/// A notice, with its arrival time until its request is read.
+type Entry = (Notice, Option<Timestamp>);
+
+/// One member's notices, oldest first.
 #[derive(Debug, Default)]
-pub(crate) struct DetachedNotices(Mutex<VecDeque<(Notice, Option<Timestamp>)>>);
+pub(crate) struct DetachedNotices(Mutex<VecDeque<Entry>>);
 
 impl DetachedNotices {
-    /// Adds `notice`, unless it is known. A `time` of `None` says that its request has overtaken it.
-    pub(super) fn insert_notice(&self, notice: Notice, time: Option<Timestamp>) {
+    /// Adds `notice`, unless it is known.
+    pub(super) fn insert_notice(&self, notice: Notice, time: Timestamp) {
         let mut entries = self.0.lock();
         if !entries.iter().rev().any(|entry| entry.0 == notice) {
-            if entries.len() == MAX_NOTICE_COUNT {
-                entries.pop_front();
-            }
-            entries.push_back((notice, time));
+            push_entry(&mut entries, (notice, Some(time)));
         }
     }
 
@@ -37,15 +37,28 @@ impl DetachedNotices {
         self.0.lock().iter().rfind(|entry| entry.0 == notice)?.1
     }
 
-    /// Notes that the request of `notice` has been stamped. Returns whether the notice was known.
-    pub(super) fn mark_used(&self, notice: Notice) -> bool {
-        self.0.lock().iter_mut().rfind(|entry| entry.0 == notice).map(|e| e.1 = None).is_some()
+    /// Notes that the request of `notice` has been stamped. If `can_follow`, another thread may insert
+    /// the notice at any moment, so one lock covers both the search and the new entry.
+    pub(super) fn mark_used(&self, notice: Notice, can_follow: bool) {
+        let mut entries = self.0.lock();
+        match entries.iter_mut().rfind(|entry| entry.0 == notice) {
+            Some(entry) => entry.1 = None,
+            None if can_follow => push_entry(&mut entries, (notice, None)),
+            None => {}
+        }
     }
 
     /// Returns whether a notice that awaits its request arrived in the monotonic `range`.
     pub(super) fn has_notice_in(&self, range: std::ops::Range<Duration>) -> bool {
         self.0.lock().iter().filter_map(|entry| entry.1).any(|time| range.contains(&time.monotonic))
     }
+}
+
+fn push_entry(entries: &mut VecDeque<Entry>, entry: Entry) {
+    if entries.len() == MAX_NOTICE_COUNT {
+        entries.pop_front();
+    }
+    entries.push_back(entry);
 }
 
 /// The last [`NOTICE_TIMEOUT`] for which one connection waited for its client.

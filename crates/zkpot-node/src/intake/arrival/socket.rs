@@ -183,7 +183,7 @@ impl ClientSocket {
     pub fn detach_notice(&self, notice: Notice) {
         let time =
             self.charge_stalls().notice.filter(|(held, _)| *held == notice).map(|held| held.1);
-        if let Some(notices) = self.detached_notices.get().filter(|_| time.is_some()) {
+        if let Some((notices, time)) = self.detached_notices.get().zip(time) {
             notices.insert_notice(notice, time);
         }
     }
@@ -192,11 +192,8 @@ impl ClientSocket {
     pub fn end_notices(&self, notice: Option<Notice>) {
         self.set_notice(None);
         // The quota has one reference, and each stream another.
-        if let Some((notices, notice)) = self.detached_notices.get().zip(notice)
-            && !notices.mark_used(notice)
-            && Arc::strong_count(notices) > 2
-        {
-            notices.insert_notice(notice, None);
+        if let Some((notices, notice)) = self.detached_notices.get().zip(notice) {
+            notices.mark_used(notice, Arc::strong_count(notices) > 2);
         }
     }
 
