@@ -17,6 +17,9 @@ use crate::connection::ConnectionPool;
 use crate::connection::delivery::DeliveryProbe;
 use crate::connection::transport::{Frame, Progress, Request, Response, Transport};
 
+/// From this long before a deadline, a shared channel writes nothing behind an unanswered arrival. A batch
+/// of calls that are on time leaves as late as [`ON_TIME_MARGIN`], and needs time to reach the channel.
+pub(super) const WRITE_MARGIN: Duration = ON_TIME_MARGIN.saturating_sub(Duration::from_millis(100));
 /// An idle stream is pinged after at most this long, and at least half as long.
 const MAX_PING_INTERVAL: Duration = Duration::from_secs(30);
 /// Behind this many unwritten frames, as at a paused validator, pings and detached notices are dropped.
@@ -138,9 +141,9 @@ impl Stream {
     /// Returns whether a further frame could make an on-time request late at a paused validator. In a
     /// burst every stream of proofs has `request_arrivals`, so those count only during a silence.
     pub fn is_protecting_arrival(&self, now: Duration) -> bool {
-        let is_silent = self.silence_start_time.is_some_and(|time| now >= time + ON_TIME_MARGIN);
-        is_due_within(&self.arrivals, ON_TIME_MARGIN)
-            || is_silent && is_due_within(&self.request_arrivals, ON_TIME_MARGIN)
+        let is_silent = self.silence_start_time.is_some_and(|time| now >= time + WRITE_MARGIN);
+        is_due_within(&self.arrivals, WRITE_MARGIN)
+            || is_silent && is_due_within(&self.request_arrivals, WRITE_MARGIN)
     }
 
     pub fn queue_frame(&mut self, frame: Frame, now: Duration) {

@@ -9,11 +9,11 @@ use std::time::Duration;
 use tokio::sync::{mpsc, oneshot};
 use tokio::time::Instant;
 use zkpot_ledger::{ConfigurationHash, DirectRequest, Notice};
-use zkpot_submission::{Event, ON_TIME_MARGIN, RequestKind};
+use zkpot_submission::{Event, RequestKind};
 
 use super::clock::LocalClock;
 use super::silence::{DEADLINE_MARGIN, Spare};
-use super::stream::{Stream, StreamEvent};
+use super::stream::{Stream, StreamEvent, WRITE_MARGIN};
 use super::warming::Warming;
 use super::{Attachment, Command, LinkId, Message, Usage};
 use crate::RequestError;
@@ -303,8 +303,8 @@ impl Task {
     /// Returns the arrival that the stream at `index` must protect once it has the link's notice or request.
     fn find_shared_arrival(&self, index: usize, id: LinkId) -> Option<(Instant, LinkId)> {
         let deadline = self.links.get(&id).filter(|link| link.needs_arrival)?.attachment.deadline;
-        // The control stream must stay writable, and the guarantee ends at the margin.
-        (index != Class::Control as usize && Instant::now() + ON_TIME_MARGIN < deadline)
+        // The control stream must stay writable, and the guarantee has ended by the margin.
+        (index != Class::Control as usize && Instant::now() + WRITE_MARGIN < deadline)
             .then_some((deadline, id))
     }
 
