@@ -22,8 +22,9 @@ A paused process [stamps all unread bytes](stream-stamps.md) of a connection wit
 
 Each cell is one run, and four in the first row. No workload had both processors and a pause across the deadline, and the simulator has no shared streams. `tests/promises/workloads/hosted-stamps.toml` now has both.
 
-**Open.** The last eight were the largest processor's last batches in one round, which three of seven validators answered with `late` after a pause of 8 s. We have not traced them. Probably its proofs had filled the
-validators' receive buffers. Such a request depends on its detached notice, and so on the order in which a resumed validator reads two streams. The validator would have to read a member's other streams before it stamps one as late.
+**Open.** The last eight were the largest processor's last batches in one round, which three of seven validators answered with `late` after a pause of 8 s. Three of four repetitions of that round had such answers, though from too few validators
+to cost a receipt. In their logs the request's last byte arrives at the resumption, as after a full receive buffer, so it depends on its detached notice. One request still gets its notice's time, and the next ones get none, although
+those notices share one stamp. So the stream of proofs overtakes that of notices. The validator would have to read a member's other streams before it stamps a request as late.
 
 | Option | Result |
 | --- | --- |
