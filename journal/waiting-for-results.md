@@ -48,6 +48,9 @@ Each is one run. In the last two the report waited for the shared cores. In virt
 and needed 0.25 s for the request and about 0.1 s for the 2.7 MB and their check. It now reuses the poll's connection, which should leave about 0.5 s. That has not been measured at full size.
 Those links had no slow start. With real TCP the record takes about 2 s on one connection.
 
+Preferring the validator that ended a wait first caused a livelock: if its header was signed by retired keys and did not link, it still answered every retry. A test of forged history hung in 2 of 8 runs.
+A wait now clears that validator's rank before it retries.
+
 Making the poll itself return the record would save another round trip. It was rejected, because a wait starts a poll each second until one is complete, so a slow link would download the record many times.
 
 ## The bytes of a bank's round

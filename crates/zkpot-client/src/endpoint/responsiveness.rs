@@ -69,6 +69,11 @@ impl Endpoint {
         self.lock_read_history().report_time = Some(Instant::now());
     }
 
+    /// Makes the validator [`Responsiveness::Unknown`].
+    pub(crate) fn clear_read_history(&self) {
+        *self.lock_read_history() = ReadHistory::default();
+    }
+
     /// Returns whether the validator answers a ping on an open stream. Without a stream it returns
     /// false at once, and opens no connection.
     pub(crate) async fn ping_stream(&self) -> bool {

@@ -34,6 +34,22 @@ async fn no_read_returns_a_record_that_retired_keys_signed_later() {
 }
 
 #[tokio::test]
+async fn a_wait_polls_another_validator_after_an_unlinked_header() {
+    let cluster = start_with_retired_keys().await;
+    let (reader, forged_round) = (cluster.create_reader(), ROTATION_ROUND - 1);
+    let expected = reader.fetch_header(forged_round).await.unwrap();
+    // The failed read resets the order of the validators, and the wait ranks validator 0 first.
+    cluster.set_behaviours(&[Honest, Failing, Failing, Failing, Failing, Failing, Failing]);
+    reader.fetch_header(forged_round).await.unwrap_err();
+    reader.wait_for_round(ROTATION_ROUND).await.unwrap();
+
+    cluster.set_behaviours(&[]);
+    let timeout = std::time::Duration::from_secs(60);
+    let result = tokio::time::timeout(timeout, reader.wait_for_round(forged_round)).await;
+    assert_eq!(result.expect("only validator 0 is polled").unwrap().header, expected.header);
+}
+
+#[tokio::test]
 async fn a_receipt_by_retired_keys_does_not_save_a_transaction() {
     let cluster = start_with_retired_keys().await;
     let (reader, consortium) = (cluster.create_reader(), cluster.get_consortium());

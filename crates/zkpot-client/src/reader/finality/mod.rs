@@ -55,16 +55,22 @@ impl LedgerReader {
         round: Round,
     ) -> Result<Verified<FinalHeader>, ReadError> {
         let poll = |endpoint: Arc<Endpoint>, wait| async move {
-            self.records.fetch_header_from(&endpoint, RoundSelector::Number(round), wait).await
+            let round = RoundSelector::Number(round);
+            let header = self.records.fetch_header_from(&endpoint, round, wait).await?;
+            Ok((header, endpoint))
         };
         loop {
             if let Some(header) = self.records.find_recent_header(round) {
                 return Ok(header);
             }
-            match self.records.link_polled_header(self.poll_validators(round, poll).await?).await {
+            let (header, endpoint) = self.poll_validators(round, poll).await?;
+            match self.records.link_polled_header(header).await {
                 Ok(Some(header)) => return Ok(header),
                 Ok(None) | Err(ReadError::Absent { .. } | ReadError::Failed { .. }) => {
                     sleep(RETRY_DELAY).await;
+                    // The successful poll has ranked `endpoint` first, so it could answer every retry.
+                    // This follows the sleep, during which a concurrent wait can rank it first again.
+                    endpoint.clear_read_history();
                 }
                 Err(error) => return Err(error),
             }
