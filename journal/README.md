@@ -7,6 +7,7 @@ its writing, so [the manual](../README.md#manual) is the authority on today's be
 
 - [Where the time goes at the target size](where-the-time-goes.md)
 - [Round timelines](round-timelines.md)
+- [From the deadline to the report](report-latency.md)
 
 ## Admission and receipts, as shipped
 
@@ -29,6 +30,10 @@ its writing, so [the manual](../README.md#manual) is the authority on today's be
 - [What remains of a receipt's cost, and whether the throttle pays](receipt-misses.md)
 - [Which proofs wait for a full batch](verification-batches.md)
 - [A bank's total verification cost in a round](sender-weight.md)
+- [Batches at the validator](batched-admission.md)
+- [The submitter of a batch](batching-submitter.md)
+- [Overload adds no work](overload.md)
+- [The submitter timeout](submitter-timeout.md)
 
 ## Admission in releases 0.1 and 0.2
 
@@ -57,6 +62,9 @@ its writing, so [the manual](../README.md#manual) is the authority on today's be
 - [Validators behind a load balancer](load-balancers.md)
 - [The cost of an idle validator](idle-cost.md)
 - [The validator's crates and modules](node-layout.md)
+- [One pipelined fetcher](fetcher.md)
+- [Voting before the admissions are fetched](early-votes.md)
+- [Sending differences of id sets](id-differences.md)
 
 ## Storage and history
 
@@ -67,6 +75,8 @@ its writing, so [the manual](../README.md#manual) is the authority on today's be
 - [Linking reads to the newest record](linked-reads.md)
 - [A client's configuration history](configuration-history.md)
 - [Audit speed](audit-speed.md)
+- [Reads that do not grow with the record](record-indexes.md)
+- [An audit of only the payments](payment-audits.md)
 
 ## Ledger rules and holdouts
 
@@ -116,6 +126,8 @@ its writing, so [the manual](../README.md#manual) is the authority on today's be
 - [Keeping the explorer's figures current](explorer-freshness.md)
 - [Splitting the client](client-structure.md)
 - [One subdirectory for each bank](bank-directories.md)
+- [One agent for thousands of banks](processor-agent.md)
+- [Waiting for results beside paused validators](waiting-for-results.md)
 
 ## Test methods
 
@@ -129,6 +141,7 @@ its writing, so [the manual](../README.md#manual) is the authority on today's be
 - [Checking the rolling upgrade](upgrade-check.md)
 - [A load generator that explains its runs and sends like real banks](load-generator.md)
 - [Running CI in lanes](ci-lanes.md)
+- [Modelling batches and relays](modelling-batches.md)
 
 ## Reviews and release checks
 
@@ -157,6 +170,8 @@ its writing, so [the manual](../README.md#manual) is the authority on today's be
 - [The review of proof version 3](proof-3-review.md)
 - [A second verifier for proof version 3](reference-verifier-v3.md)
 - [An independent trial of rules version 4](independent-trial-rules-4.md)
+- [An independent trial of batches](independent-trial-batches.md)
+- [Fault tests that changed with batches](changed-fault-tests-batches.md)
 
 ## Bugs
 
@@ -203,7 +218,7 @@ its writing, so [the manual](../README.md#manual) is the authority on today's be
 - [An export from a checkpoint was unusable](bug-export-from-checkpoint.md)
 - [Rule S6 omitted an acked transaction within the fault model](bug-false-denials-in-sealing.md)
 - [More than f fast clocks refuse an on-time submission (open)](bug-fast-clocks.md)
-- [A faulty bank can delay a record by the settlement interval (open)](bug-faulty-bank-delays-record.md)
+- [A faulty bank can delay a record by the settlement interval](bug-faulty-bank-delays-record.md)
 - [A faulty relay could stall a recovery](bug-faulty-relay-stalls-recovery.md)
 - [Files of other rounds misled the bank's client](bug-files-of-other-rounds.md)
 - [A submission's time showed the size of its forest](bug-forest-size-in-submission-time.md)

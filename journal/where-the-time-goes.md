@@ -202,3 +202,131 @@ The last certificate can arrive at T + 0.000 s, 1.5 round trips after its reques
 Question, written before the runs: with 80% of the banks behind processors that send batches, is the receipt's p99 within 1 s, and does a spike of 4,800 in 2 s still lose on-time banks?
 Do starved senders still collapse? And what is the next limit: the processors' uploads, the validators' verification, or the slowest host of an exact quorum?
 One machine has run batches only with few validators, because 67 live ones need about 270 cores in the spike. The cluster again has four cores for each validator, and one machine for each processor.
+
+**With processors, the receipt's p99 is 0.81 to 0.85 s in three runs, within twice its limit. No run lost an on-time submission, broke a promise or collapsed.
+The spike takes 0.98 and 1.32 s, and is limited by the validators' cores and by starved senders.**
+
+The machines were as above, all with AVX-512, and no host was replaced. Each processor had a machine with 8 vCPUs. The links had a delay but no slow start, and the proofs, of about 15 KB, were made beforehand.
+The processors ran the product's `Submitter::for_processor`, but not the agent. The runs did not alternate with the earlier commit, whose hosted banks would need their own connections.
+
+### Every run
+
+A is `1a192986` with the load generator's batches, B is `4eafa45c`, and C has the code of `b417e87f`, except for a fix of the timelines. Runs 1 and 2 had one set of machines, and the others a second.
+
+| Run | Code | Workload | Receipt p50; p99, s | Of those sent in the spike | Last report, s | Result p99, s | On-time missing |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 1 | A | `target-processors` | 0.59; **0.81** | | 1.95 | 2.92 | 0 |
+| 2 | A | `target-processors-spike` | 0.58; 3.27 | 0.97; 3.73 | 1.41 | 2.41 | 0 |
+| 3 | B | `target-processors-spike` | 0.57; **0.98** | 0.83; 1.01 | 1.54 | 2.17 | 0 |
+| 4 | B | `target-churn` | 0.64; 1.18 | | 2.25 | 2.79 | 0 |
+| 5 | B | `target-processors` | 0.59; **0.85** | | 2.94 | 3.40 | 0 |
+| 6 | B | `target-spike` | 0.56; 7.22 | 2.18; 8.49 | 6.00 | 6.25 | 0 |
+| 7 | B | `target-forests` | 0.55; 0.87 | | 2.03 | 2.26 | 0 |
+| 8 | C | `target-processors` | 0.59; **0.84** | | 1.80 | 2.32 | 0 |
+| 9 | C | `target-processors-spike` | 0.59; **1.32** | 0.78; 2.08 | 1.09 | 1.80 | 0 |
+
+The checker read every run's whole history, and found no violation. Where submissions arrive until T, 38 to 42 of the last second's 301 were refused as late.
+
+### Run 8: `target-processors`
+
+This and the next table omit the lists of starved machines.
+
+Rounds: 1. Receipts: 11958. Validators: 100, of which at least 67 were live. Hosts: 100, with 400 cores in all. Load generators: 32. T is the deadline.
+**The receipt's p99 is 0.838 s, against a limit of 0.523 s.**
+**The last live validator reports after 1.80 s, against a limit of 1.01 s.**
+
+| Phase, in seconds | Limit | Half | 90% | 99% | Last |
+| --- | --- | --- | --- | --- | --- |
+| The generator starts the request | 0.000 | 0.000 | 0.000 | 0.004 | 0.024 |
+| A quorum of votes | 0.273 | 0.308 | 0.383 | 0.467 | 0.978 |
+| Then 34 verdicts | 0.000 | 0.000 | 0.000 | 0.001 | 0.005 |
+| Then a quorum of acks | 0.250 | 0.278 | 0.355 | 0.422 | 0.503 |
+| **Receipt** | 0.523 | 0.587 | 0.731 | 0.838 | 1.24 |
+| A live validator has answered every request, after T | 0.000 | 0.020 | 0.036 | 0.067 | 0.067 |
+| It closes | 0.262 | 0.624 | 0.649 | 0.681 | 0.681 |
+| It seals | 0.387 | 0.800 | 0.824 | 0.835 | 0.835 |
+| It has the notarization | 0.762 | 1.29 | 1.31 | 1.33 | 1.33 |
+| It decides | 0.887 | 1.49 | 1.51 | 1.53 | 1.53 |
+| It has stored the record | 0.887 | 1.52 | 1.54 | 1.62 | 1.62 |
+| It has verified every proof | 0.013 | 0.031 | 0.351 | 0.363 | 0.363 |
+| **It reports, after T** | 1.01 | 1.76 | 1.78 | 1.80 | 1.80 |
+| A bank has its result, after T | 1.14 | 2.21 | 2.31 | 2.32 | 2.33 |
+
+A receipt needs 0.500 s of round trips to its nearest quorum, and the longer of two queues: 0.023 s to send 67 copies of the proof over its uplink, and 0.000 s for 34 verifications on all cores of the running validators. Each is the 99th percentile for this run's arrivals. A verification costs 0.95 ms in a full batch on generator 0.
+
+The last certificate can arrive at T + 0.262 s, 1.5 round trips after its request. A report needs 3 further round trips of 0.250 s, and the validator's own verification of every proof, which can end at T + 0.013 s. A result needs half a round trip more. Signatures, connections and disks count as free.
+
+| Median host, percent of its cores | Proofs | Signatures | Connections | Consensus, storage | Sending, receiving | Kernel, other | Stolen | Waiting for the disk | Waiting | Disk busy, % | Mbit/s out | Mbit/s in |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| T − 30 to T − 2.53, when 90% of the burst has a receipt | 22 | 3 | 3 | 4 | 1 | 12 | 4 | 4 | 48 | 26 | 54 | 54 |
+| The same, on the busiest host | 25 | 3 | 2 | 3 | 2 | 8 | 41 | 3 | 13 | 62 | 54 | 55 |
+| T to T + 1.78, when 90% have reported | 1 | 1 | 2 | 2 | 1 | 10 | 2 | 0 | 80 | 4 | 19 | 14 |
+| The same, on the busiest host | 2 | 1 | 2 | 3 | 2 | 8 | 48 | 2 | 33 | 20 | 17 | 14 |
+| T + 1.78 to T + 2.31, when 90% have a result | 0 | 0 | 4 | 1 | 2 | 7 | 8 | 0 | 78 | 2 | 5 | 4 |
+| The same, on the busiest host | 0 | 0 | 3 | 3 | 4 | 12 | 54 | 1 | 22 | 25 | 5 | 4 |
+
+- Before T, idle cores wait for requests. From T to its report, a live validator waited on average for `bank` 0.588 s, `ballots` 0.363 s, `stored` 0.237 s, `manifests` 0.193 s, `closed` 0.179 s, `proposal` 0.127 s, `disk` 0.038 s, `verifier` 0.024 s, `requests` 0.008 s, `fetch` 0.005 s.
+- The timelines of round 1 show that a bank held votes without sending its admission (up to 0.586 s, bank-5518, bank-10308); the process was paused, or got no processor (up to 0.362 s, validator-12, validator-17, validator-20, validator-21, validator-22, 28 more).
+- The 120 slowest receipts took at least 0.838 s. They waited 0.203 s longer than the median for the votes, while the median host was 47% busy. 48% came from generator 24, against 10% of all. 48% shared the uplink of processor 7, against 10% of all. 94% were sent during the fault pause of 33 validators, against 40% of all.
+- Validator 74 reported round 1 last, after 1.80 s, against 1.76 for the median. The tail from the 90% is 0.018 s. The reason is a slower machine. Its wait `disk` took 0.205 s, against 0.031. Since the burst began, its CPU time was 40.8 s, against 38.7. The hypervisor took 39% of its host, against 4%.
+
+### Run 9: `target-processors-spike`
+
+Rounds: 1. Receipts: 12000. Validators: 100, of which at least 67 were live. Hosts: 100, with 400 cores in all. Load generators: 40. T is the deadline.
+**The receipt's p99 is 1.32 s, against a limit of 0.502 s.**
+**The last live validator reports after 1.09 s, against a limit of 0.750 s.**
+
+| Phase, in seconds | Limit | Half | 90% | 99% | Last |
+| --- | --- | --- | --- | --- | --- |
+| The generator starts the request | 0.000 | 0.000 | 0.001 | 0.007 | 0.037 |
+| A quorum of votes | 0.252 | 0.306 | 0.385 | 0.826 | 2.28 |
+| Then 34 verdicts | 0.000 | 0.000 | 0.109 | 0.320 | 0.428 |
+| Then a quorum of acks | 0.250 | 0.279 | 0.357 | 0.518 | 1.99 |
+| **Receipt** | 0.502 | 0.591 | 0.846 | 1.32 | 2.64 |
+| A live validator has answered every request, after T | 0.000 | 0.011 | 0.018 | 0.035 | 0.035 |
+| It closes | 0.000 | 0.011 | 0.018 | 0.035 | 0.035 |
+| It seals | 0.125 | 0.170 | 0.202 | 0.214 | 0.214 |
+| It has the notarization | 0.500 | 0.649 | 0.682 | 0.700 | 0.700 |
+| It decides | 0.625 | 0.827 | 0.855 | 0.867 | 0.867 |
+| It has stored the record | 0.625 | 0.847 | 0.885 | 0.920 | 0.920 |
+| It has verified every proof | 0.000 | 0.000 | 0.000 | 0.000 | 0.000 |
+| **It reports, after T** | 0.750 | 1.05 | 1.07 | 1.09 | 1.09 |
+| A bank has its result, after T | 0.875 | 1.53 | 1.77 | 1.80 | 1.80 |
+
+A receipt needs 0.500 s of round trips to its nearest quorum, and the longer of two queues: 0.002 s to send 67 copies of the proof over its uplink, and 0.000 s for 34 verifications on all cores of the running validators. Each is the 99th percentile for this run's arrivals. A verification costs 1.00 ms in a full batch on generator 0.
+
+The last certificate can arrive at T + 0.000 s, 1.5 round trips after its request. A report needs 3 further round trips of 0.250 s, and the validator's own verification of every proof, which can end at T + 0.000 s. A result needs half a round trip more. Signatures, connections and disks count as free.
+
+| Median host, percent of its cores | Proofs | Signatures | Connections | Consensus, storage | Sending, receiving | Kernel, other | Stolen | Waiting for the disk | Waiting | Disk busy, % | Mbit/s out | Mbit/s in |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| T − 5 to T − 2.35, when 90% of the burst has a receipt | 46 | 7 | 6 | 5 | 3 | 19 | 7 | 0 | 6 | 28 | 315 | 315 |
+| The same, on the busiest host | 50 | 7 | 6 | 4 | 3 | 17 | 11 | 0 | 2 | 41 | 315 | 316 |
+| T to T + 1.07, when 90% have reported | 0 | 0 | 3 | 2 | 1 | 10 | 2 | 0 | 81 | 2 | 15 | 11 |
+| The same, on the busiest host | 0 | 0 | 2 | 3 | 3 | 10 | 47 | 1 | 36 | 7 | 15 | 11 |
+| T + 1.07 to T + 1.77, when 90% have a result | 0 | 0 | 3 | 0 | 2 | 7 | 3 | 0 | 85 | 1 | 5 | 3 |
+| The same, on the busiest host | 0 | 0 | 2 | 4 | 4 | 8 | 39 | 1 | 41 | 14 | 5 | 3 |
+
+- Before T, idle cores wait for requests. From T to its report, a live validator waited on average for `ballots` 0.359 s, `stored` 0.196 s, `manifests` 0.171 s, `closed` 0.161 s, `proposal` 0.119 s, `disk` 0.028 s, `requests` 0.012 s, `fetch` 0.005 s.
+- The timelines of round 1 show that the process was paused, or got no processor (up to 0.360 s, validator-12, validator-17, validator-20, validator-21, validator-22, 28 more).
+- The 120 slowest receipts took at least 1.32 s. They waited 0.777 s longer than the median for the votes, while the median host was 98% busy. 78% were sent during the fault pause of 33 validators, against 35% of all. 52% were sent in the second from T − 4, against 22% of all. 47% were sent in the second from T − 5, against 21% of all.
+- Validator 73 reported round 1 last, after 1.09 s, against 1.05 for the median. The tail from the 90% is 0.012 s. The reason is a slower machine. Its wait `disk` took 0.066 s, against 0.023. Since the burst began, its CPU time was 13.7 s, against 12.6. The hypervisor took 16% of its host, against 5%.
+
+### What changed between the runs
+
+- **The spike's wait for verdicts** had a p99 of 1.10 s in run 2, and 0.21 and 0.32 s afterwards. It was worst for batches that were sent just after the pause, whose assigned validators were not yet suspected.
+  [Backups now start sooner](batched-admission.md). Background verification also yields to receipts, and the two changes were not measured separately.
+- **A hosted bank's result** came 0.96 s after the report in run 1, because the processor read the record on a new connection. It now takes about 0.45 s.
+- **From sealing to the notarization** took 0.64 s in run 1, and 0.47 to 0.57 s [since the record is computed early](report-latency.md). The limit is 0.375.
+- **In run 5, one validator waited until T + 1.92 s for a request,** and an exact quorum waited for it. That is the timeout of a notice. Reading the code showed a race that leaves a
+  processor's notice pending after its request, and C has the fix. We did not reproduce it, so it may not be the cause: run 6, without processors, had such a wait of 1.74 s too.
+
+### What stands in the way
+
+1. **A sender uploads each proof 100 times.** That limits a processor with 1 Gbit/s to about 80 of these proofs a second. So these workloads have 8 or 16 equal processors, and the real
+   distribution, whose largest has 42% of the banks, cannot run yet. It also sets the spike's tail. In runs 2 and 9, one machine of independent banks had a median of 3.3 and 2.0 s in the spike, against
+   0.8 to 1.2 s on the others. In run 6, where each machine sends 200 banks' proofs in 2 s, their medians ranged from 1.0 to 7.4 s. Relays remove those copies.
+2. **In the spike the validators have no idle time:** 46 to 48% of their cores verify, 18 to 20% are in the kernel and the tunnel, and 7% are stolen. Each round trip then takes about 0.12 s longer at the slowest of 67.
+3. **Otherwise the tail is still the most starved host of an exact quorum,** while the median host is half idle. At 320 a second, proofs run in short batches and cost 2.6 ms each with the second verification, against 1.0 in a full batch.
+4. **The report** waits until T + 0.6 s for submissions that straddle the deadline and need witnesses. The limit omits that round trip.
+
+No run had production-size forests, AVX2 validators, liars, slow start or a holdout.
