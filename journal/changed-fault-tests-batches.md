@@ -39,3 +39,9 @@ The least U of 5 s is below those 6 s. Closing that takes a higher minimum, or a
 Seeds 0 to 130,000 have 1,324 spikes with such members, and one failed: seed 62086 with six validators. Its over-limit members were refused in about 0.25 s, and others of that batch were saved within 0.4 s.
 One validator's API took 1 s for each request, and had received 270, of which 181 were intents. The simulator fixes a request's cost on arrival, so that fault outlasted the end of the faults and the test's wait.
 The wait for the last responses now starts when the API queues are empty. Every other limit is unchanged, and the seed is a test.
+
+## A colluding bank's withdrawal
+
+Seed 9080 failed later. A colluding bank withdrew its votes with its own key, the validators closed at T, and a second process that sent the same transaction 25 ms after T was refused as late.
+That is what rules S2 and A1 specify. The simulator still held the votes to be open, because it counted only withdrawals on a bank's connection, and the adversary sends those of a colluding bank.
+It now counts those too. A forged or replayed withdrawal of a correct bank's transaction still excuses nothing.
