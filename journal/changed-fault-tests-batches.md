@@ -44,4 +44,5 @@ The wait for the last responses now starts when the API queues are empty. Every 
 
 Seed 9080 failed later. A colluding bank withdrew its votes with its own key, the validators closed at T, and a second process that sent the same transaction 25 ms after T was refused as late.
 That is what rules S2 and A1 specify. The simulator still held the votes to be open, because it counted only withdrawals on a bank's connection, and the adversary sends those of a colluding bank.
-It now counts those too. A forged or replayed withdrawal of a correct bank's transaction still excuses nothing.
+It now counts those too. A forged or replayed withdrawal still excuses nothing. Our first change accepted every withdrawal of a transaction that a colluding process had sent.
+A second reader found that this included forged ones against a correct process with the same transaction.

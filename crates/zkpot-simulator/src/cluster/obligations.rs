@@ -4,10 +4,10 @@ use zkpot_api::{ApiError, ErrorCode};
 use zkpot_consensus::{MAX_CLIENT_WAIT, Refusal};
 use zkpot_ledger::{Header, Round, Threshold, TransactionId, VOTE_TIMEOUT};
 
-use super::requests::RequestLog;
+use super::requests::{Origin, RequestLog};
 use super::{BankProcess, Cluster};
 use crate::consortium::HOLDOUT_DIGEST;
-use crate::{BankFault, HostIndex, HostSet, Submission, Transport, Violation};
+use crate::{HostIndex, HostSet, Submission, Transport, Violation};
 
 /// How long after a fault or a recovery a validator may still be suspected or slow.
 const SETTLING_TIME_MS: u64 = 2_000;
@@ -75,15 +75,9 @@ impl Cluster {
     /// Returns the hosts whose vote for `id` keeps `round` open for `duration_ms` more.
     fn list_open_voters(&self, round: Round, id: TransactionId, duration_ms: u64) -> HostSet {
         let logs = self.requests.iter();
-        // The adversary sends a colluding bank's own withdrawals. Any other that it sends is forged or
-        // replayed, and excuses nothing.
-        let is_colluding = self
-            .banks
-            .iter()
-            .any(|bank| bank.id == id && bank.submission.fault == BankFault::Collude);
-        let is_withdrawal = |log: &RequestLog| {
-            log.is_withdrawal(id) && (is_colluding || log.origin.get_connection().is_some())
-        };
+        // A colluding bank's own withdrawal counts, but none that a validator forges or replays.
+        let is_withdrawal =
+            |log: &RequestLog| log.is_withdrawal(id) && log.origin != Origin::Replay;
         let is_open = |log: &&RequestLog| {
             let voted_at_ms = log.find_member(id).and_then(|member| member.voted_at_ms);
             log.arrival.is_host_obliged
