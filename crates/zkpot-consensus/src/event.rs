@@ -5,7 +5,8 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use zkpot_ledger::{
-    BenchmarkDigest, DirectRequest, FinalRecord, PublicKey, Round, TransactionId, Validator,
+    BenchmarkDigest, Committee, Digest, DirectRequest, FinalRecord, Piece, PublicKey, RelayId,
+    RelayPlan, Round, TransactionId, Validator,
 };
 use zkpot_model::Statement;
 
@@ -47,6 +48,15 @@ pub enum Event {
     ReadCompleted(ReadResult),
     /// The result of an [`Effect::Verify`] or [`Effect::CheckBenchmark`].
     ProofVerified(TransactionId, Verdict),
+    /// The result of an [`Effect::StartRelay`], at most once. It is ignored after [`Effect::EndRelay`].
+    RelayEnded {
+        /// The round of the job's committee.
+        round: Round,
+        /// The id of the job's plan.
+        relay_id: RelayId,
+        /// For each of the plan's members, the decoded proof if it has the job's hash.
+        proofs: Vec<Option<Bytes>>,
+    },
     /// The host now holds this benchmark durably, so the proofs that waited for it are retried.
     BenchmarkAvailable(BenchmarkDigest),
     /// The second verifier accepts every proof of this round's [`Effect::ConfirmRewards`].
@@ -102,6 +112,12 @@ pub enum Effect {
     /// This transaction is admitted or its round is final, so no receipt waits for its verdict any
     /// more. The host may verify other proofs first (rule A5).
     DeferVerification(TransactionId),
+    /// Check the own piece, send it to the recipients, collect the peers' pieces, decode them and report
+    /// [`Event::RelayEnded`] (rule A10). The host needs no timer: [`Effect::EndRelay`] ends the wait.
+    StartRelay(RelayJob),
+    /// Stop collecting the pieces of this relay. The own piece must still be sent, because peers may need
+    /// it. It follows each [`Effect::StartRelay`] whose [`Event::RelayEnded`] has not arrived.
+    EndRelay(Round, RelayId),
     /// Verify the stored proofs that this record rewards on a second, independent verifier, and
     /// report [`Event::RewardsConfirmed`] or [`Event::ProofDisputed`] (rule P4).
     ConfirmRewards(Arc<FinalRecord>),
@@ -112,6 +128,25 @@ pub enum Effect {
     /// Keep links to exactly these validators. The first effect of a replica is one of these.
     /// A validator that is moving has one entry for each of its addresses.
     SetPeers(Vec<Validator>),
+}
+
+/// One payload to relay and decode. A replica starts each plan at most once while it runs.
+#[derive(Clone, Debug)]
+pub struct RelayJob {
+    /// The round and its validators, whose indices are those of their pieces.
+    pub committee: Committee,
+    /// The id of `plan`.
+    pub relay_id: RelayId,
+    /// The plan, whose lengths have been checked.
+    pub plan: RelayPlan,
+    /// This validator's piece. It has the plan's length, but its path has not been checked.
+    pub piece: Piece,
+    /// For each of the plan's members, the `proof_hash` of its header, or `None` if it has no valid one.
+    pub proof_hashes: Vec<Option<Digest>>,
+    /// The distinct banks whose quotas were charged. There is at least one.
+    pub senders: Vec<PublicKey>,
+    /// The peers that get the own piece.
+    pub recipients: Vec<PublicKey>,
 }
 
 /// One proof to verify.

@@ -389,6 +389,7 @@ impl Replica {
             }
             Event::HistoryPruned(round) => self.skip_pruned_rounds(round),
             Event::ProofVerified(id, verdict) => self.handle_verdict(id, verdict),
+            Event::RelayEnded { .. } => {}
             Event::RewardsConfirmed(round) => self.reporter.handle_confirmation(round),
             Event::ProofDisputed(round, id) => {
                 self.reporter.handle_dispute(round, id, &mut context.effects);

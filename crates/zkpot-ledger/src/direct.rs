@@ -8,8 +8,8 @@ use crate::claims::{Ack, UnverifiedVote, Vote};
 use crate::{
     Admission, AdmissionCertificate, Attempt, BatchRequest, BatchResponse, BatchVote,
     ConfigurationHash, InclusionProof, MAX_BATCH_LENGTH, MAX_HEADER_LENGTH, MAX_MEMBER_COUNT,
-    MAX_VALIDATOR_COUNT, Nonce, PublicKey, Round, Signature, Signed, SignedDigest, SignedIntent,
-    Signer, Transaction, TransactionId, VoteSignature,
+    MAX_VALIDATOR_COUNT, Nonce, PublicKey, RelayedProofs, Round, Signature, Signed, SignedDigest,
+    SignedIntent, Signer, Transaction, TransactionId, VoteSignature,
 };
 
 /// Delivers a transaction to one validator, and asks for its vote.
@@ -79,6 +79,7 @@ impl DirectRequest {
     pub const MAX_ENCODED_LENGTH: usize = 256
         + MAX_MEMBER_COUNT * size_of::<TransactionId>()
         + MAX_VALIDATOR_COUNT * BatchVote::ENCODED_LENGTH
+        + RelayedProofs::MAX_OVERHEAD
         + MAX_BATCH_LENGTH;
 
     /// Returns the round of the transaction.

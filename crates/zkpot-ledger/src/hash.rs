@@ -20,6 +20,8 @@ define_byte_array! {
     TransactionId[32];
     /// The hash of an [`Attempt`](crate::Attempt) or a [`Batch`](crate::Batch).
     AttemptId[32];
+    /// The hash of a [`RelayPlan`](crate::RelayPlan).
+    RelayId[32];
     /// The digest of a benchmark's salt, schema, rows and labels.
     BenchmarkDigest[32];
     /// A hiding commitment to one bank's model.
@@ -68,6 +70,9 @@ pub enum Domain {
     BatchNotice = 54,
     BatchIntent = 55,
     Authorization = 56,
+    RelayPlan = 57,
+    RelayPiece = 58,
+    RelayRequest = 59,
     Piece = 64,
     ShardManifest = 65,
     Inventory = 66,

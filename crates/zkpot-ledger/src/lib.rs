@@ -63,8 +63,8 @@ pub use bank_result::{BankEvidence, BankResult};
 pub use batch::{
     Batch, BatchAck, BatchAdmission, BatchAdmissionRequest, BatchAttempt, BatchCertificate,
     BatchError, BatchMember, BatchReceipt, BatchRequest, BatchResponse, BatchVote,
-    BatchVoteRequest, MAX_BATCH_LENGTH, MAX_MEMBER_COUNT, MemberRefusal, MemberSet,
-    SignedBatchIntent,
+    BatchVoteRequest, MAX_BATCH_LENGTH, MAX_MEMBER_COUNT, MemberRefusal, MemberSet, Piece,
+    RelayPlan, RelayedProofs, SignedBatchIntent, get_required_piece_count,
 };
 pub use body::{AdvanceRegistration, Body, BodyKind, Registration, Submission};
 pub use certificate::{Certificate, Claim, QuorumCollector, Signed, ValidatorSignature};
@@ -80,7 +80,7 @@ pub use direct::{DirectRequest, DirectResponse, Progress, VoteRequest};
 pub use edit_list::EditList;
 pub use hash::{
     AttemptId, BenchmarkDigest, ChainId, Commitment, ConfigurationHash, Digest, Domain, RecordHash,
-    TransactionId, compute_hash,
+    RelayId, TransactionId, compute_hash,
 };
 pub use history::ConfigurationHistory;
 pub use keys::{Ed25519, PublicKey, SecretKey, Signature, SignatureScheme, SignedDigest, Signer};

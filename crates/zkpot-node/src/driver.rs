@@ -335,6 +335,7 @@ impl Driver {
                     .into_iter()
                     .for_each(|digest| tables.prepare_benchmark(digest));
             }
+            Effect::StartRelay(_) | Effect::EndRelay(..) => {}
             Effect::SetPeers(validators) => {
                 self.services.peer_selector.set_replica_peers(validators)
             }

@@ -6,6 +6,7 @@
 
 mod acks;
 mod member_set;
+mod relay;
 mod requests;
 mod response;
 mod single;
@@ -17,10 +18,11 @@ use std::sync::Arc;
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
-use zkpot_model::decode_bounded;
+use zkpot_model::{MAX_PROOF_LENGTH, decode_bounded};
 
 pub use self::acks::{BatchAck, BatchReceipt};
 pub use self::member_set::{MAX_MEMBER_COUNT, MemberSet};
+pub use self::relay::{Piece, RelayPlan, RelayedProofs, get_required_piece_count};
 pub use self::requests::{
     BatchAdmissionRequest, BatchMember, BatchRequest, BatchVoteRequest, MAX_BATCH_LENGTH,
     SignedBatchIntent,
@@ -46,6 +48,17 @@ pub enum BatchError {
     InvalidMemberIndices { member_count: usize },
     #[error("the header of member {index} has id {actual}, but the batch names {expected}")]
     WrongHeader { index: usize, expected: TransactionId, actual: TransactionId },
+    #[error(
+        "a relay plan needs a member, and one proof length of 1 to {MAX_PROOF_LENGTH} bytes for \
+         each, with a sum of at most {MAX_BATCH_LENGTH}"
+    )]
+    InvalidProofLengths,
+    #[error(
+        "the relay plan must name this batch and only its members, and the batch must not be single"
+    )]
+    ForeignRelayPlan,
+    #[error("the piece has {actual} bytes, but its relay plan implies {expected}")]
+    WrongPieceLength { expected: usize, actual: usize },
 }
 
 /// What votes and acks are about: a list of transactions in one submitter's attempt. A clone is cheap.

@@ -8,11 +8,12 @@ use zkpot_model::decode_bounded;
 
 use super::{
     Batch, BatchAdmission, BatchAttempt, BatchError, BatchVote, MAX_MEMBER_COUNT, MemberSet,
+    RelayedProofs,
 };
 use crate::attempt::compute_intent_digest;
 use crate::{
-    Digest, Domain, Intent, MAX_VALIDATOR_COUNT, PublicKey, Round, Signature, SignedDigest,
-    SignedHeader, Signer, Transaction, TransactionId, ValidatorSet, compute_hash,
+    Digest, Domain, Intent, MAX_VALIDATOR_COUNT, PublicKey, RelayId, Round, Signature,
+    SignedDigest, SignedHeader, Signer, Transaction, TransactionId, ValidatorSet, compute_hash,
 };
 
 /// The most bytes of all members of one request, by [`BatchMember::measure_length`]. Any one transaction
@@ -62,7 +63,7 @@ pub struct BatchMember {
     /// The result of [`Self::sign_authorization`]. A sender that is the submitter needs none.
     pub authorization: Option<Signature>,
     /// Its proof, which is empty unless it is a submission. It may be omitted for a validator that has
-    /// voted for the transaction. A validator that needs it answers `missing_proof`.
+    /// voted for the transaction, and if it is relayed. A validator that needs it answers `missing_proof`.
     pub proof: Option<Bytes>,
 }
 
@@ -124,7 +125,8 @@ pub struct BatchVoteRequest {
     pub attempt: BatchAttempt,
     /// The only validator that accepts the request, so that no other can collect votes with it.
     pub validator: PublicKey,
-    /// The submitter's signature on the batch's id and `validator`. It serves every repetition.
+    /// The submitter's signature on the batch's id, `validator` and the id of the plan in `relay`, if any.
+    /// It serves every repetition with the same plan.
     pub signature: Signature,
     /// Empty, or votes on the batch in strictly ascending order of signer (rule A2).
     #[borsh(deserialize_with = "decode_bounded::<MAX_VALIDATOR_COUNT, _>")]
@@ -132,6 +134,8 @@ pub struct BatchVoteRequest {
     /// At least one member, in strictly ascending order of index. The responses cover only these.
     #[borsh(deserialize_with = "decode_bounded::<MAX_MEMBER_COUNT, _>")]
     pub members: Arc<[BatchMember]>,
+    /// The validator's piece of the proofs that are relayed.
+    pub relay: Option<Box<RelayedProofs>>,
 }
 
 impl BatchVoteRequest {
@@ -143,7 +147,21 @@ impl BatchVoteRequest {
         validator: PublicKey,
         members: impl Into<Arc<[BatchMember]>>,
     ) -> Self {
-        let signature = submitter.sign_digest(&compute_request_digest(&attempt, validator));
+        Self::sign_relayed(submitter, round, attempt, validator, members, None)
+    }
+
+    /// Like [`Self::sign`], with the `relay` that replaces some proofs.
+    pub fn sign_relayed(
+        submitter: &dyn Signer,
+        round: Round,
+        attempt: BatchAttempt,
+        validator: PublicKey,
+        members: impl Into<Arc<[BatchMember]>>,
+        relay: Option<RelayedProofs>,
+    ) -> Self {
+        let relay_id = relay.as_ref().map(|relay| relay.plan.get_id());
+        let signature =
+            submitter.sign_digest(&compute_request_digest(&attempt, validator, relay_id));
         Self {
             round,
             attempt,
@@ -151,12 +169,14 @@ impl BatchVoteRequest {
             signature,
             witnesses: Vec::new(),
             members: members.into(),
+            relay: relay.map(Box::new),
         }
     }
 
     /// Returns the submitter's signature with what it must cover.
     pub fn extract_signature(&self) -> SignedDigest {
-        let digest = compute_request_digest(&self.attempt, self.validator);
+        let relay_id = self.relay.as_ref().map(|relay| relay.plan.get_id());
+        let digest = compute_request_digest(&self.attempt, self.validator, relay_id);
         SignedDigest { digest, key: self.attempt.submitter, signature: self.signature }
     }
 
@@ -168,12 +188,33 @@ impl BatchVoteRequest {
             && indices.clone().next_back().is_some_and(|index| index < member_count);
         is_valid.then(|| indices.collect()).ok_or(BatchError::InvalidMemberIndices { member_count })
     }
+
+    /// Checks that `relay`, if any, fits the batch and a round of `validator_count` validators. It hashes
+    /// nothing.
+    pub fn check_relay(&self, validator_count: usize) -> Result<(), BatchError> {
+        let Some(RelayedProofs { plan, piece }) = self.relay.as_deref() else { return Ok(()) };
+        let batch = &self.attempt.batch;
+        if batch.is_single()
+            || plan.batch_id != batch.id
+            || !batch.get_members().contains_all(plan.members)
+        {
+            return Err(BatchError::ForeignRelayPlan);
+        }
+        plan.check_lengths()?;
+        let (expected, actual) = (plan.get_piece_length(validator_count), piece.bytes.len());
+        (expected == actual).then_some(()).ok_or(BatchError::WrongPieceLength { expected, actual })
+    }
 }
 
-fn compute_request_digest(attempt: &BatchAttempt, validator: PublicKey) -> Digest {
-    match attempt.get_single() {
-        Some(attempt) => attempt.compute_addressed_hash(validator),
-        None => compute_hash(Domain::BatchRequest, &(attempt.batch.id, validator)),
+fn compute_request_digest(
+    attempt: &BatchAttempt,
+    validator: PublicKey,
+    relay_id: Option<RelayId>,
+) -> Digest {
+    match (attempt.get_single(), relay_id) {
+        (_, Some(id)) => compute_hash(Domain::RelayRequest, &(attempt.batch.id, validator, id)),
+        (Some(attempt), None) => attempt.compute_addressed_hash(validator),
+        (None, None) => compute_hash(Domain::BatchRequest, &(attempt.batch.id, validator)),
     }
 }
 

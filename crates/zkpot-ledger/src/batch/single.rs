@@ -88,6 +88,7 @@ impl From<DirectRequest> for BatchRequest {
                 signature: request.signature,
                 witnesses: request.witnesses.into_iter().map(Into::into).collect(),
                 members: [BatchMember::new(0, request.transaction, None)].into(),
+                relay: None,
             }),
             DirectRequest::Admission(admission) => Self::Admission(BatchAdmissionRequest {
                 round: admission.header.round,
@@ -128,7 +129,7 @@ fn convert_single(request: &BatchRequest) -> Option<DirectRequest> {
                 return None;
             };
             let is_own = member.signed_header.header.sender == attempt.sender;
-            let proof = member.proof.clone().filter(|_| is_own)?;
+            let proof = member.proof.clone().filter(|_| is_own && request.relay.is_none())?;
             DirectRequest::Vote(VoteRequest {
                 validator: request.validator,
                 nonce: attempt.nonce,

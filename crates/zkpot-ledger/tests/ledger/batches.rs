@@ -7,10 +7,10 @@ use zkpot_ledger::testing::{TestConsortium, derive_key};
 use zkpot_ledger::{
     Batch, BatchAck, BatchAdmission, BatchAdmissionRequest, BatchAttempt, BatchCertificate,
     BatchError, BatchMember, BatchReceipt, BatchRequest, BatchVote, BatchVoteRequest,
-    CertificateError, Committee, ConfigurationChain, DirectRequest, Ed25519, Intent,
-    MAX_BATCH_LENGTH, MAX_MEMBER_COUNT, MAX_VALIDATOR_COUNT, MemberSet, Nonce, SecretKey,
-    SignatureScheme, SignedBatchIntent, SignedIntent, Signer, Transaction, TransactionId,
-    ValidatorSet, VoteRequest,
+    CertificateError, Committee, ConfigurationChain, Digest, DirectRequest, Ed25519, Intent,
+    MAX_BATCH_LENGTH, MAX_MEMBER_COUNT, MAX_VALIDATOR_COUNT, MemberSet, Nonce, Piece, RelayPlan,
+    RelayedProofs, SecretKey, SignatureScheme, SignedBatchIntent, SignedIntent, Signer,
+    Transaction, TransactionId, ValidatorSet, VoteRequest,
 };
 
 const NONCE: Nonce = Nonce([7; 16]);
@@ -274,6 +274,15 @@ fn the_longest_batch_fits_a_request_and_survives_its_encoding() {
     fixture.transactions[0].proof = vec![0; 1 + MAX_BATCH_LENGTH - length].into();
     let mut request = fixture.sign_request();
     request.witnesses = vec![fixture.sign_votes(&[(1, 0)])[0]; MAX_VALIDATOR_COUNT];
+    // With one validator, the piece is the whole payload.
+    let mut members = request.members.to_vec();
+    let bytes = members[0].proof.take().unwrap();
+    let (batch_id, root) = (fixture.get_batch().get_id(), Digest([0; 32]));
+    let proof_lengths = vec![bytes.len() as u32];
+    let plan = RelayPlan { batch_id, members: MemberSet::FIRST, proof_lengths, root };
+    let piece =
+        Piece { bytes, path: vec![root; MAX_VALIDATOR_COUNT.next_power_of_two().ilog2() as usize] };
+    (request.members, request.relay) = (members.into(), Some(RelayedProofs { plan, piece }.into()));
     let request = DirectRequest::from(BatchRequest::Vote(request));
     let bytes = borsh::to_vec(&request).unwrap();
     assert!((0..256).contains(&(DirectRequest::MAX_ENCODED_LENGTH - bytes.len())));

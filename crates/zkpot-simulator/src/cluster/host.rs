@@ -428,6 +428,7 @@ impl Cluster {
                     self.handle_response(id, response)?;
                 }
                 Effect::Report(round) => self.handle_report(index, round)?,
+                Effect::StartRelay(_) | Effect::EndRelay(..) => {}
                 Effect::SetPeers(validators) => {
                     let peers = validators.iter().filter_map(|v| find_validator(&v.public_key));
                     process.peers = HostSet::of(peers);

@@ -83,9 +83,15 @@ impl SubmissionMachine {
         let (key, items) = ((members, omitted & members), members.iter().map(select_member));
         let members = self.shared_members.get_or_collect(key, items);
         let request = match recipient.request_signature {
-            Some(signature) => {
-                BatchVoteRequest { round, attempt, validator, signature, witnesses, members }
-            }
+            Some(signature) => BatchVoteRequest {
+                round,
+                attempt,
+                validator,
+                signature,
+                witnesses,
+                members,
+                relay: None,
+            },
             None => BatchVoteRequest {
                 witnesses,
                 ..BatchVoteRequest::sign(submitter, round, attempt, validator, members)
