@@ -1,4 +1,4 @@
-//! The sender's side of admission: rules B1 to B5 of `docs/protocol.md`.
+//! The sender's side of admission: rules B1 to B5 and B7 of `docs/protocol.md`.
 //!
 //! A [`SubmissionMachine`] has no I/O and no clock, so the client and the simulator run the same code.
 //! Its driver performs each [`Action`], and reports each [`Event`]. All times are offsets from the

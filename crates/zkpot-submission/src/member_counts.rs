@@ -23,7 +23,8 @@ impl MemberCounts {
         self.select_at_least(committee.get_required_count(threshold))
     }
 
-    fn select_at_least(&self, count: usize) -> MemberSet {
+    /// Returns the members whose counters are at least `count`, which is at most [`MAX_VALIDATOR_COUNT`].
+    pub fn select_at_least(&self, count: usize) -> MemberSet {
         // After each step, `result` has the members whose low bits are at least those of `count`.
         let compare_bit = |result, (bit_index, word): (usize, &u64)| match count >> bit_index & 1 {
             1 => result & word,

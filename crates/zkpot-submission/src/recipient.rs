@@ -1,4 +1,4 @@
-//! A batch's exchange with one validator (rules B1 to B3). Each member has its own phase, and each
+//! A batch's exchange with one validator (rules B1 to B3 and B7). Each member has its own phase, and each
 //! transition moves a set of members.
 
 use std::time::Duration;
@@ -8,7 +8,7 @@ use zkpot_ledger::{MemberSet, PublicKey, Signature, ValidatorIndex};
 
 use self::Phase::*;
 use crate::refusal::is_transient;
-use crate::schedule::{MAX_CLOCK_SKEW, Retry, Schedule};
+use crate::schedule::{DECODING_TIMEOUT, MAX_CLOCK_SKEW, RENEWAL_INTERVAL, Retry, Schedule};
 use crate::{RequestError, RequestKind};
 
 /// No phase has a timeout. Only the driver can tell a dead connection from a slow validator, and a
@@ -24,6 +24,8 @@ pub(crate) enum Phase {
     Voted,
     /// It has refused the vote request as late, and there are no witnesses yet.
     Late,
+    /// It lacks the relayed proof, and no quorum has needed an upload to it yet.
+    Missing,
     /// The last request failed, and may be repeated.
     Failed,
     /// It has refused permanently, or sent a false signature.
@@ -55,6 +57,8 @@ pub(crate) struct Context {
     pub schedule: Schedule,
     /// Whether a repeated vote request can omit the proofs that the validator stores.
     pub may_omit_proofs: bool,
+    /// The members whose proofs are relayed.
+    pub relayed: MemberSet,
     pub undecided: MemberSet,
     /// The members with a receipt, whose certificates the slower validators still get.
     pub delivered: MemberSet,
@@ -97,14 +101,20 @@ pub(crate) struct Recipient {
     /// The members that it has voted for, and therefore stores.
     pub stored: MemberSet,
     pub verified: MemberSet,
+    /// The members for which it has answered `missing_proof` after a relay, and has not voted since.
+    pub missing: MemberSet,
+    /// The relayed members whose proofs it gets directly.
+    pub repaired: MemberSet,
+    /// Until when it counts as decoding its last relayed request, if that is unanswered.
+    pub decoding_end_time: Duration,
     /// The members whose arrival it may have recorded, which makes a repetition on time (rule A1).
     arrived: MemberSet,
     /// The members for which it has been told that the round need not wait.
     pub withdrawn: MemberSet,
     /// The number of its vote requests and admissions.
     pub request_count: usize,
-    /// The signature of its vote requests.
-    pub request_signature: Option<Signature>,
+    /// The signatures of its vote requests without and with a piece.
+    pub request_signatures: [Option<Signature>; 2],
     /// The members and the signature of its last renewal. Signing all renewals again could take a token
     /// longer than their interval.
     pub renewal: Option<(MemberSet, Signature)>,
@@ -138,10 +148,13 @@ impl Recipient {
             referred: MemberSet::EMPTY,
             stored: MemberSet::EMPTY,
             verified: MemberSet::EMPTY,
+            missing: MemberSet::EMPTY,
+            repaired: MemberSet::EMPTY,
+            decoding_end_time: Duration::ZERO,
             arrived: MemberSet::EMPTY,
             withdrawn: MemberSet::EMPTY,
             request_count: 0,
-            request_signature: None,
+            request_signatures: [None; 2],
             renewal: None,
             renewal_time: Duration::ZERO,
             connection_error: None,
@@ -167,6 +180,28 @@ impl Recipient {
 
     pub fn select_in_flight(&self) -> MemberSet {
         self.select_members([Ready, AwaitingVote, AwaitingAck])
+    }
+
+    /// Returns the members for which its vote can still count.
+    pub fn select_open_votes(&self) -> MemberSet {
+        self.stored - self.select_members([Excluded])
+    }
+
+    /// Returns the members for which it may keep the round open.
+    pub fn select_open_members(&self) -> MemberSet {
+        (self.stored | self.missing) - self.select_members([Excluded])
+    }
+
+    /// Returns the members for which it has voted, or asked for a proof or for witnesses.
+    pub fn select_responded(&self) -> MemberSet {
+        self.stored | self.missing | self.late
+    }
+
+    /// Returns the members that may have been on time at it, and whose relayed proofs it lacks.
+    pub fn select_undecoded(&self, context: &Context) -> MemberSet {
+        let is_decoding = context.now < self.decoding_end_time;
+        let decoding = if is_decoding { self.unanswered } else { MemberSet::EMPTY };
+        (decoding & context.relayed | self.missing) - self.select_members([Excluded])
     }
 
     /// Returns the members with a receipt whose ack it still owes on its open connection.
@@ -218,6 +253,22 @@ impl Recipient {
         self.unanswered |= members;
         self.refused -= members;
         self.withdrawn -= members;
+        if !self.select_relayed(members, context).is_empty() {
+            self.decoding_end_time = context.now + DECODING_TIMEOUT;
+        }
+    }
+
+    /// Returns those of `members` for which a vote request has a piece instead of the proof.
+    pub fn select_relayed(&self, members: MemberSet, context: &Context) -> MemberSet {
+        (members & context.relayed) - self.stored - self.repaired
+    }
+
+    /// Uploads the proofs of those of `members` that are in [`Phase::Missing`], and returns them.
+    pub fn start_repair(&mut self, members: MemberSet) -> MemberSet {
+        let members = members & self.select_members([Missing]);
+        self.repaired |= members;
+        self.set_phase(members, Ready);
+        members
     }
 
     pub fn handle_connection(&mut self) {
@@ -231,10 +282,16 @@ impl Recipient {
         self.arrived |= self.select_members([AwaitingVote]);
         self.unanswered = MemberSet::EMPTY;
         // A voter needs a connection for the renewal of its vote.
-        self.record_failure(self.select_in_flight() | self.select_members([Voted]), context);
+        self.record_failure(
+            self.select_in_flight() | self.select_members([Voted, Missing]),
+            context,
+        );
     }
 
     pub fn handle_vote(&mut self, stored: MemberSet, verified: MemberSet) {
+        // The pieces have arrived after all.
+        self.set_phase(stored & self.select_members([Missing]), AwaitingVote);
+        self.missing -= stored;
         self.stored |= stored;
         self.arrived |= stored;
         self.verified |= verified;
@@ -269,10 +326,18 @@ impl Recipient {
                 self.set_phase(members & self.late & context.witnessed, Excluded);
                 self.late |= members;
             }
-            // It has lost its disk since its vote.
+            // The relay has failed, or it has lost its disk since its vote.
             Some(ErrorCode::MissingProof) => {
                 self.stored -= members;
-                self.record_failure(members, context);
+                let missing =
+                    if is_vote { self.select_relayed(members, context) } else { MemberSet::EMPTY };
+                if self.select_open_members().is_empty() {
+                    self.renewal_time = context.now + RENEWAL_INTERVAL;
+                }
+                self.missing |= missing;
+                self.arrived |= missing;
+                self.set_phase(missing, Missing);
+                self.record_failure(members - missing, context);
             }
             Some(code) if !is_transient(code) => self.set_phase(members, Excluded),
             _ => self.record_failure(members, context),
@@ -285,7 +350,7 @@ impl Recipient {
 
     /// Even a validator that refused the vote request acknowledges a certificate (rule B3).
     pub fn handle_certificate(&mut self, members: MemberSet) {
-        let mut waiting = self.select_members([AwaitingVote, Voted, Late, Excluded]);
+        let mut waiting = self.select_members([AwaitingVote, Voted, Late, Missing, Excluded]);
         if self.connection == Connection::Open {
             waiting |= self.select_members([Failed]);
         }
@@ -303,7 +368,7 @@ impl Recipient {
         self.arrived |= self.select_members([AwaitingVote]);
         (self.connection, self.connection_error, self.silence_start_time) =
             (Connection::Closed, None, None);
-        self.set_phase(self.select_pending() | self.select_members([Failed]), Ready);
+        self.set_phase(self.select_pending() | self.select_members([Missing, Failed]), Ready);
     }
 
     /// Rule B5: returns whether it has not answered, within the timeout, what was on time by any correct

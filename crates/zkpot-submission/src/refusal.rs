@@ -80,6 +80,8 @@ pub(crate) fn select_refusal(
         // The round has opened and closed since that answer.
         ErrorCode::RoundNotOpen => is_late || !has_deadline_passed,
         ErrorCode::Overloaded => !is_late,
+        // It asks the submitter for an upload, and tells the sender nothing.
+        ErrorCode::MissingProof => false,
         _ => true,
     };
     if let Some(refusal) = find_agreed_refusal(requests, committee, is_relevant) {
@@ -124,7 +126,10 @@ fn has_arrived_in_time(requests: &[RequestRecord], committee: &Committee) -> boo
         |request: &RequestRecord, code| request.get_refusal().is_some_and(|e| e.code == code);
     let (mut on_time_validators, mut late_validators) = (BTreeSet::new(), BTreeSet::new());
     for request in requests.iter().filter(|request| !request.has_witnesses) {
-        if request.vote_time.is_some() || has_code(request, ErrorCode::Overloaded) {
+        if request.vote_time.is_some()
+            || has_code(request, ErrorCode::Overloaded)
+            || has_code(request, ErrorCode::MissingProof)
+        {
             on_time_validators.insert(request.validator);
         } else if has_code(request, ErrorCode::Late)
             && !on_time_validators.contains(&request.validator)

@@ -11,6 +11,9 @@ pub const ON_TIME_MARGIN: Duration = Duration::from_millis(400);
 pub const REQUEST_TIMEOUT: Duration = Duration::from_secs(10);
 /// The interval between two renewals of the votes (rule B5).
 pub(crate) const RENEWAL_INTERVAL: Duration = Duration::from_secs(2);
+/// How long a validator that has not answered a relayed request counts as decoding it (rule B5). After that it
+/// is slow or silent like any other.
+pub(crate) const DECODING_TIMEOUT: Duration = Duration::from_secs(3);
 /// Postpones a retry while a quorum of the other validators may still answer.
 const QUORUM_RETRY_DELAY: Duration = Duration::from_millis(500);
 const FIRST_RETRY_DELAY: Duration = Duration::from_millis(125);
@@ -76,7 +79,6 @@ impl Schedule {
                 (options.retry_timeout.unwrap_or(Duration::MAX), next_deadline)
             };
         let (deadline, skew_ms) = (get_time(round, 0), MAX_CLOCK_SKEW.as_millis() as u64);
-        let upload_length = proof_length * committee.get_validator_count();
         Self {
             deadline,
             first_contact_end_time: get_time(round, skew_ms),
@@ -85,8 +87,15 @@ impl Schedule {
             record_time: deadline + REQUEST_TIMEOUT,
             retry_end_time,
             end_time: options.timeout.unwrap_or(default_timeout.max(2 * REQUEST_TIMEOUT)),
-            request_timeout: REQUEST_TIMEOUT + Duration::from_micros(upload_length as u64),
+            request_timeout: compute_request_timeout(
+                proof_length * committee.get_validator_count(),
+            ),
         }
+    }
+
+    /// Sets the bytes of proofs and pieces that all validators get together.
+    pub fn set_upload_length(&mut self, upload_length: usize) {
+        self.request_timeout = compute_request_timeout(upload_length);
     }
 
     /// Returns the times at which a decision can change without an event.
@@ -130,4 +139,8 @@ impl Schedule {
             postponed_time: last_time.min(now + delay + QUORUM_RETRY_DELAY),
         }
     }
+}
+
+fn compute_request_timeout(upload_length: usize) -> Duration {
+    REQUEST_TIMEOUT + Duration::from_micros(upload_length as u64)
 }

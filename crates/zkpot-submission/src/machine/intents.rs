@@ -11,7 +11,7 @@ use zkpot_ledger::{
 use super::SubmissionMachine;
 use super::outcome::Prospects;
 use crate::Action;
-use crate::recipient::{Connection, Context, Phase, Recipient};
+use crate::recipient::{Connection, Context, Recipient};
 use crate::schedule::RENEWAL_INTERVAL;
 
 impl SubmissionMachine {
@@ -30,16 +30,21 @@ impl SubmissionMachine {
         self.send_renewals(submitter, uncertified - abandoned, context);
     }
 
-    pub(super) fn list_renewal_times(&self, context: &Context) -> impl Iterator<Item = Duration> {
+    pub(super) fn list_intent_times(&self, context: &Context) -> impl Iterator<Item = Duration> {
         let members = context.undecided - context.certified;
-        let voters = self.recipients.iter().filter(move |r| !(r.stored & members).is_empty());
-        voters.map(|recipient| recipient.renewal_time)
+        let is_open = move |r: &&Recipient| !(r.select_open_members() & members).is_empty();
+        // Votes are withdrawn once the others no longer count as decoding.
+        let has_late_member = !self.unite_members(|r| r.late & members).is_empty();
+        let decoders = self.recipients.iter().filter(move |_| has_late_member);
+        (self.recipients.iter().filter(is_open).map(|recipient| recipient.renewal_time))
+            .chain(decoders.map(|recipient| recipient.decoding_end_time))
     }
 
     /// Withdraws the votes for `members`, and for those that have `ended` also the votes that may follow.
     fn send_withdrawals(&mut self, submitter: &dyn Signer, members: MemberSet, ended: MemberSet) {
         for recipient in &mut self.recipients {
-            let members = (select_open_votes(recipient) & members | recipient.unanswered & ended)
+            let members = (recipient.select_open_members() & members
+                | recipient.unanswered & ended)
                 - recipient.withdrawn;
             if recipient.connection == Connection::Open && !members.is_empty() {
                 recipient.withdrawn |= members;
@@ -56,7 +61,7 @@ impl SubmissionMachine {
 
     fn send_renewals(&mut self, submitter: &dyn Signer, members: MemberSet, context: &Context) {
         let is_due = |recipient: &Recipient, members| {
-            !(select_open_votes(recipient) & members).is_empty()
+            !(recipient.select_open_members() & members).is_empty()
                 && recipient.connection == Connection::Open
                 && context.now >= recipient.renewal_time
         };
@@ -67,7 +72,7 @@ impl SubmissionMachine {
         for recipient in self.recipients.iter_mut().filter(|r| is_due(r, members)) {
             let (round, attempt, validator) =
                 (self.committee.get_round(), self.attempt.clone(), recipient.key);
-            let (members, intent) = (select_open_votes(recipient) & members, Intent::Renew);
+            let (members, intent) = (recipient.select_open_members() & members, Intent::Renew);
             let signed = match recipient.renewal.filter(|(signed, _)| *signed == members) {
                 Some((_, signature)) => SignedBatchIntent {
                     round,
@@ -111,12 +116,7 @@ impl SubmissionMachine {
         let is_progressing = self.vote_time.is_some_and(|time| context.now < time + VOTE_TIMEOUT)
             || !awaited.is_empty() && !is_starved;
         let has_answered =
-            |r: &&Recipient| is_progressing && !((r.stored | r.late) & members).is_empty();
+            |r: &&Recipient| is_progressing && !(r.select_responded() & members).is_empty();
         (members, Some(self.recipients.iter().filter(has_answered).map(|r| r.index).collect()))
     }
-}
-
-/// Returns the members for which `recipient` may keep the round open.
-fn select_open_votes(recipient: &Recipient) -> MemberSet {
-    recipient.stored - recipient.select_members([Phase::Excluded])
 }

@@ -1,9 +1,10 @@
 //! The state of one batch. `requests` builds what it sends, `responses` checks what comes back,
-//! `certificates` assembles and discloses signatures, and `outcome` decides when a member ends.
+//! `relay` replaces proofs with pieces, `certificates` assembles and discloses signatures, and `outcome` decides when a member ends.
 
 mod certificates;
 mod intents;
 mod outcome;
+mod relay;
 mod requests;
 mod responses;
 
@@ -20,6 +21,7 @@ use zkpot_ledger::{
 };
 
 use self::certificates::Disclosure;
+use self::relay::Relay;
 use self::requests::SharedList;
 use crate::member_counts::MemberCounts;
 use crate::recipient::{Context, Recipient};
@@ -35,6 +37,7 @@ use crate::{Action, RequestRecord, SubmitOptions};
 pub struct SubmissionMachine {
     attempt: BatchAttempt,
     members: Vec<BatchMember>,
+    relay: Option<Relay>,
     committee: Committee,
     schedule: Schedule,
     starvation: StarvationMonitor,
@@ -99,6 +102,22 @@ impl SubmissionMachine {
         Self::from_attempt(attempt, members, committee, options, wall_time_ms, rng)
     }
 
+    /// Like [`Self::new`], but as a batch of one under rules version 4, whose proof can be relayed.
+    pub fn for_lone_batch(
+        transaction: Transaction,
+        committee: Committee,
+        options: &SubmitOptions,
+        wall_time_ms: u64,
+        seed: [u8; 32],
+    ) -> Self {
+        let (mut rng, header) = (StdRng::from_seed(seed), transaction.get_header());
+        let attempt =
+            BatchAttempt::new(header.sender, Nonce(rng.random()), vec![header.compute_id()]);
+        let attempt = attempt.expect("one member is a valid batch");
+        let members = vec![BatchMember::new(0, transaction, None)];
+        Self::from_attempt(attempt, members, committee, options, wall_time_ms, rng)
+    }
+
     /// Like [`Self::new`], for a batch under rules version 4. Each of `members` is a transaction of the
     /// committee's round, with its sender's authorization of the key `submitter`. Their lengths must sum
     /// to at most [`MAX_BATCH_LENGTH`](zkpot_ledger::MAX_BATCH_LENGTH).
@@ -133,6 +152,7 @@ impl SubmissionMachine {
         let mut machine = Self {
             schedule: Schedule::new(measure_proofs(&members), &committee, options, wall_time_ms),
             starvation: StarvationMonitor::default(),
+            relay: None,
             recipients: Vec::new(),
             requests: RequestLog::default(),
             shared_members: SharedList::default(),
@@ -181,15 +201,17 @@ impl SubmissionMachine {
         let prospects = self.check_failures(&context);
         context.undecided = self.undecided;
         self.send_intents(submitter, prospects, &context);
+        let repair_time = self.repair_relay(&context);
         self.scan = Some((context, 0));
         if let Some(action) = self.pop_action().or_else(|| self.continue_scan(Some(submitter), now))
         {
             return action;
         }
         let retry_times = self.recipients.iter().filter_map(|r| Some(r.find_retry(&context)?.1));
-        let time = (retry_times.chain(self.list_renewal_times(&context)))
+        let time = (retry_times.chain(self.list_intent_times(&context)))
             .chain(self.schedule.list_times())
             .chain(self.find_certificate_time())
+            .chain(repair_time)
             .filter(|time| *time > now)
             .fold(self.schedule.end_time, Duration::min);
         self.starvation.observe_wait(time);
@@ -225,6 +247,7 @@ impl SubmissionMachine {
         {
             return;
         }
+        self.update_relay(&committee);
         let new_validators = &committee.get_configuration().validators;
         for recipient in &mut self.recipients {
             let old = &self.committee.get_configuration().validators[usize::from(recipient.index)];
@@ -335,6 +358,7 @@ impl SubmissionMachine {
             now,
             schedule: self.schedule,
             may_omit_proofs: self.committee.get_configuration().has_version_4_rules(),
+            relayed: self.relay.as_ref().map_or(MemberSet::EMPTY, Relay::get_members),
             undecided: self.undecided,
             delivered: self.delivered,
             certified: unite_groups(&self.certificates),

@@ -74,7 +74,11 @@ impl SubmissionMachine {
         let record = RequestRecord::new(validator, !witnesses.is_empty(), context.now);
         self.requests.add_request(members, record);
 
-        let omitted = if context.may_omit_proofs { recipient.stored } else { MemberSet::EMPTY };
+        let relayed = recipient.select_relayed(members, context);
+        let relay = self.relay.as_ref().filter(|_| !relayed.is_empty());
+        let relay = relay.map(|relay| relay.build_relayed_proofs(recipient));
+        let stored = if context.may_omit_proofs { recipient.stored } else { MemberSet::EMPTY };
+        let omitted = stored | relayed;
         let select_member = |index: usize| {
             let member = &self.members[index];
             let proof = member.proof.clone().filter(|_| !omitted.contains(index));
@@ -82,22 +86,20 @@ impl SubmissionMachine {
         };
         let (key, items) = ((members, omitted & members), members.iter().map(select_member));
         let members = self.shared_members.get_or_collect(key, items);
-        let request = match recipient.request_signature {
-            Some(signature) => BatchVoteRequest {
-                round,
-                attempt,
-                validator,
-                signature,
-                witnesses,
-                members,
-                relay: None,
-            },
+        let known_signature = &mut recipient.request_signatures[usize::from(relay.is_some())];
+        let request = match *known_signature {
+            Some(signature) => {
+                let relay = relay.map(Box::new);
+                BatchVoteRequest { round, attempt, validator, signature, witnesses, members, relay }
+            }
             None => BatchVoteRequest {
                 witnesses,
-                ..BatchVoteRequest::sign(submitter, round, attempt, validator, members)
+                ..BatchVoteRequest::sign_relayed(
+                    submitter, round, attempt, validator, members, relay,
+                )
             },
         };
-        recipient.request_signature = Some(request.signature);
+        *known_signature = Some(request.signature);
         BatchRequest::Vote(request)
     }
 

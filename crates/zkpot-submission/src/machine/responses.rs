@@ -117,9 +117,12 @@ impl SubmissionMachine {
         if !recipient.stored.contains_all(vote.stored) {
             self.vote_time = Some(now);
         }
-        if (recipient.stored & uncertified).is_empty() {
+        if ((recipient.stored | recipient.missing) & uncertified).is_empty() {
             recipient.renewal_time = now + RENEWAL_INTERVAL;
         }
+        let decoded = vote.stored & recipient.select_members([Phase::Missing]);
+        recipient.unanswered |= decoded;
+        recipient.refused -= decoded;
         let answered = vote.stored & recipient.unanswered;
         recipient.handle_vote(vote.stored, vote.verified);
         for (members, time) in

@@ -24,7 +24,7 @@ const FAULT_LIMIT: usize = 10;
 
 /// Checks each receipt, and that no refused member can be certified. Returns the outcomes' names.
 #[track_caller]
-fn check_outcomes(network: &Network, run: &Run) -> Vec<&'static str> {
+pub fn check_outcomes(network: &Network, run: &Run) -> Vec<&'static str> {
     let chain = ConfigurationChain::new(network.consortium.build_genesis(), &Ed25519);
     let disclosed_votes = Vec::from_iter(run.requests.iter().flat_map(|(_, _, request)| {
         match BatchRequest::from(request.clone()) {
@@ -54,7 +54,10 @@ fn check_outcomes(network: &Network, run: &Run) -> Vec<&'static str> {
     run.outcomes.iter().map(|(outcome, _)| get_outcome_name(outcome)).collect()
 }
 
-fn list_intents(run: &Run, intent: Intent) -> impl Iterator<Item = (Duration, &SignedBatchIntent)> {
+pub fn list_intents(
+    run: &Run,
+    intent: Intent,
+) -> impl Iterator<Item = (Duration, &SignedBatchIntent)> {
     run.requests.iter().filter_map(move |(time, _, request)| match request {
         DirectRequest::Batch(BatchRequest::Intent(signed)) if signed.intent == intent => {
             Some((*time, signed))

@@ -7,3 +7,4 @@ mod faults;
 mod network;
 mod receipts;
 mod refusals;
+mod relays;
