@@ -22,6 +22,7 @@ use crate::event::{Effect, Priority};
 use crate::fetcher::{FetchQueue, Fetcher, RequestedItems};
 use crate::message::{Message, get_transaction_limits};
 use crate::reads::{Query, Read};
+use crate::relays::DecodingState;
 use crate::round_scope::RoundScope;
 use crate::storage::MissingIds;
 use crate::timer::Timer;
@@ -56,9 +57,12 @@ impl MissingTransactions {
 
     /// Returns the next id to look for on the own disk, after discarding those that need no read.
     fn pop_due_id(&mut self, context: &Context) -> Option<TransactionId> {
-        // The verdict of a pending transaction removes its id.
-        let is_needed =
-            |id: &TransactionId| self.ids.contains_key(id) && !context.verifications.is_pending(id);
+        // The verdict of a pending transaction removes its id, and a relay that fails queues it again.
+        let is_needed = |id: &TransactionId| {
+            self.ids.contains_key(id)
+                && !context.verifications.is_pending(id)
+                && context.relays.get_decoding_state(id) != Some(DecodingState::Expected)
+        };
         while self.disk_queue.pop_front_if(|(_, id)| !is_needed(id)).is_some() {}
         self.disk_queue.pop_front_if(|(due_at, _)| context.clock.is_past(*due_at)).map(|(_, id)| id)
     }
@@ -187,6 +191,13 @@ impl Backfill {
             missing
                 .disk_queue
                 .push_back((context.clock.get_time() + context.parameters.request_timeout, id));
+        }
+    }
+
+    /// Fetches the transaction `id` at once, if it is missing.
+    pub fn resume_transaction(&mut self, round: Round, id: TransactionId) {
+        if let Some(missing) = self.rounds.get_mut(&round).filter(|m| m.ids.contains_key(&id)) {
+            missing.disk_queue.push_front((Duration::ZERO, id));
         }
     }
 
@@ -348,7 +359,8 @@ impl Backfill {
         }
     }
 
-    fn start_jobs(
+    /// Verifies those of `transactions` that are missing.
+    pub fn start_jobs(
         &self,
         round: Round,
         transactions: Vec<(TransactionId, Transaction)>,

@@ -12,6 +12,7 @@ use crate::clock::{Clock, Timeout};
 use crate::effects::EffectQueue;
 use crate::peers::Peers;
 use crate::phase::ReplicaPhase;
+use crate::relays::Relays;
 use crate::verification::Verifications;
 use crate::{Checker, Parameters, Priority, Timestamp};
 
@@ -35,6 +36,7 @@ pub(crate) struct Context {
     pub effects: EffectQueue,
     pub peers: Peers,
     pub verifications: Verifications,
+    pub relays: Relays,
     pub phase: ReplicaPhase,
     /// The last round that this validator may sign for once it is not recovering (rules R4 and R8).
     pub max_signing_round: Round,
@@ -58,6 +60,7 @@ impl Context {
             effects: EffectQueue::new(own_key),
             peers: Peers::new(own_key, identity.boot_id, &parameters),
             verifications: Verifications::default(),
+            relays: Relays::default(),
             phase: ReplicaPhase::Recovering,
             max_signing_round: 0,
             request_backlog: None,
@@ -117,14 +120,19 @@ impl Context {
         self.parameters.max_pending_proof_bytes / if priority == Priority::Receipt { 1 } else { 2 }
     }
 
+    /// Returns the bytes of the proofs that await their pieces, a request or a verdict.
+    fn count_proof_bytes(&self) -> usize {
+        self.verifications.get_proof_bytes() + self.relays.get_byte_count()
+    }
+
     /// Returns whether `length` more bytes of proofs may await a verdict.
     pub fn has_proof_capacity(&self, length: usize, priority: Priority) -> bool {
-        self.verifications.get_proof_bytes() + length <= self.get_max_proof_bytes(priority)
+        self.count_proof_bytes() + length <= self.get_max_proof_bytes(priority)
     }
 
     /// Returns whether the proofs that await a verdict fill over half of their lowest limit.
     pub fn is_near_proof_limit(&self) -> bool {
-        self.verifications.get_proof_bytes() > self.get_max_proof_bytes(Priority::Demoted) / 2
+        self.count_proof_bytes() > self.get_max_proof_bytes(Priority::Demoted) / 2
     }
 
     /// Returns whether more admitted proofs may be fetched. Reports wait for them, so they have a

@@ -7,7 +7,7 @@
 //! | Module | Rules |
 //! | --- | --- |
 //! | [`Checker`] | verifying signatures in batches, before the replica and on any thread |
-//! | `requests`, `round::admission` | A: votes and acks |
+//! | `requests`, `round::admission`, `relays` | A: votes and acks |
 //! | `round::sealing` | S: closing a round and fixing each validator's manifest |
 //! | [`Agreement`], `round::decision` | C: deciding the record |
 //! | `catch_up`, `sync`, `recovery`, `backfill`, `round::store` | R: obtaining what was missed |
@@ -39,6 +39,7 @@ mod readiness;
 mod reads;
 mod recovery;
 mod refusal;
+mod relays;
 mod replica;
 mod reporting;
 mod requests;

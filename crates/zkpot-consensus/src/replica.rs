@@ -3,6 +3,7 @@
 mod deferred_requests;
 mod read_access;
 mod records;
+mod relays;
 mod synchronization;
 mod timelines;
 
@@ -268,6 +269,7 @@ impl Replica {
     pub fn count_buffered_items(&self) -> usize {
         self.rounds.iter().map(|round| round.count_buffered_items()).sum::<usize>()
             + self.context.verifications.get_count()
+            + self.context.relays.count_buffered_items()
             + self.backfill.count_missing_transactions()
     }
 
@@ -337,12 +339,12 @@ impl Replica {
             Input::Premature(event) => {
                 self.route_input(self.context.checker.check_event(event), arrival)?;
             }
-            Input::Other(event) => self.route_event(event)?,
+            Input::Other(event) => self.route_event(event, arrival)?,
         }
         Ok(())
     }
 
-    fn route_event(&mut self, event: Event) -> Result<(), InvalidMessage> {
+    fn route_event(&mut self, event: Event, arrival: Timestamp) -> Result<(), InvalidMessage> {
         let (now, context) = (self.context.clock.get_time(), &mut self.context);
         match event {
             Event::Request { .. } => {
@@ -389,7 +391,9 @@ impl Replica {
             }
             Event::HistoryPruned(round) => self.skip_pruned_rounds(round),
             Event::ProofVerified(id, verdict) => self.handle_verdict(id, verdict),
-            Event::RelayEnded { .. } => {}
+            Event::RelayEnded { relay_id, proofs, .. } => {
+                self.handle_relay_ended(relay_id, proofs, arrival.monotonic);
+            }
             Event::RewardsConfirmed(round) => self.reporter.handle_confirmation(round),
             Event::ProofDisputed(round, id) => {
                 self.reporter.handle_dispute(round, id, &mut context.effects);
@@ -541,6 +545,7 @@ impl Replica {
         let arrivals = self.deferred_requests.iter().map(DeferredRequest::get_arrival);
         self.context.request_backlog =
             arrivals.chain(self.host_backlog).min_by_key(|arrival| arrival.monotonic);
+        self.handle_relay_timeouts();
         loop {
             while let Some(event) = self.context.effects.poll_local_event() {
                 self.handle_local_event(event, now);

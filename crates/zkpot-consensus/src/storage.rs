@@ -8,8 +8,8 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use zkpot_ledger::claims::Manifest;
 use zkpot_ledger::{
     BankId, BatchAdmission, Configuration, Digest, Domain, FinalHeader, FinalRecord, LedgerState,
-    Outcome, Record, RecordHash, Round, Settings, Signed, Transaction, TransactionId, Validator,
-    compute_hash,
+    Outcome, PublicKey, Record, RecordHash, Round, Settings, Signed, Transaction, TransactionId,
+    Validator, compute_hash,
 };
 
 use crate::{Admission, BallotCertificate, HistoryCoverage, IdSet, SignedBallot};
@@ -77,7 +77,12 @@ pub enum JournalEntry {
     DisputedProof(Round, TransactionId),
     /// The transactions that any other certificate has admitted. It needs rules version 4.
     BatchAdmission(BatchAdmission),
+    /// What a relay has cost (rule A11). It needs rules version 4.
+    RelayCharges(RelayCharges),
 }
+
+/// The banks that pay for a relay, each with the bytes that it uses of its quota.
+pub(crate) type RelayCharges = Vec<(PublicKey, u32)>;
 
 impl From<BatchAdmission> for JournalEntry {
     fn from(admission: BatchAdmission) -> Self {

@@ -18,6 +18,8 @@ pub(crate) enum Timer {
     Straggler,
     /// A vote stops waiting for its verdict (rule A5).
     Verdict,
+    /// The pieces of a relay are overdue, or it is abandoned (rule A10).
+    Relay,
     /// The next heartbeats (rule F1).
     Heartbeat,
     /// The current view times out (rule C6).

@@ -1,5 +1,4 @@
-//! The transactions that await a verdict. This is the only place where a validator keeps a proof in
-//! memory.
+//! The transactions that await a verdict. Only this and `relays` keep proofs in memory.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;

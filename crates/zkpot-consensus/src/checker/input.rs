@@ -6,8 +6,9 @@ use std::sync::Arc;
 use bytes::Bytes;
 use zkpot_ledger::claims::{Closed, Finalize, Manifest, Notarize, Nullify, View};
 use zkpot_ledger::{
-    BatchCertificate, Certificate, Digest, Header, HeaderError, PublicKey, RecordHash, Round,
-    Signed, SignedBatchIntent, SignedHeader, Transaction, TransactionId, Verified,
+    BatchCertificate, Certificate, Digest, Header, HeaderError, PublicKey, RecordHash,
+    RelayedProofs, Round, Signed, SignedBatchIntent, SignedHeader, Transaction, TransactionId,
+    Verified,
 };
 
 use crate::id_set::{DifferenceRequest, IdSetDifference, InventoryHash};
@@ -80,6 +81,8 @@ pub(crate) struct CheckedVoteRequest {
     pub answers: MemberAnswers,
     /// For each of both, its sender, if that has authorized the submitter and is in the configuration.
     pub senders: Vec<Option<PublicKey>>,
+    /// A plan that fits the batch, with a piece of its length.
+    pub relay: Option<Box<RelayedProofs>>,
 }
 
 /// A transaction that its round admits if its proof is valid, and whose sender has authorized the

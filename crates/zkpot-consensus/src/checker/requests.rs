@@ -124,6 +124,7 @@ impl RoundChecker {
     fn check_vote_request(&self, request: BatchVoteRequest) -> Result<CheckedVoteRequest, Refusal> {
         self.check_addressee(request.validator)?;
         request.check_indices()?;
+        request.check_relay()?;
         let batch = request.attempt.get_batch().clone();
         let mut signatures: Vec<_> =
             request.members.iter().map(|member| extract_signatures(member, &request)).collect();
@@ -131,7 +132,13 @@ impl RoundChecker {
             self.verify_members(request.extract_signature(), &mut signatures)?;
         }
         let witnessed = self.check_witnesses(&request)?;
+        // A submitter with an outdated committee has cut other pieces, and gets `missing_proof`.
+        let validator_count = self.rules.get_committee().get_validator_count();
+        let relay = (request.relay).filter(|relay| {
+            relay.piece.bytes.len() == relay.plan.get_piece_length(validator_count)
+        });
         let mut checked = CheckedVoteRequest {
+            relay,
             members: Vec::with_capacity(signatures.len()),
             answers: MemberAnswers::default(),
             senders: Vec::with_capacity(signatures.len()),

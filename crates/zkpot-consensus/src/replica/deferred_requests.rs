@@ -54,6 +54,11 @@ impl DeferredRequest {
         members.iter().map(get_charge).chain(ids.map(|id| (QuotaKey::Admission(*id), 0)))
     }
 
+    fn get_piece_length(&self) -> usize {
+        let Request::Vote(Ok(vote)) = &self.request else { return 0 };
+        vote.relay.as_ref().map_or(0, |relay| relay.piece.bytes.len())
+    }
+
     fn is_awaiting_clock(&self, rounds: &ActiveRounds, context: &Context) -> bool {
         let (&RequestHeader { round, arrival, .. }, clock) = (&self.header, &context.clock);
         let Some(round) = clock.get_jumped_wall_ms().and(rounds.get(round)) else { return false };
@@ -124,7 +129,9 @@ impl Replica {
     fn limit_deferral(&self, entry: &mut DeferredRequest) -> bool {
         let mut counts: BTreeMap<_, usize> =
             entry.iterate_charges().map(|(key, _)| (key, 0)).collect();
-        let mut byte_count = 0;
+        let (piece_length, requests) = (entry.get_piece_length(), self.deferred_requests.iter());
+        let mut byte_count =
+            piece_length + requests.map(DeferredRequest::get_piece_length).sum::<usize>();
         for (key, length) in
             self.deferred_requests.iter().flat_map(DeferredRequest::iterate_charges)
         {
@@ -135,7 +142,8 @@ impl Replica {
             let count = counts.entry(key).or_default();
             let priority = if *count == 0 { Priority::Receipt } else { Priority::Demoted };
             let is_allowed = *count < 2 * self.context.parameters.max_transactions_per_sender
-                && (length == 0 || self.context.has_proof_capacity(byte_count + length, priority));
+                && (length + piece_length == 0
+                    || self.context.has_proof_capacity(byte_count + length, priority));
             if is_allowed {
                 *count += 1;
                 byte_count += length;

@@ -138,6 +138,7 @@ impl Replica {
             round,
             transactions.filter(|(id, _)| !verified_ids.contains(id)).collect(),
         );
+        self.backfill.start_jobs(round, context.relays.drain_retained(round), false, context);
         self.requests.handle_record(ids, context.clock.get_time());
         let is_needed = |job_round: Round, id: &TransactionId| {
             job_round > round || self.backfill.is_missing(job_round, id)

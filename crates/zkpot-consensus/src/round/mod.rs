@@ -43,6 +43,7 @@ use crate::invalid_message::InvalidMessage;
 use crate::parameters::MAX_CLIENT_WAIT;
 use crate::response::{MemberAnswers, MemberClaim, Requester};
 use crate::round_scope::RoundScope;
+use crate::storage::RelayCharges;
 use crate::{
     IdSet, JournalEntry, Phase, Refusal, Response, RoundMessage, RoundStatus, Timestamp, Verdict,
 };
@@ -272,6 +273,23 @@ impl ActiveRound {
         admitter.handle_verdict(id, verdict, &mut round);
     }
 
+    /// Handles the `results` of a relay, which the host had at the monotonic time `decoded_at`.
+    pub fn finish_relay(
+        &mut self,
+        results: Vec<(TransactionId, Option<Transaction>)>,
+        charges: RelayCharges,
+        decoded_at: Duration,
+        context: &mut Context,
+    ) {
+        let (admitter, mut round) = self.borrow_admitter(context);
+        admitter.finish_relay(results, charges, decoded_at, &mut round);
+    }
+
+    pub fn handle_overdue_proofs(&mut self, ids: &[TransactionId], context: &mut Context) {
+        let (admitter, mut round) = self.borrow_admitter(context);
+        admitter.handle_overdue_proofs(ids, &mut round);
+    }
+
     /// Keeps the invalid `transaction`, which is not stored, in case a quorum admits it (rule P2).
     pub fn keep_rejected(&mut self, id: TransactionId, transaction: Transaction) {
         self.admitter.keep_rejected(id, transaction);
@@ -345,6 +363,7 @@ impl ActiveRound {
     /// Ends a round that is final, but whose record this validator lacks.
     fn abandon_round(mut self, context: &mut Context) {
         self.end_requests(|_| Response::Unknown, context);
+        context.relays.drain_retained(self.scope.get_round());
     }
 
     fn end_requests(
@@ -370,6 +389,7 @@ impl ActiveRound {
         match entry {
             JournalEntry::Admission(admission) => self.restore_admission(admission.into()),
             JournalEntry::BatchAdmission(admission) => self.restore_admission(admission),
+            JournalEntry::RelayCharges(charges) => self.admitter.restore_relay_charges(&charges),
             // Damage to the disk may have removed an admission. Rule R5 then restores the manifest.
             JournalEntry::IdSet(ids) if !ids.as_slice().iter().all(|id| store.is_admitted(id)) => {}
             JournalEntry::IdSet(ids) => drop(store.id_sets.pin_id_set(ids)),

@@ -29,6 +29,8 @@ use crate::timestamp::{Timestamp, convert_to_ms};
 pub(super) struct PendingWork {
     /// Whether a request awaits a verdict.
     pub has_waiting_request: bool,
+    /// Whether a request of the round has had a relay plan.
+    pub has_relayed_request: bool,
     /// When the last vote without an admission expires.
     pub last_vote_expiry: Duration,
 }
@@ -289,7 +291,8 @@ impl Sealer {
                 }
                 State::Draining { since } => {
                     let bound = find_bound(since, scope, context).max(self.min_settlement_time);
-                    let cutoff = self.submitter_timeout.update_cutoff(since, store, scope, context);
+                    let cutoff =
+                        self.submitter_timeout.update_cutoff(since, work, store, scope, context);
                     // Rule S7 [M]: from the cutoff on, only this validator's own verdicts are awaited.
                     let is_timed_out = context.clock.is_past(cutoff) && !work.has_waiting_request;
                     let is_drained = self.is_drained(work, scope, context);

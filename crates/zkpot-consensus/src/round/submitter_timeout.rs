@@ -6,8 +6,9 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use zkpot_ledger::{VOTE_TIMEOUT, ValidatorIndex};
+use zkpot_ledger::{RELAY_TIMEOUT, VOTE_TIMEOUT, ValidatorIndex};
 
+use super::sealing::PendingWork;
 use super::store::RoundStore;
 use crate::context::Context;
 use crate::message::RoundMessage;
@@ -110,6 +111,7 @@ impl SubmitterTimeout {
     pub fn update_cutoff(
         &mut self,
         since: Duration,
+        work: PendingWork,
         store: &RoundStore,
         scope: &RoundScope,
         context: &Context,
@@ -118,6 +120,8 @@ impl SubmitterTimeout {
             return Duration::MAX;
         };
         let (start, timeout) = (since.max(self.last_behind_at), Duration::from_millis(timeout_ms));
+        // Validators can lose pieces, of which the submitter learns only after the relay's timeout.
+        let start = if work.has_relayed_request { start + RELAY_TIMEOUT } else { start };
         if !context.clock.is_past(start + timeout / 2) {
             self.sender_counts = None;
             return (start + timeout).max(self.renewal_expiry);

@@ -22,7 +22,10 @@ use zkpot_model::{MAX_PROOF_LENGTH, decode_bounded};
 
 pub use self::acks::{BatchAck, BatchReceipt};
 pub use self::member_set::{MAX_MEMBER_COUNT, MemberSet};
-pub use self::relay::{Piece, RelayPlan, RelayedProofs, get_required_piece_count};
+pub use self::relay::{
+    MAX_RELAY_PROOF_COST, Piece, RELAY_BASE_COST, RELAY_QUOTA, RELAY_TIMEOUT, RelayPlan,
+    RelayedProofs, get_required_piece_count,
+};
 pub use self::requests::{
     BatchAdmissionRequest, BatchMember, BatchRequest, BatchVoteRequest, MAX_BATCH_LENGTH,
     SignedBatchIntent,
@@ -57,8 +60,6 @@ pub enum BatchError {
         "the relay plan must name this batch and only its members, and the batch must not be single"
     )]
     ForeignRelayPlan,
-    #[error("the piece has {actual} bytes, but its relay plan implies {expected}")]
-    WrongPieceLength { expected: usize, actual: usize },
 }
 
 /// What votes and acks are about: a list of transactions in one submitter's attempt. A clone is cheap.

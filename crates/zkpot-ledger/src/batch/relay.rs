@@ -1,5 +1,7 @@
 //! Proofs that reach the validators as Reed-Solomon pieces, which they relay to each other (rule A10).
 
+use std::time::Duration;
+
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use zkpot_model::{MAX_PROOF_LENGTH, decode_bounded};
@@ -10,6 +12,15 @@ use crate::{
     get_fault_limit, merkle,
 };
 
+/// How long a validator waits for the pieces of a request before it answers `missing_proof`.
+pub const RELAY_TIMEOUT: Duration = Duration::from_secs(2);
+/// What a relay costs beside its proofs, in bytes. It stands for a packet from each peer, and a decoding.
+pub const RELAY_BASE_COST: usize = 32 << 10;
+/// The most that a proof costs, in bytes, if it has the length that its header implies.
+pub const MAX_RELAY_PROOF_COST: usize = 128 << 10;
+/// What the relays of one bank may cost a validator in a round, in bytes: two relays of any valid proof
+/// (rule A11).
+pub const RELAY_QUOTA: usize = 2 * (RELAY_BASE_COST + MAX_RELAY_PROOF_COST);
 /// The most hashes in the path of a [`Piece`].
 const MAX_PATH_LENGTH: usize = MAX_VALIDATOR_COUNT.next_power_of_two().ilog2() as usize;
 

@@ -189,10 +189,9 @@ impl BatchVoteRequest {
         is_valid.then(|| indices.collect()).ok_or(BatchError::InvalidMemberIndices { member_count })
     }
 
-    /// Checks that `relay`, if any, fits the batch and a round of `validator_count` validators. It hashes
-    /// nothing.
-    pub fn check_relay(&self, validator_count: usize) -> Result<(), BatchError> {
-        let Some(RelayedProofs { plan, piece }) = self.relay.as_deref() else { return Ok(()) };
+    /// Checks that the plan in `relay`, if any, fits the batch.
+    pub fn check_relay(&self) -> Result<(), BatchError> {
+        let Some(RelayedProofs { plan, .. }) = self.relay.as_deref() else { return Ok(()) };
         let batch = &self.attempt.batch;
         if batch.is_single()
             || plan.batch_id != batch.id
@@ -200,9 +199,7 @@ impl BatchVoteRequest {
         {
             return Err(BatchError::ForeignRelayPlan);
         }
-        plan.check_lengths()?;
-        let (expected, actual) = (plan.get_piece_length(validator_count), piece.bytes.len());
-        (expected == actual).then_some(()).ok_or(BatchError::WrongPieceLength { expected, actual })
+        plan.check_lengths()
     }
 }
 

@@ -1,28 +1,31 @@
 //! Admission at one validator: from a request to a vote, and from a certificate to an ack (rules A1
-//! to A9). Votes go only to the submitter, so no peer takes part.
+//! to A11). Votes go only to the submitter, so no peer takes part.
 //!
 //! Every request is about a batch. Its members share responses and certificates, and nothing else:
 //! arrival, limits, verdicts and admissions are kept by transaction id.
 
 mod open_requests;
 mod open_votes;
+mod relay_quota;
+mod relaying;
 mod senders;
 mod transactions;
 mod verification_order;
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
 use zkpot_ledger::{
-    Batch, BatchAdmission, Header, Intent, MemberSet, PublicKey, SignedBatchIntent, Transaction,
-    TransactionId,
+    Batch, BatchAdmission, Header, Intent, MemberSet, PublicKey, RelayId, SignedBatchIntent,
+    Transaction, TransactionId,
 };
 
 use self::open_requests::{OpenRequest, OpenRequests, RequestKey};
 use self::open_votes::OpenVotes;
+use self::relay_quota::RelayQuotas;
 use self::senders::Senders;
-use self::transactions::{QueuePosition, Transactions};
-use self::verification_order::compute_queue_delay;
+use self::transactions::{AcceptedTransaction, QueuePosition, Transactions};
 use super::sealing::{PendingWork, Sealer};
 use super::store::{RoundStore, StoredAdmission};
 use crate::checker::{CheckedAdmission, CheckedMember, CheckedVoteRequest};
@@ -53,6 +56,18 @@ pub(super) struct Admitter {
     transactions: Transactions,
     requests: OpenRequests,
     open_votes: OpenVotes,
+    relay_quotas: RelayQuotas,
+    /// The plans that this run of the process has relayed.
+    relay_ids: BTreeSet<RelayId>,
+    /// Whether a submitter may need [`RELAY_TIMEOUT`](zkpot_ledger::RELAY_TIMEOUT) to learn of lost pieces.
+    has_relayed_request: bool,
+}
+
+/// How far a member of a request has come that is neither admitted nor refused.
+enum MemberState {
+    Absent,
+    Queued,
+    Judged(Verdict),
 }
 
 impl Admitter {
@@ -65,6 +80,7 @@ impl Admitter {
         self.senders.count_buffered_items()
             + self.transactions.len()
             + self.requests.count_waiters()
+            + self.relay_ids.len()
     }
 
     /// Returns whether the host or a verdict has shown that the round's benchmark is stored.
@@ -79,7 +95,8 @@ impl Admitter {
     /// Returns what keeps this validator from closing the round (rule S2).
     pub fn get_pending_work(&self) -> PendingWork {
         PendingWork {
-            has_waiting_request: !self.requests.is_empty(),
+            has_waiting_request: self.requests.is_awaiting_verdict(),
+            has_relayed_request: self.has_relayed_request,
             last_vote_expiry: self.open_votes.get_last_expiry(),
         }
     }
@@ -114,18 +131,19 @@ impl Admitter {
     pub fn handle_vote_request(
         &mut self,
         requester: Requester,
-        CheckedVoteRequest { members, answers, .. }: CheckedVoteRequest,
+        CheckedVoteRequest { members, answers, relay, .. }: CheckedVoteRequest,
         arrival: Timestamp,
         round: &mut AdmissionContext,
     ) {
-        let seed = requester.stream_id.map(|_| requester.batch.get_rank_seed());
-        let delay = seed.map(|seed| compute_queue_delay(&seed, round.scope, round.context));
-        let position = QueuePosition { arrival: arrival.monotonic, delay };
+        let position = QueuePosition::new(&requester, arrival.monotonic, round);
+        let relay_state =
+            relay.map_or(Ok(()), |relay| self.start_relay(*relay, &members, arrival, round));
         let round_state = match round.sealer.is_sealed() {
             true => Err(Refusal::Sealed { round: round.scope.get_round() }),
             false => round.scope.check_quorum(round.context),
         };
         let mut request = OpenRequest::new(requester, answers, round.context.clock.get_time());
+        let mut has_queued_member = false;
         for member in members {
             let (index, id) = (member.index, member.id);
             if let Some(admission) = round.store.get_admissions().get(&id) {
@@ -136,22 +154,34 @@ impl Admitter {
                 continue;
             }
             match self.accept_member(member, arrival, &round_state, position, round) {
-                Ok(Some(verdict)) => answer_verdict(&mut request, index, verdict, round),
-                Ok(None) => request.pending.insert(index),
+                Ok(MemberState::Judged(verdict)) => {
+                    answer_verdict(&mut request, index, verdict, round)
+                }
+                Ok(MemberState::Queued) => {
+                    request.pending.insert(index);
+                    has_queued_member = true;
+                }
+                Ok(MemberState::Absent) => match &relay_state {
+                    Ok(()) => self.handle_absent_proof(&mut request, index, round),
+                    Err(refusal) => request.answers.add_refusal(index, refusal.clone()),
+                },
                 Err(refusal) => request.answers.add_refusal(index, refusal),
             }
         }
         if request.pending.is_empty() {
             return send_response(&mut request, &mut self.open_votes, round);
         }
-        let key = request.get_key();
+        let (key, needs_response) =
+            (request.get_key(), has_queued_member || request.has_unsent_answer());
         for waiter in self.requests.insert_request(request) {
             self.answer_member(waiter, round, |request, index, _| {
                 request.answers.add_refusal(index, Refusal::Overloaded);
             });
         }
-        let timeout = round.context.parameters.verdict_timeout;
-        self.requests.schedule_response(key, arrival.monotonic + timeout);
+        if needs_response {
+            let timeout = round.context.parameters.verdict_timeout;
+            self.requests.schedule_response(key, arrival.monotonic + timeout);
+        }
     }
 
     /// Sends the responses that are due, with unverified votes for the members without a verdict (rule A5).
@@ -196,6 +226,11 @@ impl Admitter {
                 }
             });
             self.open_votes.remove_votes(*id);
+            if let Some(transaction) =
+                round.context.relays.take_retained(round.scope.get_round(), *id)
+            {
+                self.transactions.verify_admitted(*id, transaction, round);
+            }
             if round.context.verifications.is_pending(id) {
                 round.context.effects.emit_effect(Effect::DeferVerification(*id));
             }
@@ -281,8 +316,8 @@ impl Admitter {
         }
     }
 
-    /// Returns the verdict of a `member` that is not admitted, or `None` while its proof is queued.
-    /// `round_state` refuses it if the round takes no vote.
+    /// Accepts a `member` that is not admitted, if its proof is at hand. `round_state` refuses it if the round
+    /// takes no vote.
     fn accept_member(
         &mut self,
         member: CheckedMember,
@@ -290,7 +325,7 @@ impl Admitter {
         round_state: &Result<(), Refusal>,
         position: QueuePosition,
         round: &mut AdmissionContext,
-    ) -> Result<Option<Verdict>, Refusal> {
+    ) -> Result<MemberState, Refusal> {
         let (id, accepted) = (member.id, self.transactions.get_accepted(&member.id));
         // A stored transaction was accepted by an earlier run of the process.
         if accepted.is_none() && !round.store.stored_ids.contains(&id) {
@@ -301,15 +336,37 @@ impl Admitter {
         let accepted = match accepted {
             Some(accepted) => accepted,
             None => {
-                let transaction = member.into_transaction().ok_or(Refusal::MissingProof)?;
-                let priority = self.senders.charge_transaction(id, &transaction, round.context)?;
-                self.transactions.accept_transaction(id, transaction, priority, position, round)
+                let retained = round.context.relays.take_retained(round.scope.get_round(), id);
+                if member.proof.is_none() && retained.is_none() {
+                    self.senders.check_awaitable(&member, round.context)?;
+                }
+                match retained.or_else(|| member.into_transaction()) {
+                    Some(transaction) => {
+                        self.accept_transaction(id, transaction, position, round)?
+                    }
+                    // Rule A10 [M]: a vote says that the proof is stored.
+                    None => return Ok(MemberState::Absent),
+                }
             }
         };
         if accepted.verdict.is_none() && round.context.verifications.is_awaiting_benchmark(&id) {
             return Err(Refusal::BenchmarkUnavailable);
         }
-        Ok(accepted.verdict)
+        Ok(accepted.verdict.map_or(MemberState::Queued, MemberState::Judged))
+    }
+
+    /// Charges the sender of the new `transaction`, and queues its proof.
+    fn accept_transaction(
+        &mut self,
+        id: TransactionId,
+        transaction: Transaction,
+        position: QueuePosition,
+        round: &mut AdmissionContext,
+    ) -> Result<AcceptedTransaction, Refusal> {
+        let priority = self.senders.charge_transaction(id, &transaction, round.context)?;
+        self.open_votes.remove_undecoded(id);
+        self.requests.mark_decoded(&id, position.arrival, round.context);
+        Ok(self.transactions.accept_transaction(id, transaction, priority, position, round))
     }
 
     /// Ends the wait for the transaction `id` in each request, with `answer`.

@@ -6,8 +6,10 @@ use std::time::Duration;
 
 use zkpot_ledger::{AttemptId, Batch, MemberSet, TransactionId};
 
+use super::open_votes::OpenVotes;
 use crate::context::Context;
 use crate::event::{Effect, RequestId};
+use crate::refusal::Refusal;
 use crate::response::{MemberAnswers, MemberClaim, Requester, Response};
 use crate::round_scope::RoundScope;
 
@@ -27,9 +29,9 @@ struct VotedMembers {
 #[derive(Debug)]
 pub(super) struct OpenRequest {
     pub requester: Requester,
-    /// The monotonic time at which the replica got it.
+    /// The monotonic time at which the replica got it, or the last proof that it waited for.
     pub opened_at: Duration,
-    /// The members that await their verdicts.
+    /// The members that await their pieces or their verdicts.
     pub pending: MemberSet,
     /// The certificates and refusals that no response has had.
     pub answers: MemberAnswers,
@@ -71,6 +73,14 @@ impl OpenRequest {
     /// Rule A4. The writes of `members` have been issued.
     pub fn add_unverified_votes(&mut self, members: MemberSet) {
         self.vote.stored |= members;
+    }
+
+    /// Rule S2 [M]: the round stays open for the upload of the member at `index`, as it would for its vote.
+    pub fn refuse_missing_proof(&mut self, index: usize, votes: &mut OpenVotes, context: &Context) {
+        self.answers.add_refusal(index, Refusal::MissingProof);
+        if !self.withdrawn.contains(index) {
+            votes.insert_missing(self.get_batch().get_claim(index), context.clock.get_time());
+        }
     }
 
     /// Returns the pending members that have no vote.
@@ -121,12 +131,35 @@ pub(super) struct OpenRequests {
     requests: BTreeMap<RequestKey, Box<OpenRequest>>,
     /// The requests in which each transaction is pending, oldest first, with its index there.
     waiters: BTreeMap<TransactionId, Vec<(RequestKey, usize)>>,
+    /// The transactions in `waiters` whose proofs this validator lacks.
+    undecoded_ids: BTreeSet<TransactionId>,
     response_times: BTreeSet<(Duration, RequestKey)>,
 }
 
 impl OpenRequests {
-    pub fn is_empty(&self) -> bool {
-        self.requests.is_empty()
+    pub fn is_awaiting_verdict(&self) -> bool {
+        self.waiters.len() > self.undecoded_ids.len()
+    }
+
+    /// Notes that the transaction `id` awaits its pieces. A request in which it is pending must follow.
+    pub fn mark_undecoded(&mut self, id: TransactionId) {
+        self.undecoded_ids.insert(id);
+    }
+
+    /// Returns the requests that wait for the pieces of the transaction `id`, with its index in each.
+    pub fn list_undecoded_waiters(&self, id: &TransactionId) -> Vec<(RequestKey, usize)> {
+        let waiters = self.undecoded_ids.get(id).and_then(|id| self.waiters.get(id));
+        waiters.cloned().unwrap_or_default()
+    }
+
+    /// Notes that the proof of the transaction `id` has arrived at the monotonic time `arrival`. The requests
+    /// that waited for it continue as if they had arrived then (rule A5).
+    pub fn mark_decoded(&mut self, id: &TransactionId, arrival: Duration, context: &Context) {
+        for (key, _) in self.list_undecoded_waiters(id) {
+            self.get_request(&key).opened_at = context.clock.get_time();
+            self.schedule_response(key, arrival + context.parameters.verdict_timeout);
+        }
+        self.undecoded_ids.remove(id);
     }
 
     pub fn count_transactions(&self) -> usize {
@@ -156,6 +189,7 @@ impl OpenRequests {
 
     /// Returns the requests in which the transaction `id` is pending. The caller must answer it in each.
     pub fn take_waiters(&mut self, id: &TransactionId) -> Vec<(RequestKey, usize)> {
+        self.undecoded_ids.remove(id);
         self.waiters.remove(id).unwrap_or_default()
     }
 

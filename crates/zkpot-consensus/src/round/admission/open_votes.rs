@@ -1,4 +1,5 @@
-//! The votes whose banks may still send an admission (rule S2).
+//! The votes whose banks may still send an admission (rule S2). A member whose proof is awaited counts like
+//! a vote.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -10,6 +11,8 @@ use super::open_requests::MAX_WAITING_REQUEST_COUNT;
 
 /// The expiry of a vote that still waits for the disk.
 const UNSENT: Duration = Duration::MAX;
+/// The expiry of a member whose pieces are expected.
+const UNDECODED: Duration = UNSENT.saturating_sub(Duration::from_secs(1));
 
 #[derive(Debug)]
 struct OpenVote {
@@ -42,11 +45,25 @@ impl OpenVotes {
     pub fn insert_vote(&mut self, Vote { transaction_id, attempt_id }: Vote) -> bool {
         self.update_votes(transaction_id, |votes| {
             let is_first_unsent = votes.iter().all(|vote| vote.expiry != UNSENT);
-            votes.retain(|vote| vote.attempt_id != attempt_id);
-            votes.insert(0, OpenVote { attempt_id, expiry: UNSENT });
-            votes.truncate(MAX_WAITING_REQUEST_COUNT);
+            replace_vote(votes, OpenVote { attempt_id, expiry: UNSENT });
             is_first_unsent
         })
+    }
+
+    /// Keeps the round open for a member until [`Self::remove_undecoded`].
+    pub fn insert_undecoded(&mut self, Vote { transaction_id, attempt_id }: Vote) {
+        let vote = OpenVote { attempt_id, expiry: UNDECODED };
+        self.update_votes(transaction_id, |votes| replace_vote(votes, vote));
+    }
+
+    pub fn remove_undecoded(&mut self, id: TransactionId) {
+        self.update_votes(id, |votes| votes.retain(|vote| vote.expiry != UNDECODED));
+    }
+
+    /// Keeps the round open for a member that has just been answered `missing_proof`.
+    pub fn insert_missing(&mut self, Vote { transaction_id, attempt_id }: Vote, now: Duration) {
+        let vote = OpenVote { attempt_id, expiry: now + VOTE_TIMEOUT };
+        self.update_votes(transaction_id, |votes| replace_vote(votes, vote));
     }
 
     pub fn start_timeout(&mut self, id: TransactionId, now: Duration) {
@@ -92,4 +109,10 @@ impl OpenVotes {
         }
         result
     }
+}
+
+fn replace_vote(votes: &mut Vec<OpenVote>, vote: OpenVote) {
+    votes.retain(|other| other.attempt_id != vote.attempt_id);
+    votes.insert(0, vote);
+    votes.truncate(MAX_WAITING_REQUEST_COUNT);
 }

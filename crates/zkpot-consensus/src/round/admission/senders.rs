@@ -136,6 +136,23 @@ impl Senders {
         }
     }
 
+    /// Refuses a `member` without its proof that cannot get a vote, or whose arrival is not remembered. The
+    /// others may be awaited, so that bounds their number (rule A8).
+    pub fn check_awaitable(
+        &self,
+        member: &CheckedMember,
+        context: &Context,
+    ) -> Result<(), Refusal> {
+        let (id, header) = (&member.id, &member.signed_header.header);
+        let sender = self.0.get(&header.into()).ok_or(Refusal::MissingProof)?;
+        let limit = context.parameters.max_transactions_per_sender;
+        if sender.is_over_limit(id, header.compute_weight(), limit) {
+            return Err(Refusal::SubmissionLimit);
+        }
+        let is_seen = sender.seen_ids.iter().any(|(other, ..)| other == id);
+        (is_seen || sender.is_charged(id)).then_some(()).ok_or(Refusal::MissingProof)
+    }
+
     /// Charges the sender for the new `transaction`, and returns the priority of its proof (rule A8).
     pub fn charge_transaction(
         &mut self,

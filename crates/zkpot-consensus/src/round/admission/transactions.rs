@@ -3,11 +3,13 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use zkpot_ledger::{BodyKind, Threshold, Transaction, TransactionId};
+use zkpot_ledger::{BodyKind, Header, Threshold, Transaction, TransactionId};
 
 use super::AdmissionContext;
 use super::senders::SenderKey;
+use super::verification_order::compute_queue_delay;
 use crate::event::{Priority, Verdict};
+use crate::response::Requester;
 use crate::storage::Write;
 use crate::verification::Job;
 
@@ -33,6 +35,14 @@ pub(super) struct QueuePosition {
     pub delay: Option<Duration>,
 }
 
+impl QueuePosition {
+    pub fn new(requester: &Requester, arrival: Duration, round: &AdmissionContext) -> Self {
+        let seed = requester.stream_id.map(|_| requester.batch.get_rank_seed());
+        let delay = seed.map(|seed| compute_queue_delay(&seed, round.scope, round.context));
+        Self { arrival, delay }
+    }
+}
+
 #[derive(Debug, Default)]
 pub(super) struct Transactions {
     accepted: BTreeMap<TransactionId, AcceptedTransaction>,
@@ -52,6 +62,12 @@ impl Transactions {
         self.accepted.get(id).copied()
     }
 
+    /// Returns whether this run of the process has accepted or verified the proof of `id`.
+    pub fn has_proof(&self, id: &TransactionId, round: &AdmissionContext) -> bool {
+        self.accepted.contains_key(id)
+            || round.store.verified_ids.contains(id) && round.store.is_admitted(id)
+    }
+
     pub fn is_invalid(&self, id: &TransactionId) -> bool {
         self.accepted.get(id).is_some_and(|entry| entry.verdict == Some(Verdict::Invalid))
     }
@@ -66,11 +82,7 @@ impl Transactions {
         round: &mut AdmissionContext,
     ) -> AcceptedTransaction {
         let header = transaction.get_header();
-        let statement = round.scope.rules.get_configuration().build_statement(header);
-        let digest = header.get_submission().map(|body| body.benchmark_digest);
-        let has_valid_length = digest.zip(statement).is_none_or(|(digest, statement)| {
-            (round.context.is_proof_length_valid)(digest, &statement, transaction.proof.len())
-        });
+        let has_valid_length = is_proof_length_valid(header, transaction.proof.len(), round);
         let accepted = AcceptedTransaction {
             sender: header.into(),
             priority,
@@ -98,21 +110,23 @@ impl Transactions {
         transaction: Transaction,
         round: &mut AdmissionContext,
     ) {
-        if !self.accepted.contains_key(&id)
-            && !round.store.verified_ids.contains(&id)
+        if !self.has_proof(&id, round)
             && round.context.has_proof_capacity(transaction.proof.len(), Priority::Backfill)
         {
             start_verification(id, transaction, Priority::Backfill, Duration::ZERO, round);
         }
     }
 
-    /// Returns whether the accepted transaction `id` can have an unverified vote now.
+    /// Returns whether the transaction `id` can have an unverified vote now.
     pub fn is_ready_for_unverified_vote(
         &self,
         id: &TransactionId,
         round: &AdmissionContext,
     ) -> bool {
-        round.store.stored_ids.contains(id) && self.may_vote_unverified(self.accepted[id], round)
+        round.store.stored_ids.contains(id)
+            && self
+                .get_accepted(id)
+                .is_some_and(|accepted| self.may_vote_unverified(accepted, round))
     }
 
     /// Returns the sender of the transaction `id`, if that was accepted.
@@ -153,6 +167,19 @@ impl Transactions {
             // A single validator's certificate has no room for an unverified vote.
             && committee.get_required_count(Threshold::OneCorrect) < committee.get_quorum_size()
     }
+}
+
+/// Returns whether the proof of `header` can have `length` bytes. It is false without the benchmark.
+pub(super) fn is_proof_length_valid(
+    header: &Header,
+    length: usize,
+    round: &AdmissionContext,
+) -> bool {
+    let statement = round.scope.rules.get_configuration().build_statement(header);
+    let digest = header.get_submission().map(|body| body.benchmark_digest);
+    digest.zip(statement).is_none_or(|(digest, statement)| {
+        (round.context.is_proof_length_valid)(digest, &statement, length)
+    })
 }
 
 fn start_verification(
