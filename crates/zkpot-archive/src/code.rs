@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::io;
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use zkpot_erasure::ErasureCode;
 use zkpot_ledger::{MAX_VALIDATOR_COUNT, get_fault_limit};
 
 /// The most bytes that one shard has of one stripe. It is part of the stored format.
@@ -49,16 +50,7 @@ impl Code {
 
     /// Returns the n pieces of the stripe `data`, which is padded with zeros.
     pub fn encode_stripe(self, data: &[u8]) -> Vec<Vec<u8>> {
-        let (data_count, piece_length) = (self.get_data_count(), self.get_piece_length(data.len()));
-        let mut pieces: Vec<_> = data.chunks(piece_length).map(<[u8]>::to_vec).collect();
-        pieces.resize(data_count, Vec::new());
-        pieces.iter_mut().for_each(|piece| piece.resize(piece_length, 0));
-        if self.get_recovery_count() > 0 {
-            let recovery =
-                reed_solomon_simd::encode(data_count, self.get_recovery_count(), &pieces);
-            pieces.extend(recovery.expect("the library supports every count and aligned length"));
-        }
-        pieces
+        self.get_stripe_code(data.len()).encode_pieces(data)
     }
 
     /// Returns the `data_length` bytes of a stripe, or `None` if `pieces` has fewer than k entries
@@ -68,30 +60,15 @@ impl Code {
         data_length: usize,
         pieces: &BTreeMap<ShardIndex, impl AsRef<[u8]>>,
     ) -> Option<Vec<u8>> {
-        let (data_count, piece_length) =
-            (self.get_data_count(), self.get_piece_length(data_length));
-        if pieces.values().any(|piece| piece.as_ref().len() != piece_length) {
-            return None;
-        }
-        let (original, recovery): (BTreeMap<_, _>, BTreeMap<_, _>) = (pieces.iter())
-            .map(|(index, piece)| (usize::from(*index), piece.as_ref()))
-            .partition(|(index, _)| *index < data_count);
-        let mut restored = BTreeMap::new();
-        if original.len() < data_count {
-            let recovery = recovery.into_iter().map(|(index, piece)| (index - data_count, piece));
-            let recovery_count = self.get_recovery_count();
-            restored =
-                reed_solomon_simd::decode(data_count, recovery_count, original.clone(), recovery)
-                    .ok()?;
-        }
-        let get_piece = |i| original.get(&i).copied().or(restored.get(&i).map(Vec::as_slice));
-        let mut data = (0..data_count).map(get_piece).collect::<Option<Vec<_>>>()?.concat();
+        let pieces = pieces.iter().map(|(index, piece)| (usize::from(*index), piece.as_ref()));
+        let mut data = self.get_stripe_code(data_length).decode_pieces(pieces)?;
         data.truncate(data_length);
         Some(data)
     }
 
-    fn get_recovery_count(self) -> usize {
-        self.get_shard_count() - self.get_data_count()
+    fn get_stripe_code(self, data_length: usize) -> ErasureCode {
+        let piece_length = self.get_piece_length(data_length);
+        ErasureCode::new(self.get_data_count(), self.get_shard_count(), piece_length)
     }
 }
 
