@@ -5,10 +5,11 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use zkpot_ledger::{
-    BenchmarkDigest, Committee, Digest, DirectRequest, FinalRecord, Piece, PublicKey, RelayId,
-    RelayPlan, Round, TransactionId, Validator,
+    BenchmarkDigest, DirectRequest, FinalRecord, PublicKey, RelayId, Round, TransactionId,
+    Validator,
 };
 use zkpot_model::Statement;
+use zkpot_relay::RelayJob;
 
 use crate::message::{Message, RoundMessage};
 use crate::reads::{Read, ReadResult};
@@ -128,25 +129,6 @@ pub enum Effect {
     /// Keep links to exactly these validators. The first effect of a replica is one of these.
     /// A validator that is moving has one entry for each of its addresses.
     SetPeers(Vec<Validator>),
-}
-
-/// One payload to relay and decode. A replica starts each plan at most once while it runs.
-#[derive(Clone, Debug)]
-pub struct RelayJob {
-    /// The round and its validators, whose indices are those of their pieces.
-    pub committee: Committee,
-    /// The id of `plan`.
-    pub relay_id: RelayId,
-    /// The plan, whose lengths have been checked.
-    pub plan: RelayPlan,
-    /// This validator's piece. It has the plan's length, but its path has not been checked.
-    pub piece: Piece,
-    /// For each of the plan's members, the `proof_hash` of its header, or `None` if it has no valid one.
-    pub proof_hashes: Vec<Option<Digest>>,
-    /// The distinct banks whose quotas were charged. There is at least one.
-    pub senders: Vec<PublicKey>,
-    /// The peers that get the own piece.
-    pub recipients: Vec<PublicKey>,
 }
 
 /// One proof to verify.

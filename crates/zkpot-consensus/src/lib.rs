@@ -60,7 +60,7 @@ pub use agreement::{Agreement, Ballot, Justification};
 pub use checker::{CheckedEvent, Checker};
 pub use context::Identity;
 pub use coverage::HistoryCoverage;
-pub use event::{Effect, Event, Priority, RelayJob, RequestId, StreamId, Verdict, VerificationJob};
+pub use event::{Effect, Event, Priority, RequestId, StreamId, Verdict, VerificationJob};
 pub use fork_search::{HeaderComparison, compare_header};
 pub use id_set::{DifferenceRequest, IdSet, IdSetDifference, InventoryHash};
 pub use memory_storage::MemoryStorage;
@@ -84,3 +84,4 @@ pub use storage::{
 pub use timestamp::Timestamp;
 pub use token_bucket::TokenBucket;
 pub use zkpot_ledger::Admission;
+pub use zkpot_relay::RelayJob;

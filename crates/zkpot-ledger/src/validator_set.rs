@@ -13,6 +13,15 @@ impl ValidatorSet {
     pub fn contains(&self, index: ValidatorIndex) -> bool {
         self.0.get(usize::from(index / 8)).is_some_and(|byte| byte >> (index % 8) & 1 == 1)
     }
+
+    /// Adds the validator at `index`.
+    ///
+    /// # Panics
+    ///
+    /// If `index` is not below [`MAX_VALIDATOR_COUNT`].
+    pub fn insert(&mut self, index: ValidatorIndex) {
+        self.0[usize::from(index / 8)] |= 1 << (index % 8);
+    }
 }
 
 /// # Panics
@@ -21,7 +30,7 @@ impl ValidatorSet {
 impl FromIterator<ValidatorIndex> for ValidatorSet {
     fn from_iter<I: IntoIterator<Item = ValidatorIndex>>(indices: I) -> Self {
         let mut set = Self::default();
-        indices.into_iter().for_each(|index| set.0[usize::from(index / 8)] |= 1 << (index % 8));
+        indices.into_iter().for_each(|index| set.insert(index));
         set
     }
 }
