@@ -27,6 +27,7 @@ use crate::metrics::Metrics;
 use crate::peers::discovery::PeerSelector;
 use crate::process::supervisor::Supervisor;
 use crate::process::threads::measure_cpu_time;
+use crate::relay_service::RelayService;
 use crate::storage_service::StorageService;
 use crate::timelines::TimelinePublisher;
 use crate::verification::{Candidate, TableService, WorkerPool};
@@ -47,6 +48,7 @@ const MAX_UNREPORTED_BALANCE_COUNT: usize = 32;
 pub(crate) struct Services {
     pub transport: Transport,
     pub storage: StorageService,
+    pub relays: RelayService,
     pub workers: WorkerPool,
     pub tables: TableService,
     pub benchmarks: Arc<BenchmarkStore>,
@@ -335,7 +337,8 @@ impl Driver {
                     .into_iter()
                     .for_each(|digest| tables.prepare_benchmark(digest));
             }
-            Effect::StartRelay(_) | Effect::EndRelay(..) => {}
+            Effect::StartRelay(job) => self.services.relays.start_relay(job),
+            Effect::EndRelay(_, relay_id) => self.services.relays.end_relay(relay_id),
             Effect::SetPeers(validators) => {
                 self.services.peer_selector.set_replica_peers(validators)
             }

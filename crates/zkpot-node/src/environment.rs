@@ -5,7 +5,7 @@ use std::time::{SystemTime, UNIX_EPOCH};
 
 use bytes::Bytes;
 use zkpot_consensus::Message;
-use zkpot_ledger::PublicKey;
+use zkpot_ledger::{Piece, PublicKey};
 use zkpot_secrets::Keyring;
 use zkpot_transport::{ArchiveRequest, BenchmarkMessage, ByteStream, StreamDecorator};
 
@@ -39,6 +39,11 @@ pub trait MessageDecorator: Send + Sync {
     /// Returns what a peer gets instead of the blocks or the chunk in `reply`, or `None` for silence.
     fn decorate_benchmark_reply(&self, reply: BenchmarkMessage) -> Option<BenchmarkMessage> {
         Some(reply)
+    }
+
+    /// Returns what the peers get instead of the own `piece` of a relay, or `None` for silence.
+    fn decorate_piece(&self, piece: Piece) -> Option<Piece> {
+        Some(piece)
     }
 }
 

@@ -8,6 +8,7 @@
 //! | `verification` | verifies proofs |
 //! | `benchmarks` | stores and fetches benchmarks, and holds their verifiers |
 //! | `peers` | connects `zkpot-transport` to the ledger and to the consumers of messages |
+//! | `relay_service` | forwards and decodes the pieces of relayed proofs |
 //! | `storage_service` | the threads that write and read `zkpot-storage` for the replica |
 //! | `maintenance` | repairs damage, archives old proofs and derives the states of periods |
 //! | `timelines` | stores where each round's time went, for the API and the metrics |
@@ -29,6 +30,7 @@ mod metrics;
 mod node;
 mod peers;
 mod process;
+mod relay_service;
 mod signatures;
 mod storage_service;
 #[cfg(test)]

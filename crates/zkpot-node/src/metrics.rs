@@ -167,6 +167,22 @@ define_metrics! {
     peer_disconnects: Counter = Counter::default(),
     /// The connections to the peer listener that failed the handshake.
     peer_refused_connections: Counter = Counter::default(),
+    /// The relays of proofs that have ended, by outcome: decoded, mismatched, abandoned or evicted.
+    relays: Family<[(&'static str, &'static str); 1], Counter> = Family::default(),
+    /// The relays that wait for pieces or for their decoding.
+    open_relays: Gauge = Gauge::default(),
+    /// The memory of the received pieces.
+    relay_memory_bytes: Gauge = Gauge::default(),
+    /// The longest current wait for a relay thread.
+    relay_backlog_seconds: FloatGauge = Gauge::default(),
+    /// The bytes sent on relay connections, which peer_sent_bytes omits.
+    relay_sent_bytes: Counter = Counter::default(),
+    /// The bytes received on relay connections, which peer_received_bytes omits.
+    relay_received_bytes: Counter = Counter::default(),
+    /// The pieces that a peer's send queue dropped as stale, or because it was full.
+    relay_dropped_pieces: Counter = Counter::default(),
+    /// The peer's pieces that contradicted their relay's plan.
+    peer_invalid_pieces: Family<PeerLabel, Counter> = Family::default(),
     /// The time from the arrival of a vote request to a durable vote that precedes the verification.
     unverified_vote_seconds: Histogram = create_latency_histogram(),
     /// The time from the arrival of a vote request to its durable, verified vote.
@@ -201,6 +217,9 @@ impl Metrics {
             dropped_messages: self.peer_dropped_messages.clone(),
             disconnects: self.peer_disconnects.clone(),
             refused_connections: self.peer_refused_connections.clone(),
+            relay_sent_bytes: self.relay_sent_bytes.clone(),
+            relay_received_bytes: self.relay_received_bytes.clone(),
+            dropped_pieces: self.relay_dropped_pieces.clone(),
         }
     }
 

@@ -240,6 +240,11 @@ impl Assembler {
         self.queue_decoding(relay_id, now);
     }
 
+    /// Returns whether [`Self::poll_output`] would return an output.
+    pub fn has_output(&self) -> bool {
+        !self.outputs.is_empty()
+    }
+
     /// Returns the next thing that the host must do.
     pub fn poll_output(&mut self) -> Option<Output> {
         self.outputs.pop_front()

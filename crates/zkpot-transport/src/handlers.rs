@@ -5,7 +5,9 @@ use std::time::Duration;
 
 use tokio::sync::OwnedSemaphorePermit;
 use zkpot_consensus::{HeaderComparison, Message, Timestamp};
-use zkpot_ledger::{CommitteeChange, Configuration, FinalHeader, PublicKey, Round, SnapshotError};
+use zkpot_ledger::{
+    CommitteeChange, Configuration, FinalHeader, Piece, PublicKey, RelayId, Round, SnapshotError,
+};
 
 use crate::messages::{ArchiveMessage, BenchmarkMessage};
 
@@ -49,6 +51,9 @@ pub trait MessageHandler: Send + Sync {
         message: ArchiveMessage,
         permit: OwnedSemaphorePermit,
     );
+
+    /// Handles what `peer` has sent as its own pieces. The handler must bound the memory that it keeps.
+    fn handle_pieces(&self, peer: PublicKey, pieces: Vec<(RelayId, Piece)>);
 
     /// The link to the replica's peer `peer` can send the messages of `wire_version`, and may have dropped
     /// earlier ones.

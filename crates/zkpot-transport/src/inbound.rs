@@ -20,9 +20,9 @@ use zkpot_tls::rustls::ServerConfig;
 
 use super::large_frames::read_bytes;
 use super::wire::{
-    ConnectionError, DIALER_ALPN_PREFIX, HANDSHAKE_TIMEOUT, Hello, check_frame_length,
-    configure_inbound_socket, list_alpn_protocols, parse_wire_version, read_value,
-    run_with_timeout, write_value,
+    ConnectionError, DIALER_ALPN_PREFIX, HANDSHAKE_TIMEOUT, Hello, Lane, check_frame_length,
+    configure_inbound_socket, get_max_frame_length, list_alpn_protocols, parse_wire_version,
+    read_value, run_with_timeout, write_value,
 };
 use super::{Context, Peer, comparison, introduction};
 use crate::ByteStream;
@@ -31,6 +31,7 @@ use crate::handlers::ConsensusDelivery;
 use crate::listener::accept_connection;
 use crate::messages::PeerMessage;
 use crate::proxy_protocol::read_proxy_header;
+use crate::relay::receive_pieces;
 
 /// Enough for every connection of the largest committee at once.
 const MAX_HANDSHAKE_COUNT: usize = 1024;
@@ -161,7 +162,7 @@ async fn serve_connection(
     connection: Connection,
 ) {
     let closed = peer.removed.child_token();
-    let lane = &peer.inbound_lanes[hello.class as usize];
+    let lane = &peer.inbound_lanes[hello.lane.get_index()];
     std::mem::replace(&mut *lane.closed.lock(), closed.clone()).cancel();
     let _close_guard = closed.clone().drop_guard();
     if peer.boot_history.lock().record_connection(hello.boot_id, context.get_monotonic_time()) {
@@ -169,7 +170,12 @@ async fn serve_connection(
     }
     peer.accepted_boot_id.send_replace(Some(hello.boot_id));
     peer.accepted.notify_one();
-    let read = read_frames(context, peer, hello.class, connection);
+    let read = async {
+        match hello.lane {
+            Lane::Messages(class) => read_frames(context, peer, class, connection).await,
+            Lane::Relay => receive_pieces(context, peer, connection).await,
+        }
+    };
     match closed.run_until_cancelled(read).await {
         // The dialer sees the close, reconnects and resends.
         Some(Err(ConnectionError::Io(error))) if error.kind() != InvalidData => {
@@ -184,7 +190,7 @@ async fn serve_connection(
     }
 }
 
-/// The receiving side of one traffic class, across the peer's connections.
+/// The receiving side of one lane, across the peer's connections.
 pub(crate) struct InboundLane {
     window: Arc<Semaphore>,
     /// Closes the current connection.
@@ -299,7 +305,7 @@ async fn read_frame(
     connection: &mut Connection,
 ) -> Result<Received, ConnectionError> {
     let length = connection.read_u32_le().await? as usize;
-    check_frame_length(length, class)?;
+    check_frame_length(length, get_max_frame_length(class))?;
     let is_over_share = peer.cpu_share.is_exceeded(context.get_monotonic_time());
     let min_cost = if is_over_share { RECEIVE_WINDOW } else { MIN_MESSAGE_COST };
     let cost = length.clamp(min_cost, RECEIVE_WINDOW) as u32;

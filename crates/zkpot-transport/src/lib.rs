@@ -1,10 +1,9 @@
 //! Authenticated, encrypted links between validators.
 //!
-//! A validator dials each peer once per [`TrafficClass`] and sends only on the connections that it
-//! dialed, so a vote never waits behind a proof, nor a proof behind catch-up. Sending never blocks:
-//! a frame for a peer that is down or slow is dropped, and [`MessageHandler::handle_connection`]
-//! later makes the
-//! replica send what still matters. See `journal/transport.md`.
+//! A validator dials each peer once per [`TrafficClass`] and once for relayed pieces, and sends only on the
+//! connections that it dialed, so a vote never waits behind a proof, nor a proof behind catch-up. Sending never
+//! blocks: a frame for a peer that is down or slow is dropped, and [`MessageHandler::handle_connection`] later
+//! makes the replica send what still matters. See `journal/transport.md`.
 
 mod boot_history;
 pub mod budget;
@@ -19,6 +18,7 @@ mod messages;
 mod outbound;
 mod proxy_protocol;
 mod queue;
+mod relay;
 mod stream;
 #[cfg(test)]
 mod tests;
@@ -55,8 +55,10 @@ pub use self::messages::{
 };
 pub use self::proxy_protocol::{TrustedProxies, read_proxy_header};
 use self::queue::SendQueue;
+use self::relay::PieceQueue;
+pub use self::relay::RelayMessage;
 pub use self::stream::{ByteStream, StreamDecorator};
-use self::wire::ConnectionError;
+use self::wire::{ConnectionError, Lane};
 
 /// Anyone can cause a refused connection, so at most one is logged in this time.
 const REFUSAL_LOG_INTERVAL: Duration = Duration::from_secs(10);
@@ -107,6 +109,12 @@ pub struct TransportMetrics {
     pub disconnects: Counter,
     /// The inbound connections that failed the handshake.
     pub refused_connections: Counter,
+    /// The bytes sent on relay connections, which `sent_bytes` omits.
+    pub relay_sent_bytes: Counter,
+    /// The bytes received on them.
+    pub relay_received_bytes: Counter,
+    /// The pieces that a peer's queue dropped as stale, or because it was full.
+    pub dropped_pieces: Counter,
 }
 
 /// Where a peer listens.
@@ -198,7 +206,8 @@ struct Peer {
     roles: Mutex<Roles>,
     /// Indexed by traffic class.
     queues: [SendQueue; TrafficClass::ALL.len()],
-    inbound_lanes: [InboundLane; TrafficClass::ALL.len()],
+    piece_queue: PieceQueue,
+    inbound_lanes: [InboundLane; Lane::COUNT],
     cpu_share: CpuShare,
     boot_history: Mutex<BootHistory>,
     /// Notified for each connection from the peer.
@@ -315,6 +324,11 @@ impl Transport {
         peer.is_some_and(|peer| peer.inbound_lanes[TrafficClass::CatchUp as usize].is_receiving())
     }
 
+    /// Returns the name of the peer with `key`.
+    pub fn get_peer_name(&self, key: &PublicKey) -> Option<String> {
+        self.context.find_peer(key).map(|peer| peer.get_name())
+    }
+
     /// Returns the key and name of each peer.
     pub fn get_peer_names(&self) -> BTreeMap<PublicKey, String> {
         self.context.peers.read().iter().map(|(key, peer)| (*key, peer.get_name())).collect()
@@ -353,7 +367,8 @@ impl Transport {
     /// Returns the bytes in all send queues, counting a broadcast once per recipient.
     pub fn count_queued_bytes(&self) -> usize {
         let peers = self.context.peers.read();
-        peers.values().flat_map(|peer| &peer.queues).map(SendQueue::get_byte_count).sum()
+        let message_bytes = peers.values().flat_map(|p| &p.queues).map(SendQueue::get_byte_count);
+        message_bytes.chain(peers.values().map(|peer| peer.piece_queue.get_byte_count())).sum()
     }
 
     fn start_link(
@@ -369,7 +384,8 @@ impl Transport {
             addresses: watch::Sender::new(addresses),
             roles: Mutex::new(roles),
             queues: TrafficClass::ALL.map(SendQueue::new),
-            inbound_lanes: TrafficClass::ALL.map(|_| InboundLane::new()),
+            piece_queue: PieceQueue::new(self.context.metrics.dropped_pieces.clone()),
+            inbound_lanes: std::array::from_fn(|_| InboundLane::new()),
             cpu_share: CpuShare::default(),
             boot_history: Mutex::default(),
             accepted: Notify::new(),

@@ -1,4 +1,4 @@
-//! The link to one peer: a connection per traffic class, which open and close together.
+//! The link to one peer: a connection per traffic class and one for relays, which close together.
 
 use std::convert::Infallible;
 use std::io::ErrorKind::UnexpectedEof;
@@ -19,13 +19,14 @@ use zkpot_ledger::{BootId, PublicKey};
 
 use super::queue::SendQueue;
 use super::wire::{
-    ConnectionError, HANDSHAKE_TIMEOUT, Hello, WRITE_TIMEOUT, list_dialer_protocols,
+    ConnectionError, HANDSHAKE_TIMEOUT, Hello, Lane, WRITE_TIMEOUT, list_dialer_protocols,
     parse_wire_version, read_value, run_with_timeout, set_user_timeout, write_value,
 };
 use super::{Context, Peer};
 use crate::ByteStream;
+use crate::relay::{RELAY_WIRE_VERSION, send_pieces};
 
-/// A starting validator dials one peer per this time on average. Each costs six handshakes, which
+/// A starting validator dials one peer per this time on average. Each costs eight handshakes, which
 /// all at once would delay the receipts of the running validators. See `journal/flooding.md`.
 const FIRST_DIAL_INTERVAL: Duration = Duration::from_millis(10);
 const MIN_RECONNECT_DELAY: Duration = Duration::from_millis(25);
@@ -52,7 +53,7 @@ pub(crate) async fn maintain_link(context: Arc<Context>, peer: Arc<Peer>) {
         let addresses = Vec::from_iter(peer.addresses.borrow().clone());
         match open_link(&context, &peer, &addresses, &connector).await {
             Ok((address, connections)) => {
-                run_link(&context, &peer, address, connections).await;
+                run_link(&context, &peer, address, connections, &connector).await;
                 delay = MIN_RECONNECT_DELAY;
                 last_error.clear();
             }
@@ -97,21 +98,21 @@ async fn open_link<'a>(
                 Some(connection) => connection,
                 None => connect_tls(context, peer.public_key, address, connector).await?,
             };
-            send_hello(context, connection, class).await
+            send_hello(context, connection, Lane::Messages(class)).await
         });
     }
     Ok((address, try_join_all(connections).await?))
 }
 
 /// Returns the connection and the peer's boot id.
-async fn send_hello(
+pub(crate) async fn send_hello(
     context: &Context,
     mut connection: Connection,
-    class: TrafficClass,
+    lane: Lane,
 ) -> Result<(Connection, BootId), ConnectionError> {
     run_with_timeout("handshake", HANDSHAKE_TIMEOUT, async {
         parse_wire_version(connection.get_ref().1.alpn_protocol())?;
-        let hello = Hello { genesis_hash: context.genesis_hash, boot_id: context.boot_id, class };
+        let hello = Hello { genesis_hash: context.genesis_hash, boot_id: context.boot_id, lane };
         write_value(&mut connection, hello).await?;
         let boot_id = read_value(&mut connection, size_of::<BootId>()).await?;
         Ok((connection, boot_id))
@@ -126,9 +127,21 @@ pub(crate) async fn connect_tls(
     address: &str,
     connector: &TlsConnector,
 ) -> Result<Connection, ConnectionError> {
+    connect_configured(context, peer_key, address, connector, |_| {}).await
+}
+
+/// Like [`connect_tls`], but calls `configure_socket` before the handshake.
+pub(crate) async fn connect_configured(
+    context: &Context,
+    peer_key: PublicKey,
+    address: &str,
+    connector: &TlsConnector,
+    configure_socket: fn(&TcpStream),
+) -> Result<Connection, ConnectionError> {
     let (host, _) = address.rsplit_once(':').unwrap_or_default();
     let complete_handshake = |stream: TcpStream| async move {
         set_user_timeout(&stream, WRITE_TIMEOUT)?;
+        configure_socket(&stream);
         let stream = context.decorate_stream(peer_key, stream);
         run_with_timeout("handshake", HANDSHAKE_TIMEOUT, async {
             Ok(connector.connect(zkpot_tls::derive_server_name(host), stream).await?)
@@ -170,12 +183,15 @@ async fn run_link(
     peer: &Peer,
     address: &str,
     connections: Vec<(Connection, BootId)>,
+    connector: &TlsConnector,
 ) {
     let boot_id = connections[0].1;
     let mut accepted_boot_id = peer.accepted_boot_id.subscribe();
     let protocols = connections.iter().map(|(stream, _)| stream.get_ref().1.alpn_protocol());
     let wire_version = protocols.flat_map(parse_wire_version).min();
     peer.queues.iter().for_each(|queue| queue.reset(wire_version));
+    let has_relay = wire_version >= Some(RELAY_WIRE_VERSION);
+    peer.piece_queue.reset(has_relay);
     tracing::info!(peer = peer.get_name(), address, wire_version, "connected");
     peer.report_connection(context);
 
@@ -197,19 +213,22 @@ async fn run_link(
     let lanes = try_join_all(connections.into_iter().zip(&peer.queues).map(run_connection));
     let error = tokio::select! {
         Err(error) = lanes => error,
+        // It opens only now, because a peer of an earlier version would report it as refused.
+        Err(error) = send_pieces(context, peer, address, connector), if has_relay => error,
         () = wait_for_restart => ConnectionError::Restarted,
         () = wait_for_move => ConnectionError::Moved,
         () = peer.unreachable.notified() => ConnectionError::Unreachable,
     };
 
     peer.queues.iter().for_each(|queue| queue.reset(None));
+    peer.piece_queue.reset(false);
     tracing::warn!(peer = peer.get_name(), %error, "disconnected");
     context.metrics.disconnects.inc();
     context.handler.handle_disconnection(peer.public_key);
 }
 
 /// The listener sends nothing after the handshake, so any result of a read ends the connection.
-async fn wait_for_close(mut reader: impl AsyncRead + Unpin) -> ConnectionError {
+pub(crate) async fn wait_for_close(mut reader: impl AsyncRead + Unpin) -> ConnectionError {
     match reader.read_u8().await {
         Ok(_) => ConnectionError::WrongProtocol,
         Err(error) if error.kind() == UnexpectedEof => ConnectionError::Closed,
@@ -225,16 +244,24 @@ async fn write_frames(
 ) -> Result<Infallible, ConnectionError> {
     loop {
         let frames = queue.take_batch().await;
-        for chunk in frames.chunks(MAX_SLICE_COUNT) {
-            write_chunk(&mut writer, chunk).await?;
-        }
-        run_with_timeout("write", WRITE_TIMEOUT, async { Ok(writer.flush().await?) }).await?;
+        write_batch(&mut writer, &frames).await?;
         let byte_count = frames.iter().map(Bytes::len).sum();
         context.metrics.sent_bytes.inc_by(byte_count as u64);
         if queue.complete_batch(byte_count) {
             peer.report_connection(context);
         }
     }
+}
+
+/// Returns once the kernel has all of `frames`.
+pub(crate) async fn write_batch(
+    writer: &mut (impl AsyncWrite + Unpin),
+    frames: &[Bytes],
+) -> Result<(), ConnectionError> {
+    for chunk in frames.chunks(MAX_SLICE_COUNT) {
+        write_chunk(writer, chunk).await?;
+    }
+    run_with_timeout("write", WRITE_TIMEOUT, async { Ok(writer.flush().await?) }).await
 }
 
 /// Writes several frames with as few TLS records and system calls as possible.

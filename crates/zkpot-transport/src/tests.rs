@@ -1,6 +1,7 @@
 //! Links over loopback TCP, to correct peers and to hand-driven faulty ones.
 
 mod load_balancers;
+mod relay;
 
 use std::io;
 use std::sync::mpsc;
@@ -17,6 +18,7 @@ use zkpot_consensus::{Event, Message};
 use zkpot_devnet::PortLease;
 use zkpot_devnet::testing::wait_for_value;
 use zkpot_ledger::testing::TestConsortium;
+use zkpot_ledger::{Piece, RelayId};
 
 use super::wire::{Hello, KEEPALIVE_TIMEOUT, list_dialer_protocols, read_value, write_value};
 use super::*;
@@ -25,8 +27,11 @@ use crate::listener::bind_listener;
 /// The limit on every wait. A passing test never reaches it.
 const TIMEOUT: Duration = Duration::from_secs(60);
 const GENESIS_HASH: ConfigurationHash = ConfigurationHash([7; 32]);
-const CONTROL_HELLO: Hello =
-    Hello { genesis_hash: GENESIS_HASH, boot_id: BootId([0; 16]), class: TrafficClass::Control };
+const CONTROL_HELLO: Hello = Hello {
+    genesis_hash: GENESIS_HASH,
+    boot_id: BootId([0; 16]),
+    lane: Lane::Messages(TrafficClass::Control),
+};
 const PROXY_ADDRESS: &str = "127.0.0.2";
 
 fn create_identity(index: u8) -> Identity {
@@ -48,8 +53,11 @@ struct Envelope {
     permit: Option<OwnedSemaphorePermit>,
 }
 
-/// Passes the replica's events to the test, and drops all other messages.
-struct RecordingHandler(mpsc::Sender<Envelope>);
+/// Passes the replica's events and the pieces to the test, and drops all other messages.
+struct RecordingHandler(mpsc::Sender<Envelope>, mpsc::Sender<PieceGroup>);
+
+/// The pieces of one delivery, with their sender.
+type PieceGroup = (PublicKey, Vec<(RelayId, Piece)>);
 
 impl MessageHandler for RecordingHandler {
     fn handle_consensus_messages(
@@ -71,6 +79,10 @@ impl MessageHandler for RecordingHandler {
 
     fn handle_archive_message(&self, _: PublicKey, _: ArchiveMessage, _: OwnedSemaphorePermit) {}
 
+    fn handle_pieces(&self, peer: PublicKey, pieces: Vec<(RelayId, Piece)>) {
+        let _ = self.1.send((peer, pieces));
+    }
+
     fn handle_connection(&self, peer: PublicKey, wire_version: u32) {
         let event = Event::PeerConnected(peer, wire_version);
         let _ = self.0.send(Envelope { event, permit: None });
@@ -85,6 +97,7 @@ impl MessageHandler for RecordingHandler {
 struct TestPeer {
     transport: Transport,
     envelopes: mpsc::Receiver<Envelope>,
+    piece_groups: mpsc::Receiver<PieceGroup>,
     runtime: Runtime,
 }
 
@@ -121,14 +134,15 @@ impl TestNetwork {
         let mut builder = tokio::runtime::Builder::new_multi_thread();
         let runtime = builder.worker_threads(1).enable_all().build().unwrap();
         let listener = runtime.block_on(async { bind_listener(self.get_address(index)).unwrap() });
-        let (sender, envelopes) = mpsc::channel();
+        let ((sender, envelopes), (piece_sender, piece_groups)) =
+            (mpsc::channel(), mpsc::channel());
         let (start_time, handle) = (Instant::now(), runtime.handle().clone());
         let settings = TransportSettings {
             identity: create_identity(index),
             genesis_hash: GENESIS_HASH,
             boot_id: BootId(rand::random()),
             parameters: Parameters::default(),
-            handler: Arc::new(RecordingHandler(sender)),
+            handler: Arc::new(RecordingHandler(sender, piece_sender)),
             committee_changes: None,
             fork_detector: None,
             trusted_proxies: vec![PROXY_ADDRESS.to_owned()].try_into().unwrap(),
@@ -143,7 +157,7 @@ impl TestNetwork {
         };
         let transport = Transport::start(settings, listener);
         transport.set_peers(self.list_endpoints(peer_indexes));
-        TestPeer { transport, envelopes, runtime }
+        TestPeer { transport, envelopes, piece_groups, runtime }
     }
 
     /// Starts validators 0 and 1, and waits until 0 can send.
@@ -161,7 +175,7 @@ impl TestNetwork {
         genesis_hash: ConfigurationHash,
         class: TrafficClass,
     ) -> std::io::Result<TlsStream<TcpStream>> {
-        let hello = Hello { genesis_hash, boot_id: BootId([0; 16]), class };
+        let hello = Hello { genesis_hash, boot_id: BootId([0; 16]), lane: Lane::Messages(class) };
         let stream = TcpStream::connect(self.get_address(0)).await?;
         let protocols = list_dialer_protocols(get_key(claimed_index));
         complete_handshake(stream, actual_index, hello, protocols).await

@@ -2,7 +2,7 @@
 //!
 //! The dialer completes a mutually authenticated TLS handshake, sends a [`Hello`] and reads the
 //! listener's boot id. Then it only sends frames: a little-endian `u32` length and a Borsh-encoded
-//! [`PeerMessage`].
+//! [`PeerMessage`], or a [`RelayMessage`](crate::RelayMessage) on the relay connection.
 //!
 //! The handshake negotiates the wire version by ALPN. Another ALPN entry names the dialer's key, so
 //! that the listener refuses an unknown one before any cryptography. TLS then proves the key.
@@ -72,11 +72,44 @@ pub(crate) enum ConnectionError {
     Unreachable,
 }
 
+/// What a connection carries.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Lane {
+    Messages(TrafficClass),
+    Relay,
+}
+
+impl Lane {
+    pub const COUNT: usize = TrafficClass::ALL.len() + 1;
+
+    pub fn get_index(self) -> usize {
+        match self {
+            Self::Messages(class) => class as usize,
+            Self::Relay => TrafficClass::ALL.len(),
+        }
+    }
+}
+
+impl BorshSerialize for Lane {
+    fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
+        (self.get_index() as u8).serialize(writer)
+    }
+}
+
+impl BorshDeserialize for Lane {
+    fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
+        match u8::deserialize_reader(reader)? {
+            index if usize::from(index) == Self::Relay.get_index() => Ok(Self::Relay),
+            index => borsh::from_slice(&[index]).map(Self::Messages),
+        }
+    }
+}
+
 #[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
 pub(crate) struct Hello {
     pub genesis_hash: ConfigurationHash,
     pub boot_id: BootId,
-    pub class: TrafficClass,
+    pub lane: Lane,
 }
 
 impl Hello {
@@ -101,12 +134,20 @@ impl PeerMessage {
 
     /// Returns the frame, or an error if the recipient would refuse its length.
     pub(crate) fn encode_frame(&self) -> Result<Bytes, ConnectionError> {
-        let length = borsh::object_length(self)?;
-        check_frame_length(length, self.get_class())?;
-        let mut frame = Vec::with_capacity(size_of::<u32>() + length);
-        (length as u32, self).serialize(&mut frame)?;
-        Ok(frame.into())
+        encode_frame(self, get_max_frame_length(self.get_class()))
     }
+}
+
+/// Returns the frame of `message`, or an error if its encoding is longer than `max_length`.
+pub(crate) fn encode_frame(
+    message: &impl BorshSerialize,
+    max_length: usize,
+) -> Result<Bytes, ConnectionError> {
+    let length = borsh::object_length(message)?;
+    check_frame_length(length, max_length)?;
+    let mut frame = Vec::with_capacity(size_of::<u32>() + length);
+    (length as u32, message).serialize(&mut frame)?;
+    Ok(frame.into())
 }
 
 /// Returns the ALPN names of the wire versions, in descending order.
@@ -131,12 +172,12 @@ fn encode_alpn_protocol(wire_version: u32) -> Vec<u8> {
     format!("zkpot/{wire_version}").into_bytes()
 }
 
-pub(crate) fn check_frame_length(
-    length: usize,
-    class: TrafficClass,
-) -> Result<(), ConnectionError> {
+pub(crate) fn get_max_frame_length(class: TrafficClass) -> usize {
     // One more byte holds the variant of the `PeerMessage`.
-    let max_length = class.get_max_message_length() + 1;
+    class.get_max_message_length() + 1
+}
+
+pub(crate) fn check_frame_length(length: usize, max_length: usize) -> Result<(), ConnectionError> {
     if length > max_length {
         return Err(ConnectionError::FrameTooLarge { length, max_length });
     }

@@ -16,7 +16,7 @@ use super::{Credentials, Node};
 use crate::benchmarks::{BenchmarkStore, exchange_benchmarks};
 use crate::driver::{Driver, Services};
 use crate::http::{ApiListener, ApiSettings, serve_api};
-use crate::intake::arrival::ArrivalWatermark;
+use crate::intake::arrival::{ArrivalWatermark, LagMonitor};
 use crate::intake::signatures::RequestChecker;
 use crate::maintenance::archive::{ArchiveReader, ArchiveSettings, start_archive};
 use crate::maintenance::origin::OriginTracker;
@@ -26,6 +26,7 @@ use crate::peers::discovery::{LedgerCommitteeChanges, PeerSelector};
 use crate::peers::dispatcher::MessageDispatcher;
 use crate::peers::fork_detection::LedgerForkDetector;
 use crate::process::descriptors::raise_file_descriptor_limit;
+use crate::relay_service::RelayContext;
 use crate::signatures::ValidatorScheme;
 use crate::storage_service::StorageService;
 use crate::timelines::{TimelinePublisher, TimelineStore};
@@ -133,6 +134,7 @@ impl Assembly<'_> {
         )?;
         let watermark = ArrivalWatermark::new(Arc::clone(&api_listener.socket_table));
         let (transport, peer_selector) = self.start_transport(peer_listener);
+        self.start_relays(&transport, watermark.get_lag())?;
         let metrics = Arc::clone(&node.metrics);
         let storage = StorageService::start(writer, node.inbox.clone(), metrics, &node.supervisor)?;
         let readers = self.start_maintenance(&transport, &storage, origin_tracker)?;
@@ -140,6 +142,7 @@ impl Assembly<'_> {
         log_start(config, &self.view, public_key, access);
         Ok(Services {
             storage,
+            relays: node.relays.clone(),
             workers: node.workers.clone(),
             tables: self.start_verification()?,
             message_decorator: self.environment.message_decorator,
@@ -178,6 +181,7 @@ impl Assembly<'_> {
             inbox: node.inbox.clone(),
             benchmark_messages,
             mailbox: Arc::clone(&node.mailbox),
+            relays: node.relays.clone(),
         };
         let (clock, supervisor) = (node.inbox.get_clock().clone(), node.supervisor.clone());
         let runtime = node.get_runtimes().peer.handle().clone();
@@ -215,6 +219,20 @@ impl Assembly<'_> {
         let selector =
             PeerSelector::new(transport.clone(), changes, config.bootstrap_peers.clone());
         (transport, selector)
+    }
+
+    fn start_relays(&self, transport: &Transport, lag: &LagMonitor) -> Result<(), NodeError> {
+        let Self { node, config, .. } = self;
+        let context = RelayContext {
+            transport: transport.clone(),
+            decorator: self.environment.message_decorator.clone(),
+            lag: lag.clone(),
+            view: Arc::clone(&self.view),
+            metrics: Arc::clone(&node.metrics),
+        };
+        let (thread_count, runtime) =
+            (config.get_api_thread_count().div_ceil(4), node.get_runtimes().peer.handle());
+        node.relays.start_threads(thread_count, context, runtime, &node.supervisor)
     }
 
     fn start_maintenance(

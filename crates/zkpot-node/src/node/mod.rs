@@ -7,6 +7,7 @@ use std::sync::Arc;
 
 use zkpot_files::FileFormat;
 use zkpot_ledger::{Configuration, Round, SecretKey, Signer};
+use zkpot_relay::AssemblerLimits;
 use zkpot_storage::{DataDirectory, DirectoryIdentity, Origin, StoreFiles, StoreWriter};
 
 use self::runtimes::Runtimes;
@@ -16,6 +17,7 @@ use crate::maintenance::mailbox::Mailbox;
 use crate::metrics::Metrics;
 use crate::process::allocator::BurstAllocator;
 use crate::process::supervisor::Supervisor;
+use crate::relay_service::RelayService;
 use crate::verification::WorkerPool;
 use crate::{Environment, NodeError, StorageError, ValidatorConfig, run_until_signal};
 
@@ -50,6 +52,7 @@ pub struct Node {
     pub(crate) requests: RequestBacklog,
     pub(crate) metrics: Arc<Metrics>,
     pub(crate) workers: WorkerPool,
+    relays: RelayService,
     mailbox: Arc<Mailbox>,
     supervisor: Supervisor,
     /// Unlocked last.
@@ -84,7 +87,13 @@ impl Node {
         let (inbox, envelopes) = Inbox::new(Clock::new(Arc::clone(&environment.clock)));
         let workers = WorkerPool::new(config.get_worker_settings());
         let (requests, metrics) = (RequestBacklog::default(), Arc::new(Metrics::new()));
+        let limits = AssemblerLimits::derive(config.parameters.max_pending_proof_bytes);
         let node = Self {
+            relays: RelayService::new(
+                credentials.secret_key.get_public_key(),
+                limits,
+                inbox.clone(),
+            ),
             runtimes: Some(runtimes),
             inbox,
             requests,
@@ -120,6 +129,7 @@ impl Node {
     fn stop_threads(&mut self) -> Result<(), NodeError> {
         self.inbox.send_input(Input::Stop, None);
         self.workers.stop_threads();
+        self.relays.stop_threads();
         self.mailbox.request_stop();
         if let Some(runtimes) = self.runtimes.take() {
             runtimes.shut_down();

@@ -1,23 +1,25 @@
-//! Passes the peers' messages to the consensus thread, the benchmark exchange and the maintenance jobs.
+//! Passes the peers' messages to the consensus thread, the relays, the benchmark exchange and the maintenance jobs.
 
 use std::sync::Arc;
 use std::time::Duration;
 
 use tokio::sync::{OwnedSemaphorePermit, mpsc};
 use zkpot_consensus::{Checker, Event};
-use zkpot_ledger::PublicKey;
+use zkpot_ledger::{Piece, PublicKey, RelayId};
 use zkpot_transport::{ArchiveMessage, BenchmarkMessage, ConsensusDelivery, MessageHandler};
 
 use crate::benchmarks::BenchmarkDelivery;
 use crate::intake::inbox::{Envelope, Inbox, Input};
 use crate::maintenance::mailbox::Mailbox;
 use crate::process::threads::measure_cpu_time;
+use crate::relay_service::RelayService;
 
 pub(crate) struct MessageDispatcher {
     pub checker: Checker,
     pub inbox: Inbox,
     pub benchmark_messages: mpsc::UnboundedSender<BenchmarkDelivery>,
     pub mailbox: Arc<Mailbox>,
+    pub relays: RelayService,
 }
 
 impl MessageHandler for MessageDispatcher {
@@ -67,6 +69,10 @@ impl MessageHandler for MessageDispatcher {
         permit: OwnedSemaphorePermit,
     ) {
         self.mailbox.deliver_archive_message(peer, message, permit);
+    }
+
+    fn handle_pieces(&self, peer: PublicKey, pieces: Vec<(RelayId, Piece)>) {
+        self.relays.add_pieces(peer, pieces);
     }
 
     fn handle_connection(&self, peer: PublicKey, wire_version: u32) {

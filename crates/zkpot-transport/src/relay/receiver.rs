@@ -1,0 +1,47 @@
+//! Reads a peer's pieces, and passes those of each read to the handler together.
+
+use std::convert::Infallible;
+
+use bytes::{Buf, BytesMut};
+use tokio::io::{AsyncRead, AsyncReadExt};
+
+use super::{MAX_MESSAGE_LENGTH, RelayMessage};
+use crate::wire::{ConnectionError, check_frame_length};
+use crate::{Context, Peer};
+
+/// The free space for each read, which TLS fills from its buffer of at most this length.
+const READ_LENGTH: usize = 32 << 10;
+
+/// The handler bounds the memory of the pieces, so the connection needs no receive window.
+pub(crate) async fn receive_pieces(
+    context: &Context,
+    peer: &Peer,
+    mut connection: impl AsyncRead + Unpin,
+) -> Result<Infallible, ConnectionError> {
+    let mut buffer = BytesMut::new();
+    loop {
+        buffer.reserve(READ_LENGTH);
+        match connection.read_buf(&mut buffer).await? {
+            0 => return Err(ConnectionError::Closed),
+            length => context.metrics.relay_received_bytes.inc_by(length as u64),
+        };
+        let mut pieces = Vec::new();
+        while let Some(RelayMessage::Piece(relay_id, piece)) = take_message(&mut buffer)? {
+            pieces.push((relay_id, piece));
+        }
+        if !pieces.is_empty() && peer.get_roles().is_active {
+            context.handler.handle_pieces(peer.public_key, pieces);
+        }
+    }
+}
+
+/// Removes the first frame from `buffer`, if it is complete.
+fn take_message(buffer: &mut BytesMut) -> Result<Option<RelayMessage>, ConnectionError> {
+    let Some((header, remainder)) = buffer.split_first_chunk() else { return Ok(None) };
+    let length = u32::from_le_bytes(*header) as usize;
+    check_frame_length(length, MAX_MESSAGE_LENGTH)?;
+    let Some(frame) = remainder.get(..length) else { return Ok(None) };
+    let message = borsh::from_slice(frame)?;
+    buffer.advance(size_of::<u32>() + length);
+    Ok(Some(message))
+}
