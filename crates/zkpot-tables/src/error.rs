@@ -25,6 +25,14 @@ pub enum TableErrorKind {
     NoRows,
     #[error("the file is neither text nor Parquet; save it as CSV in UTF-8")]
     NotText,
+    #[error("the file is not text; save it as CSV in UTF-8")]
+    NotCsv,
+    #[error("the file exceeds the limit of {max} bytes")]
+    TooLong { max: u64 },
+    #[error(
+        "the header has the unknown column {name:?}; remove it, or rename it to one of {expected}"
+    )]
+    UnknownColumn { name: String, expected: String },
     #[error(
         "found no header with the label column {label_name:?} and a feature column; the widest \
          row at the top of the file is {widest_row:?}"

@@ -18,6 +18,7 @@ mod schema_fitting;
 mod spelling;
 
 pub use cell::{DecimalMark, GROUP_SEPARATORS, is_same_label, parse_binary_label};
+pub use csv::{TextColumns, TextRow};
 pub use dataset::{Dataset, QuantizedDataset, view_features};
 pub use error::{CellError, RowLocation, TableError, TableErrorKind};
 pub use names::{ReboundFeature, check_input_columns, match_names};

@@ -16,7 +16,7 @@ use crate::float16::parse_shortest_decimal;
 use crate::names::match_names;
 use crate::schema_fitting::{USUAL_SENTINELS, list_observed_values};
 
-const DELIMITERS: [u8; 4] = *b",;\t|";
+pub(super) const DELIMITERS: [u8; 4] = *b",;\t|";
 /// The header must be among this many records at the top of the file.
 const SAMPLE_RECORD_COUNT: usize = 200;
 /// The least number that has a thousands separator.
@@ -233,7 +233,7 @@ impl Sample {
     }
 }
 
-fn split_records(prefix: &[u8], delimiter: u8) -> Vec<Vec<String>> {
+pub(super) fn split_records(prefix: &[u8], delimiter: u8) -> Vec<Vec<String>> {
     let decode_cell = |cell: &[u8]| trim_cell(&String::from_utf8_lossy(cell)).to_owned();
     create_parser(prefix, delimiter)
         .byte_records()

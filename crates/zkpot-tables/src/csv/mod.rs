@@ -6,12 +6,14 @@
 mod header;
 mod records;
 mod source;
+mod text_table;
 
 use std::io::{BufRead, Cursor, Read};
 
 use self::header::{Sample, create_parser};
 use self::records::{RecordReader, RowParser};
 use self::source::{MAX_LINE_LENGTH, decode_text};
+pub use self::text_table::{TextColumns, TextRow};
 use crate::cell::NumberFormat;
 use crate::columns::{ColumnSelection, Columns};
 use crate::error::TableErrorKind;

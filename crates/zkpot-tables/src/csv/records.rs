@@ -21,14 +21,14 @@ const BATCH_LENGTH: usize = 1 << 20;
 const MIN_TASK_CELL_COUNT: usize = 1 << 12;
 
 #[derive(Default)]
-struct Record {
-    cells: ByteRecord,
+pub(super) struct Record {
+    pub cells: ByteRecord,
     /// The line on which the record starts.
-    line: u64,
+    pub line: u64,
 }
 
 impl Record {
-    fn get_cell(&self, index: usize) -> Cow<'_, str> {
+    pub fn get_cell(&self, index: usize) -> Cow<'_, str> {
         match String::from_utf8_lossy(self.cells.get(index).unwrap_or_default()) {
             Cow::Borrowed(cell) => trim_cell(cell).into(),
             Cow::Owned(cell) => trim_cell(&cell).to_owned().into(),
@@ -52,7 +52,7 @@ impl Record {
         parse_feature(&cell, format.decimal_mark)
     }
 
-    fn is_empty_from(&self, first_index: usize) -> bool {
+    pub fn is_empty_from(&self, first_index: usize) -> bool {
         (first_index..self.cells.len()).all(|index| self.get_cell(index).is_empty())
     }
 }
@@ -85,7 +85,7 @@ impl<R: Read> RecordReader<R> {
         Ok(title_count)
     }
 
-    fn read_record(&mut self, record: &mut Record) -> Result<bool, TableErrorKind> {
+    pub fn read_record(&mut self, record: &mut Record) -> Result<bool, TableErrorKind> {
         let previous_line = self.parser.position().line();
         let is_present = self.parser.read_byte_record(&mut record.cells)?;
         let next_line = self.parser.position().line();
