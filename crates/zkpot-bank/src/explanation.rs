@@ -204,9 +204,12 @@ fn explain_reward(
         0 | 1 => String::new(),
         count => format!(", in a tie of {count} banks that share the reward of their positions"),
     };
-    let is_eligible =
-        header.get_submission().is_some_and(|s| metric.beats_constant_classifier(&s.score));
+    let score = header.get_submission().map(|submission| &submission.score);
+    let is_eligible = score.is_some_and(|score| metric.beats_constant_classifier(score));
     let payment = match (reward, is_eligible) {
+        (0, _) if score.is_some_and(|score| metric.exceeds_false_positive_limit(score)) => {
+            "no reward, because its false-positive rate exceeds the maximum".to_owned()
+        }
         (0, false) => "no reward, because a constant prediction scores as well".to_owned(),
         (0, true) => "no reward at that rank".to_owned(),
         _ => format!("{reward} of the pool of {pool}"),

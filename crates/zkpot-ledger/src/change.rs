@@ -69,9 +69,7 @@ impl Edit {
     /// lacks the version can decode the change and report why it stops.
     fn check_available(&self, parent: &Settings) -> Result<(), ConfigurationError> {
         match self {
-            Self::SetRewardRule(rule) => {
-                parent.require_rules("the metric", rule.metric.get_required_rules_version())
-            }
+            Self::SetRewardRule(rule) => rule.check_available(parent),
             Self::SetMaxVerificationCost(_) => parent.require_rules("set_max_verification_cost", 2),
             Self::AddCurator(_)
             | Self::RemoveCurator { .. }

@@ -11,8 +11,8 @@ use zkpot_files::FileFormat;
 use crate::schedule::ACTIVATION_DELAY;
 use crate::{
     Bank, BankId, BenchmarkDigest, ConfigurationHash, Domain, Evaluation, MAX_PERIOD_ROUND_COUNT,
-    Metric, ModelLimit, PublicKey, Round, ScheduledBenchmark, Settings, VOTE_TIMEOUT,
-    ValidatorIndex, compute_hash,
+    ModelLimit, PublicKey, Round, ScheduledBenchmark, Settings, VOTE_TIMEOUT, ValidatorIndex,
+    compute_hash,
 };
 
 /// The largest number of validators.
@@ -201,7 +201,7 @@ impl Settings {
         if self.submitter_timeout_seconds.is_some() {
             self.require_rules("submitter_timeout_seconds", 4)?;
         }
-        self.require_rules("the metric", self.reward_rule.metric.get_required_rules_version())
+        self.reward_rule.check_available(self)
     }
 
     fn check_ranges(&self) -> Result<(), ConfigurationError> {
@@ -224,7 +224,7 @@ impl Settings {
         check_range("rules_version", self.rules_version.into(), positive.clone())?;
         check_range("the curator count", self.curators.len() as u64, 0..=MAX_CURATOR_COUNT)?;
         let max_age_seconds = self.get_max_benchmark_age_seconds().into();
-        check_range("max_benchmark_age_seconds", max_age_seconds, positive.clone())?;
+        check_range("max_benchmark_age_seconds", max_age_seconds, positive)?;
         if let Some(seconds) = self.settlement_interval_seconds {
             // A longer interval would delay the opening of the round after the next.
             let max_seconds = self.timing.round_duration_ms.div_ceil(2_000);
@@ -239,19 +239,7 @@ impl Settings {
         if let Some(count) = self.period_round_count {
             check_range("period_round_count", count.into(), 1..=MAX_PERIOD_ROUND_COUNT.into())?;
         }
-        if let Metric::Cost { false_alarm_price, miss_price } = self.reward_rule.metric {
-            // With a price of 0, a constant classifier costs nothing and no model is ever paid.
-            check_range("false_alarm_price", false_alarm_price.into(), positive.clone())?;
-            check_range("miss_price", miss_price.into(), positive)?;
-        }
-        if let Some(weights) = &self.reward_rule.rank_weights {
-            check_range("the rank weight count", weights.len() as u64, 1..=MAX_BANK_COUNT as u64)?;
-            // A higher rank never earns less, so no bank gains by understating its model.
-            weights.iter().try_fold(u32::MAX, |previous, &weight| {
-                check_range("a rank weight", weight.into(), 1..=previous.into()).map(|()| weight)
-            })?;
-        }
-        Ok(())
+        self.reward_rule.check_ranges()
     }
 
     fn check_members(&self) -> Result<(), ConfigurationError> {
@@ -299,7 +287,7 @@ impl Settings {
     }
 }
 
-fn check_range(
+pub(crate) fn check_range(
     field: &'static str,
     actual: u64,
     range: RangeInclusive<u64>,

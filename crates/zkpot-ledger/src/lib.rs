@@ -95,7 +95,7 @@ pub use record::{
 };
 pub use record_index::{ByteSource, IndexedRecord};
 pub use restoration::Predecessor;
-pub use rewards::RewardRule;
+pub use rewards::{Award, RewardRule};
 pub use rolling::{
     AnnouncedHoldout, Announcement, HoldoutQueue, MAX_PENDING_HOLDOUT_COUNT, Release,
 };

@@ -9,6 +9,12 @@ use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 use zkpot_model::ConfusionMatrix;
 
+/// The denominator of a false-positive rate.
+const MILLION: u32 = 1_000_000;
+const RATE_DECIMAL_COUNT: usize = MILLION.ilog10() as usize;
+/// At a rate of 1, the constant classifier has the best score.
+pub(crate) const MAX_FALSE_POSITIVES_PER_MILLION: u32 = MILLION - 1;
+
 /// How confusion matrices on one benchmark are ordered.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 #[derive(BorshSerialize, BorshDeserialize, Serialize, Deserialize, ToSchema)]
@@ -28,6 +34,11 @@ pub enum Metric {
         false_alarm_price: u32,
         /// The price of a false negative.
         miss_price: u32,
+    },
+    /// The true-positive rate; 0 if the false-positive rate exceeds a maximum.
+    RecallAtFpr {
+        /// The maximum, in false positives per million negative rows.
+        max_false_positives_per_million: u32,
     },
 }
 
@@ -92,6 +103,20 @@ impl Metric {
         self.compute_value(score) > all_positive.max(all_negative)
     }
 
+    /// Returns the most false positives among `negative_count` rows that leave a score above 0, if the
+    /// metric has such a limit.
+    pub fn get_false_positive_limit(self, negative_count: u64) -> Option<u64> {
+        let Self::RecallAtFpr { max_false_positives_per_million: rate } = self else { return None };
+        let limit = u128::from(negative_count) * u128::from(rate) / u128::from(MILLION);
+        Some(limit.try_into().unwrap_or(u64::MAX))
+    }
+
+    /// Returns whether `score` has more false positives than the metric allows.
+    pub fn exceeds_false_positive_limit(self, score: &ConfusionMatrix) -> bool {
+        self.get_false_positive_limit(score.get_negative_count())
+            .is_some_and(|limit| u64::from(score.false_positives) > limit)
+    }
+
     /// Returns the metric's usual value for display: a fraction, a correlation or a total price.
     pub fn compute_display_value(self, score: &ConfusionMatrix) -> f64 {
         let MetricValue { is_negative, numerator, denominator } = self.compute_value(score);
@@ -102,6 +127,7 @@ impl Metric {
             Self::Accuracy => score.compute_accuracy(),
             Self::BalancedAccuracy => magnitude / (2.0 * class_product),
             Self::F1 | Self::Cost { .. } => magnitude,
+            Self::RecallAtFpr { .. } => magnitude / score.get_positive_count().max(1) as f64,
             Self::Mcc if is_negative => -(magnitude / class_product).sqrt(),
             Self::Mcc => (magnitude / class_product).sqrt(),
         }
@@ -111,7 +137,9 @@ impl Metric {
     pub fn format_score(self, score: &ConfusionMatrix) -> String {
         let value = self.compute_display_value(score);
         match self {
-            Self::Accuracy | Self::BalancedAccuracy => format!("{:.3}%", 100.0 * value),
+            Self::Accuracy | Self::BalancedAccuracy | Self::RecallAtFpr { .. } => {
+                format!("{:.3}%", 100.0 * value)
+            }
             Self::F1 | Self::Mcc => format!("{value:.5}"),
             Self::Cost { .. } => format!("{value:.0}"),
         }
@@ -125,12 +153,17 @@ impl Metric {
             Self::F1 => "F1",
             Self::Mcc => "MCC",
             Self::Cost { .. } => "Cost",
+            Self::RecallAtFpr { .. } => "Recall at FPR",
         }
     }
 
     /// Returns the first rules version that has this metric.
     pub(crate) fn get_required_rules_version(self) -> u32 {
-        if matches!(self, Self::Accuracy | Self::BalancedAccuracy) { 1 } else { 2 }
+        match self {
+            Self::Accuracy | Self::BalancedAccuracy => 1,
+            Self::F1 | Self::Mcc | Self::Cost { .. } => 2,
+            Self::RecallAtFpr { .. } => 4,
+        }
     }
 
     /// Factors that depend on the benchmark alone are left out, and the correlation is squared.
@@ -160,6 +193,11 @@ impl Metric {
                     + false_negatives * u128::from(miss_price);
                 MetricValue::new(true, total_price, 1)
             }
+            Self::RecallAtFpr { max_false_positives_per_million: rate } => {
+                let is_within_limit = false_positives * u128::from(MILLION)
+                    <= (false_positives + true_negatives) * u128::from(rate);
+                MetricValue::new(false, if is_within_limit { true_positives } else { 0 }, 1)
+            }
         }
     }
 }
@@ -169,7 +207,7 @@ fn widen_counts(score: &ConfusionMatrix) -> [u128; 4] {
         .map(u128::from)
 }
 
-/// Formats the text that [`FromStr`] parses, such as `f1` or `cost:5:200`.
+/// Formats the text that [`FromStr`] parses, such as `f1`, `cost:5:200` or `recall_at_fpr:0.001`.
 impl fmt::Display for Metric {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         match self {
@@ -179,6 +217,9 @@ impl fmt::Display for Metric {
             Self::Mcc => formatter.pad("mcc"),
             Self::Cost { false_alarm_price, miss_price } => {
                 formatter.pad(&format!("cost:{false_alarm_price}:{miss_price}"))
+            }
+            Self::RecallAtFpr { max_false_positives_per_million: rate } => {
+                formatter.pad(&format!("recall_at_fpr:{}", f64::from(*rate) / f64::from(MILLION)))
             }
         }
     }
@@ -196,12 +237,26 @@ impl FromStr for Metric {
                 miss_price: parse_price(miss_price)?,
             })
         };
+        let parse_recall = || {
+            let rate = parse_rate(text.strip_prefix("recall_at_fpr:")?)?;
+            Some(Self::RecallAtFpr { max_false_positives_per_million: rate })
+        };
         let mut metrics = [Self::Accuracy, Self::BalancedAccuracy, Self::F1, Self::Mcc].into_iter();
-        metrics.find(|metric| metric.to_string() == text).or_else(parse_cost).ok_or_else(|| {
+        let metric = metrics.find(|metric| metric.to_string() == text);
+        metric.or_else(parse_cost).or_else(parse_recall).ok_or_else(|| {
             format!(
-                "the metric is {text:?}, expected accuracy, balanced_accuracy, f1, mcc or \
-                 cost:FALSE_ALARM_PRICE:MISS_PRICE with positive integer prices"
+                "the metric is {text:?}, expected accuracy, balanced_accuracy, f1, mcc, \
+                 cost:FALSE_ALARM_PRICE:MISS_PRICE with positive integer prices, or \
+                 recall_at_fpr:RATE with a rate below 1 of at most {RATE_DECIMAL_COUNT} decimals"
             )
         })
     }
+}
+
+/// Converts a decimal fraction below 1, such as `0.001`, to millionths without rounding.
+fn parse_rate(text: &str) -> Option<u32> {
+    let decimals = if text == "0" { "" } else { text.strip_prefix("0.")?.trim_end_matches('0') };
+    let is_valid =
+        decimals.len() <= RATE_DECIMAL_COUNT && decimals.bytes().all(|byte| byte.is_ascii_digit());
+    format!("{decimals:0<RATE_DECIMAL_COUNT$}").parse().ok().filter(|_| is_valid)
 }

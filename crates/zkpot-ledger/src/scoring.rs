@@ -39,7 +39,7 @@ impl Ranking {
                 );
             }
         }
-        let scores: Vec<_> = ranked.values().map(|submission| submission.score).collect();
+        let scores = Vec::from_iter(ranked.values().map(|best| (best.score, None::<&str>)));
         let awards = rule.compute_awards(&scores, configuration.get_member_count());
         ranked.values_mut().zip(awards).for_each(|(submission, award)| submission.award = award);
         Ok(Self(ranked))

@@ -24,9 +24,13 @@ pub fn format_benchmark(benchmark: &ScheduledBenchmark) -> String {
     format!("{digest} from round {first_round}, {evaluation}")
 }
 
-pub fn format_reward_rule(RewardRule { metric, reward_pool, rank_weights }: &RewardRule) -> String {
+pub fn format_reward_rule(rule: &RewardRule) -> String {
+    let RewardRule { metric, reward_pool, rank_weights, max_group_positions } = rule;
+    let limit =
+        max_group_positions.map(|limit| format!(", and a group's positions limited to {limit}"));
     let weights = rank_weights.as_ref().map_or("default".to_owned(), |w| format!("{w:?}"));
-    format!("{reward_pool} per round, ranked by {metric}, with {weights} rank weights")
+    let limit = limit.unwrap_or_default();
+    format!("{reward_pool} per round, ranked by {metric}, with {weights} rank weights{limit}")
 }
 
 /// Names come from the proposer, so they are printed quoted and escaped.

@@ -77,6 +77,7 @@ STRUCTS = {
     "RoundBenchmark": "scheduled:Scheduled cutoff_record_hash:b32?",
     "Holdout": "digest curator cutoff_round:u64 first_round:u64?",
     "Cost": "false_alarm_price:u32 miss_price:u32",
+    "RecallAtFpr": "max_false_positives_per_million:u32",
     "Configuration": "chain_id version_2_marker:u8 parent_hash:b32? activation_round:u64"
     " start_time_ms:u64 round_duration_ms:u64 validators:[Validator] banks:[Bank]"
     " auditors:[Participant] schema_digest schedule:[Scheduled] reward_rule:RewardRule"
@@ -113,7 +114,7 @@ ENUMS = {
     "Outcome": "scored:Scored registered:Registered change:u8 curated:u8",
     "BankEvidence": "ranked:RankedEntry absent:bytes unproven",
     "Evaluation": "public holdout:HoldoutEvaluation",
-    "Metric": "accuracy balanced_accuracy f1 mcc cost:Cost",
+    "Metric": "accuracy balanced_accuracy f1 mcc cost:Cost recall_at_fpr:RecallAtFpr",
     "ModelLimit": "max_hidden_units:u32 max_verification_cost:u32",
     "Options": "default_age:[SchemaChange] - - settlement:Option period:Option submitter_timeout:Option",
     "Edit": "add_bank:NewBank remove_bank:string rotate_bank_key:Participant"

@@ -32,6 +32,9 @@ def compute_merit(metric, score):
     tp, tn, fp, fn = score
     if metric[0] == "cost":
         return -(fp * metric[1]["false_alarm_price"] + fn * metric[1]["miss_price"])
+    if metric[0] == "recall_at_fpr":
+        max_rate = Fraction(metric[1]["max_false_positives_per_million"], 10**6)
+        return divide_exactly(tp, tp + fn) if divide_exactly(fp, fp + tn) <= max_rate else 0
     covariance = tp * tn - fp * fn
     return {
         "accuracy": divide_exactly(tp + tn, sum(score)),

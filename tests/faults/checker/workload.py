@@ -23,6 +23,7 @@ from formats import compute_fault_limit, compute_id, hash_value, read_file
 METRICS = [
     '"accuracy"', '"balanced_accuracy"', '"f1"', '"mcc"',
     "{ cost = { false_alarm_price = 5, miss_price = 17 } }",
+    "{ recall_at_fpr = { max_false_positives_per_million = 100000 } }",
 ]  # fmt: skip
 FAULT_KINDS = [
     "kill",

@@ -6,6 +6,7 @@ mod model;
 mod model_report;
 mod rows;
 mod table_report;
+mod threshold_merit;
 
 pub use self::benchmark::{BenchmarkReport, SchemaSource, create_benchmark};
 pub use self::error::CreationError;

@@ -11,6 +11,7 @@ use zkpot_tables::{
 };
 use zkpot_train::{Evaluation, ModelFile, SourceModel, list_other_category_rows};
 
+use super::threshold_merit::create_threshold_order;
 use super::{CreationError, ModelReport, ScoringRows, TableReport, ValidationReport};
 
 /// A trained model is fitted to the rounded features, so only an imported one can differ from the
@@ -228,8 +229,9 @@ impl ModelInputs {
         let mut validation = None;
         if let Some((rows, _)) = &self.validation {
             if let Some(metric) = self.metric {
-                model_file
-                    .choose_threshold(&rows.benchmark, |score| metric.compute_value(score))?;
+                let order =
+                    create_threshold_order(metric, &rows.benchmark, &self.benchmark_rows.benchmark);
+                model_file.choose_threshold(&rows.benchmark, order)?;
             }
             validation = Some(rows.evaluate_model(&model_file)?);
         }

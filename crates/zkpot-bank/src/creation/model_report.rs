@@ -115,6 +115,12 @@ impl fmt::Display for ModelReport {
             let [integer, float] =
                 [counts, &self.float.counts].map(|counts| metric.format_score(counts));
             writeln!(formatter, "{:<20}{integer:>18}{float:>12}", metric.to_string())?;
+            if metric.exceeds_false_positive_limit(counts) {
+                writeln!(
+                    formatter,
+                    "Its false-positive rate exceeds the maximum, so it scores 0."
+                )?;
+            }
         }
         let (changed_count, row_count) = (self.changed_row_count, counts.get_row_count());
         let compared_count = row_count - self.uncompared_row_count as u64;
@@ -210,9 +216,11 @@ impl fmt::Display for ValidationReport {
         write!(formatter, "Validation: {data}")?;
         if let Some(metric) = metric {
             let score = metric.format_score(&integer.counts);
+            let is_expectation = matches!(metric, Metric::RecallAtFpr { .. });
+            let aim = if is_expectation { "to be expected from" } else { "on" };
             writeln!(
                 formatter,
-                "Chose the threshold with the best {metric} on these rows, where it scores {score}."
+                "Chose the threshold with the best {metric} {aim} these rows, where it scores {score}."
             )?;
             if !metric.beats_constant_classifier(&integer.counts) {
                 writeln!(

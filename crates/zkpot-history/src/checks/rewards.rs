@@ -88,6 +88,11 @@ fn evaluate_metric(metric: Metric, counts: [u64; 4]) -> Merit {
             -divide(false_positives, 1) * divide(false_alarm_price.into(), 1)
                 - divide(false_negatives, 1) * divide(miss_price.into(), 1)
         }
+        Metric::RecallAtFpr { max_false_positives_per_million: rate } => {
+            let is_within_limit =
+                divide(false_positives, negative_count) <= divide(rate.into(), 1_000_000);
+            if is_within_limit { recall } else { divide(0, 1) }
+        }
     }
 }
 
@@ -200,7 +205,7 @@ mod tests {
         let mut consortium = TestConsortium::new(1, 4, predictions.len());
         let rank_weights = Some((1..=predictions.len() as u32).rev().collect());
         consortium.settings.reward_rule =
-            RewardRule { metric, reward_pool: u64::MAX, rank_weights };
+            RewardRule { metric, reward_pool: u64::MAX, rank_weights, max_group_positions: None };
         let build_header = |(bank, &(true_positives, false_positives)): (usize, &(u32, u32))| {
             let mut header =
                 consortium.sign_submission(bank, 1, 0, Default::default()).signed_header.header;
@@ -225,8 +230,17 @@ mod tests {
     /// less than the precision of `f64`.
     #[test]
     fn agrees_with_the_validators_on_every_metric() {
-        let metrics =
-            ["accuracy", "balanced_accuracy", "f1", "mcc", "cost:2:3", "cost:1:4294967295"];
+        let metrics = [
+            "accuracy",
+            "balanced_accuracy",
+            "f1",
+            "mcc",
+            "cost:2:3",
+            "cost:1:4294967295",
+            "recall_at_fpr:0",
+            "recall_at_fpr:0.5",
+            "recall_at_fpr:0.999999",
+        ];
         let list_counts = |total: u32| {
             let neighbours = [1, total / 2, total.saturating_sub(1)]
                 .into_iter()

@@ -155,7 +155,8 @@ fn edits_members() {
 
 #[test]
 fn edits_the_schedule_and_the_reward_rule() {
-    let rule = RewardRule { metric: Metric::BalancedAccuracy, reward_pool: 7, rank_weights: None };
+    let rule =
+        RewardRule { metric: Metric::BalancedAccuracy, reward_pool: 7, ..RewardRule::default() };
     let configuration = apply_edits(vec![
         Edit::ScheduleBenchmark(describe_holdout(7, 5, 9)),
         Edit::ScheduleBenchmark(describe_holdout(8, 5, 7)),

@@ -245,3 +245,39 @@ fn the_fraud_metrics_prefer_a_precise_model_that_balanced_accuracy_ranks_second(
     }
     assert!("cost:0:1".parse::<Metric>().is_err());
 }
+
+#[test]
+fn recall_counts_up_to_exactly_the_maximum_false_positive_rate() {
+    let metric: Metric = "recall_at_fpr:0.001".parse().unwrap();
+    for (true_positives, false_positives, negative_count, expected) in [
+        (80, 50, 50_000, "80.000%"),
+        (99, 51, 50_000, "0.000%"),
+        (80, 50, 49_999, "0.000%"),
+        (80, 4_294_967, u32::MAX, "80.000%"),
+        (80, 4_294_968, u32::MAX, "0.000%"),
+    ] {
+        let score = ConfusionMatrix {
+            true_positives,
+            false_positives,
+            true_negatives: negative_count - false_positives,
+            false_negatives: 100 - true_positives,
+        };
+        assert_eq!(metric.format_score(&score), expected);
+        assert_eq!(metric.exceeds_false_positive_limit(&score), expected == "0.000%");
+        assert_eq!(metric.beats_constant_classifier(&score), expected != "0.000%");
+    }
+}
+
+#[test]
+fn a_false_positive_rate_is_parsed_without_rounding() {
+    for (text, rate) in [("0", 0), ("0.000001", 1), ("0.07", 70_000), ("0.999999", 999_999)] {
+        let (text, expected) = (
+            format!("recall_at_fpr:{text}"),
+            Metric::RecallAtFpr { max_false_positives_per_million: rate },
+        );
+        assert_eq!((text.parse(), expected.to_string()), (Ok(expected), text));
+    }
+    for text in ["", "1", "1.0", "0.0000001", "-0.1", "0.+1", "1e-3", "0.1%", "0,1"] {
+        assert!(format!("recall_at_fpr:{text}").parse::<Metric>().is_err(), "{text}");
+    }
+}

@@ -55,8 +55,8 @@ pub struct Arguments {
     /// The length of a round [default: 60].
     #[arg(long, value_name = "S")]
     round_seconds: Option<u64>,
-    /// What ranks the models: accuracy, balanced_accuracy, f1, mcc or
-    /// cost:FALSE_ALARM_PRICE:MISS_PRICE [default: accuracy].
+    /// What ranks the models: accuracy, balanced_accuracy, f1, mcc,
+    /// cost:FALSE_ALARM_PRICE:MISS_PRICE or recall_at_fpr:RATE [default: accuracy].
     #[arg(long)]
     metric: Option<Metric>,
     /// Validator i serves its API on PORT + 2i, and its peers on the next port [default: any free

@@ -142,3 +142,27 @@ fn evaluate_shows_the_score_by_a_metric() {
     let expected = get_count("false_positives") + 40.0 * get_count("false_negatives");
     assert_eq!((report["ranking_score"].as_f64(), expected > 0.0), (Some(expected), true));
 }
+
+#[test]
+fn recall_at_fpr_leaves_a_margin_unless_the_validation_rows_are_the_benchmark() {
+    let workspace = Workspace::with_generated_rows();
+    workspace
+        .run_command("benchmark create second.csv --schema-from public --output second")
+        .unwrap();
+    let metric = "recall_at_fpr:0.02";
+    let train_model = |benchmark: &str, output: &str| {
+        let arguments = format!(
+            "model train bank.csv --benchmark {benchmark} --validation second.csv --metric {metric} --output {output}"
+        );
+        workspace.run_command(&arguments).unwrap()
+    };
+    let (exact, cautious) = (train_model("second", metric), train_model("public", "cautious"));
+    workspace.assert_threshold_is_optimal(metric, "second", &exact);
+    let get_count = |report: &Value| report["validation"]["false_positives"].as_u64().unwrap();
+    assert!(get_count(&cautious) < get_count(&exact), "{cautious} {exact}");
+    assert!(cautious["ranking_score"].as_f64().unwrap() > 0.0, "{cautious}");
+    let report = workspace
+        .run_command("model evaluate cautious --benchmark public --metric recall_at_fpr:0.000001")
+        .unwrap();
+    assert_eq!(report["ranking_score"], 0.0, "{report}");
+}

@@ -12,8 +12,8 @@ use crate::runtime::block_on;
 #[derive(Args)]
 #[group(id = MetricArguments::GROUP, multiple = false)]
 pub struct MetricArguments {
-    /// Score by accuracy, balanced_accuracy, f1, mcc or cost:FALSE_ALARM_PRICE:MISS_PRICE. A new
-    /// model gets the threshold that scores best on the validation rows.
+    /// Score by accuracy, balanced_accuracy, f1, mcc, cost:FALSE_ALARM_PRICE:MISS_PRICE or
+    /// recall_at_fpr:RATE. A new model gets its threshold from the validation rows.
     #[arg(long)]
     metric: Option<Metric>,
     /// The same by the metric of the open round. The file is the bank's bank.toml.

@@ -26,6 +26,11 @@ const METRICS = {
 
 /** Returns the `title` and `name` of `metric`, a `suffix` with its parameters, and `formatValue`. */
 export function describeMetric(metric) {
+  if (metric.recall_at_fpr) {
+    const percentage = metric.recall_at_fpr.max_false_positives_per_million / 10_000;
+    const suffix = ` (0 above a false-positive rate of ${percentage}%)`;
+    return { title: "Recall at FPR", name: "recall", suffix, formatValue: formatAccuracy };
+  }
   if (!metric.cost) return { ...METRICS[metric], suffix: "" };
   const [falseAlarmPrice, missPrice] = [metric.cost.false_alarm_price, metric.cost.miss_price].map(formatAmount);
   const suffix = ` (${falseAlarmPrice} per false alarm, ${missPrice} per miss; lower is better)`;
