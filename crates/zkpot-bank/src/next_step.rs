@@ -32,7 +32,7 @@ pub(crate) enum AdmittedModel {
 /// What the state directory and the configuration say about registrations.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) struct RegistrationStatus {
-    /// The last saved registration for the model's schema, with its round.
+    /// The last saved registration for the model's schema, with its round, if the present key sent it.
     pub saved: Option<(Round, Commitment)>,
     /// The cut-off round of the last holdout that may still come. With curators, it is `Round::MAX`.
     pub last_cutoff_round: Option<Round>,

@@ -17,6 +17,7 @@ use zkpot_train::ModelFile;
 
 use crate::model_store::{UNSENT_PREFIX, format_model_name};
 use crate::next_step::{AdmittedModel, Goal, NextStep, PlanInputs, RegistrationStatus};
+use crate::registration::SavedRegistration;
 use crate::{Bank, BankError, OutcomeName, ProgressEvent, SendOptions, SendReport};
 
 /// Locked while a process chooses the seed of a model, and stores its copy for the others.
@@ -229,10 +230,10 @@ impl Bank {
         };
         let admit = |commitment| Ok(AdmittedModel::Registered { cutoff_round, commitment });
         let saved = self.find_registration(cutoff_round).await?;
-        let unrefuted = saved.filter(|(round, _)| Some(*round) > inputs.refused_cutoff_round);
+        let unrefuted = saved.filter(|saved| Some(saved.round) > inputs.refused_cutoff_round);
         // The answer to the submission confirms or refutes this, without a read before the proof.
         // A processor relies on it for earlier models too, because it would need a read for each bank.
-        if let Some((_, commitment)) = unrefuted
+        if let Some(SavedRegistration { commitment, has_current_key: true, .. }) = unrefuted
             && (commitment == inputs.commitment
                 || (self.shared.is_processor && self.has_stored_model(commitment)))
         {
@@ -248,8 +249,8 @@ impl Bank {
             (Err(_), _) if self.find_sent_submission(round, inputs.commitment)?.is_some() => {
                 admit(inputs.commitment)
             }
-            (Err(_), Some((_, commitment))) if self.has_stored_model(commitment) => {
-                admit(commitment)
+            (Err(_), Some(saved)) if self.has_stored_model(saved.commitment) => {
+                admit(saved.commitment)
             }
             (Err(error), _) if saved.is_some() && inputs.goal == Goal::EnterRound => {
                 Err(self.explain_read_error(error, round))
@@ -294,6 +295,8 @@ impl Bank {
             Some(_) => self.find_registration(self.find_schema_round(round, model)?).await?,
             None => None,
         };
+        let saved = saved.filter(|saved| saved.has_current_key);
+        let saved = saved.map(|saved| (saved.round, saved.commitment));
         Ok(RegistrationStatus { saved, last_cutoff_round })
     }
 

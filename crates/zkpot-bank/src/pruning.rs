@@ -145,7 +145,7 @@ impl Bank {
         let (mut names, mut commitments) = (BTreeSet::new(), Vec::new());
         for round in BTreeSet::from_iter(deciding_rounds) {
             names.extend(self.format_schema_model_names(configuration.get_schema_digest(round)));
-            commitments.extend(self.find_registration(round).await?.map(|(_, saved)| saved));
+            commitments.extend(self.find_registration(round).await?.map(|saved| saved.commitment));
         }
         for kind in [TransactionKind::Registration, TransactionKind::Submission] {
             let rounds = self.session.get_send_log().list_rounds(kind)?;

@@ -15,6 +15,15 @@ use crate::model_store::{ARCHIVE_SUFFIX, UNSENT_PREFIX, find_commitment, format_
 use crate::send::sign_body;
 use crate::{Bank, BankError, SendOptions, SendReport};
 
+/// A registration with a receipt in the state directory.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) struct SavedRegistration {
+    pub round: Round,
+    pub commitment: Commitment,
+    /// Whether the bank's present key sent it. Whoever has an earlier key may have replaced it.
+    pub has_current_key: bool,
+}
+
 impl Bank {
     /// Returns the name of the copy of this bank's agent's last model for a feature schema, and the name
     /// that earlier releases gave it. They are equal while the bank's id is unknown.
@@ -191,14 +200,15 @@ impl Bank {
         Ok(models.read_file(&name).or_else(read_archived)?)
     }
 
-    /// Returns the round and commitment of the registration that stands at the end of `last_round`,
+    /// Returns the registration that stands at the end of `last_round`,
     /// among those from this state directory for that round's feature schema. It is `None` also if it
     /// depends on an unanswered registration before the trusted checkpoint, whose record is unreadable.
     pub(crate) async fn find_registration(
         &self,
         last_round: Round,
-    ) -> Result<Option<(Round, Commitment)>, BankError> {
-        let send_log = self.session.get_send_log();
+    ) -> Result<Option<SavedRegistration>, BankError> {
+        let (send_log, key) =
+            (self.session.get_send_log(), self.session.get_key()?.get_public_key());
         let rounds = send_log.list_rounds(TransactionKind::Registration)?;
         let configuration = self.get_reader().get_configuration(last_round);
         let is_for_last_round = |header: &Header| {
@@ -227,12 +237,17 @@ impl Bank {
                     && (is_saved
                         || (round < readable_rounds.start && send_log.is_unanswered(header)?))
                 {
-                    let commitment = is_saved.then_some(body.commitment);
-                    saved.push((body.sequence_number, Reverse(header.compute_id()), commitment));
+                    let (commitment, has_current_key) = (body.commitment, header.sender == key);
+                    let registration = is_saved.then_some(SavedRegistration {
+                        round,
+                        commitment,
+                        has_current_key,
+                    });
+                    saved.push((body.sequence_number, Reverse(header.compute_id()), registration));
                 }
             }
-            if let Some((_, _, commitment)) = saved.into_iter().max() {
-                return Ok(commitment.map(|commitment| (round, commitment)));
+            if let Some((_, _, registration)) = saved.into_iter().max() {
+                return Ok(registration);
             }
         }
         Ok(None)

@@ -1,11 +1,12 @@
 //! An agent whose bank joins, leaves or changes its key while it does not run or is no member.
 
 use rustix::process::{Signal, kill_process};
+use serde_json::Value;
 
 use crate::agent::wait_for_event;
 use crate::cluster::{Cluster, Workspace, select_bank, wait_until};
 use crate::governance::approve_change;
-use crate::rolling::list_events;
+use crate::rolling::{list_events, start_cluster};
 
 /// Records `edit`, and returns its first round.
 pub fn record_edit(cluster: &Cluster, edit: &str) -> u64 {
@@ -45,4 +46,28 @@ fn an_agent_whose_key_was_rotated_ends_after_its_last_round() {
     let mut agent = cluster.spawn_command(format!("agent {options} --last-round {last_round}"));
     let event = agent.wait_for_result().unwrap();
     assert_eq!((&event["event"], &event["step"]), (&"error".into(), &"check_inclusion".into()));
+}
+
+#[test]
+fn an_agent_registers_again_in_the_first_round_of_a_new_key() {
+    let cluster = start_cluster(1, 2000, 0);
+    let agent = cluster.spawn_command(format!("agent {} --model model-0", select_bank(0)));
+    let first = wait_for_event(&agent, "registration", 1);
+    std::fs::copy(cluster.get_path("bank-0/bank.key"), cluster.get_path("old.key")).unwrap();
+    cluster.write_text("old.toml", "genesis = 'genesis.zkc'\nkey = 'old.key'");
+    cluster.run_command("model register model-1 --config old.toml").unwrap();
+    let key = cluster.generate_key("new.key");
+    let edit = format!("rotate_bank_key = {{ name = 'bank-0', public_key = '{key}' }}");
+    let first_round = record_edit(&cluster, &edit);
+    std::fs::rename(cluster.get_path("new.key"), cluster.get_path("bank-0/bank.key")).unwrap();
+    // No holdout ever refuses the model.
+    let second = wait_for_event(&agent, "registration", first_round);
+    let get_commitment = |event: &Value| {
+        let receipt = event["receipt"].get("entry").unwrap_or(&event["receipt"]);
+        receipt["header"]["body"]["registration"]["commitment"].as_str().unwrap().to_owned()
+    };
+    assert_eq!(get_commitment(&second), get_commitment(&first));
+    cluster.read_record(second["round"].as_u64().unwrap() + 1);
+    let saved = list_events(&agent, "registration").into_iter().filter(|e| e["outcome"] == "saved");
+    assert_eq!(saved.count(), 2);
 }

@@ -18,7 +18,7 @@ impl StepContext {
             self.bank.get_reader().get_configuration(round).get_schema_digest(round);
         let mut report = StepReport::complete([]);
         if self.model_file.get_private_model().schema_digest != schema_digest.0
-            && self.bank.find_registration(round).await?.is_none()
+            && self.bank.find_registration(round).await?.is_none_or(|saved| !saved.has_current_key)
             && let Some(model_file) = self.find_schema_model(schema_digest)
         {
             report = Self { model_file, ..self.clone() }.keep_registered(round).await?;
