@@ -71,6 +71,10 @@ impl ReplicaView {
         self.ledger.borrow().ledger.get_newest_configuration().get_member_count()
     }
 
+    pub fn get_deadline_ms(&self, round: Round) -> u64 {
+        self.ledger.borrow().ledger.get_configuration().timing.get_deadline_ms(round)
+    }
+
     pub fn get_newest_configuration_hash(&self) -> ConfigurationHash {
         self.ledger.borrow().ledger.get_newest_configuration().get_hash()
     }

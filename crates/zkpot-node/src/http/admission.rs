@@ -92,7 +92,13 @@ impl Api {
             _ => None,
         };
         let notice = attempt.as_ref().map(|attempt| attempt.compute_notice(self.public_key));
-        let arrival_time = client.socket.get_arrival_time(notice);
+        let arrival_time = match notice {
+            Some(notice) => {
+                let deadline_ms = self.view.get_deadline_ms(request.get_round());
+                client.socket.wait_for_arrival_time(notice, deadline_ms).await
+            }
+            None => client.socket.get_arrival_time(None),
+        };
         let arrival = match client.socket.moved_to_background.is_cancelled() {
             true => self.requests.insert_background_arrival(arrival_time),
             false => self.requests.insert_arrival(arrival_time),

@@ -4,13 +4,14 @@
 //! follows each notice, which *detaches* it.
 
 use std::collections::VecDeque;
+use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use parking_lot::Mutex;
 use zkpot_consensus::Timestamp;
 use zkpot_ledger::Notice;
 
-use super::socket::NOTICE_TIMEOUT;
+use super::socket::{ClientSocket, NOTICE_TIMEOUT};
 
 /// A further notice replaces the oldest one.
 const MAX_NOTICE_COUNT: usize = 512;
@@ -20,27 +21,41 @@ const DELAY_RESOLUTION: Duration = Duration::from_millis(50);
 /// A notice, with its arrival time until its request is read.
 type Entry = (Notice, Option<Timestamp>);
 
-/// One member's notices, oldest first.
+/// One member's notices, and the streams that share them.
 #[derive(Debug, Default)]
-pub(crate) struct DetachedNotices(Mutex<VecDeque<Entry>>);
+pub(crate) struct DetachedNotices {
+    /// Oldest first.
+    entries: Mutex<VecDeque<Entry>>,
+    sockets: Mutex<Vec<Weak<ClientSocket>>>,
+}
 
 impl DetachedNotices {
+    pub(super) fn add_socket(&self, socket: &Arc<ClientSocket>) {
+        let mut sockets = self.sockets.lock();
+        sockets.retain(|socket| socket.strong_count() > 0);
+        sockets.push(Arc::downgrade(socket));
+    }
+
+    pub(super) fn list_sockets(&self) -> Vec<Arc<ClientSocket>> {
+        self.sockets.lock().iter().filter_map(Weak::upgrade).collect()
+    }
+
     /// Adds `notice`, unless it is known.
     pub(super) fn insert_notice(&self, notice: Notice, time: Timestamp) {
-        let mut entries = self.0.lock();
+        let mut entries = self.entries.lock();
         if !entries.iter().rev().any(|entry| entry.0 == notice) {
             push_entry(&mut entries, (notice, Some(time)));
         }
     }
 
     pub(super) fn get_arrival_time(&self, notice: Notice) -> Option<Timestamp> {
-        self.0.lock().iter().rfind(|entry| entry.0 == notice)?.1
+        self.entries.lock().iter().rfind(|entry| entry.0 == notice)?.1
     }
 
     /// Notes that the request of `notice` has been stamped. If `can_follow`, another thread may insert
     /// the notice at any moment, so one lock covers both the search and the new entry.
     pub(super) fn mark_used(&self, notice: Notice, can_follow: bool) {
-        let mut entries = self.0.lock();
+        let mut entries = self.entries.lock();
         match entries.iter_mut().rfind(|entry| entry.0 == notice) {
             Some(entry) => entry.1 = None,
             None if can_follow => push_entry(&mut entries, (notice, None)),
@@ -50,7 +65,11 @@ impl DetachedNotices {
 
     /// Returns whether a notice that awaits its request arrived in the monotonic `range`.
     pub(super) fn has_notice_in(&self, range: std::ops::Range<Duration>) -> bool {
-        self.0.lock().iter().filter_map(|entry| entry.1).any(|time| range.contains(&time.monotonic))
+        self.entries
+            .lock()
+            .iter()
+            .filter_map(|entry| entry.1)
+            .any(|time| range.contains(&time.monotonic))
     }
 }
 

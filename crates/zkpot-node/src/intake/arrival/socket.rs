@@ -17,7 +17,7 @@ use zkpot_ledger::Notice;
 use zkpot_tls::read_tcp_info;
 
 use super::LagMonitor;
-use super::activity::Activity;
+use super::activity::{Activity, TaskState};
 use super::detached_notices::{DetachedNotices, RecentDelays};
 use crate::intake::inbox::Clock;
 
@@ -26,6 +26,8 @@ const MAX_SAMPLE_COUNT: usize = 32;
 /// How long a client may take in all to follow its notice with the request. Time in which the validator
 /// has work on the connection does not count.
 pub(super) const NOTICE_TIMEOUT: Duration = Duration::from_secs(2);
+/// How often a request checks whether the client's other streams have been read.
+const OTHER_STREAMS_INTERVAL: Duration = Duration::from_millis(2);
 
 /// It closes with its last handle.
 pub(crate) struct ClientSocket {
@@ -110,8 +112,39 @@ impl ClientSocket {
     }
 
     /// Lets this stream's requests use the `notices` of the client's other streams, and the reverse.
-    pub fn share_notices(&self, notices: &Arc<DetachedNotices>) {
+    pub fn share_notices(self: &Arc<Self>, notices: &Arc<DetachedNotices>) {
         self.detached_notices.get_or_init(|| Arc::clone(notices));
+        notices.add_socket(self);
+    }
+
+    /// Returns the arrival time of the request that has just been read, which `notice` names. It is not
+    /// before `deadline_ms` only if no other stream of the client has unprocessed input from before then,
+    /// because that may contain the notice.
+    ///
+    /// Streams cannot wait for each other: each waits only for input that is older than its own.
+    pub async fn wait_for_arrival_time(&self, notice: Notice, deadline_ms: u64) -> Timestamp {
+        let is_on_time = || self.get_arrival_time(Some(notice)).wall_ms < deadline_ms;
+        let is_undecided = || !is_on_time() && self.has_other_input_before(deadline_ms);
+        if is_undecided() {
+            let wait = async {
+                while is_undecided() {
+                    tokio::time::sleep(OTHER_STREAMS_INTERVAL).await;
+                }
+            };
+            Box::pin(self.pause_reading(wait)).await;
+        }
+        self.get_arrival_time(Some(notice))
+    }
+
+    fn has_other_input_before(&self, wall_ms: u64) -> bool {
+        let sockets = self.detached_notices.get().map(|notices| notices.list_sockets());
+        sockets.iter().flatten().any(|socket| {
+            !std::ptr::eq(&**socket, self)
+                && !socket.moved_to_background.is_cancelled()
+                && socket
+                    .find_unprocessed_time(&socket.activity.state.lock(), &socket.input.lock())
+                    .is_some_and(|time| time.wall_ms < wall_ms)
+        })
     }
 
     /// Wraps `future`, which reads this socket. Every such future must be wrapped.
@@ -309,18 +342,22 @@ impl ClientSocket {
                 let now = self.clock.get_timestamp().monotonic;
                 notices.has_notice_in(input.recent_delays.find_lapse_time(idle_duration, now)..time)
             });
-        let is_unprocessed = task.is_runnable()
-            || input.is_paused
-            || !task.awaited_flags.is_empty() && self.is_ready(task.awaited_flags);
-        if is_unprocessed {
-            // The buffers of TLS and HTTP may hold more of the last read.
-            let oldest_time = input.last_read_time.or(input.samples.front().map(|sample| sample.1));
-            let oldest_time = oldest_time.unwrap_or_else(|| self.get_newest_input_time());
+        if let Some(oldest_time) = self.find_unprocessed_time(&task, &input) {
             return (has_notice || oldest_time.monotonic < time)
                 .then_some(PendingInput::Unprocessed);
         }
         let info = has_notice.then(|| read_tcp_info(self))?;
         Some(PendingInput::AwaitingClient(info.input_age.min(info.output_age)))
+    }
+
+    /// Returns the earliest stamp that the input can get, if the task has any left to process.
+    fn find_unprocessed_time(&self, task: &TaskState, input: &InputState) -> Option<Timestamp> {
+        let is_unprocessed = task.is_runnable()
+            || input.is_paused
+            || !task.awaited_flags.is_empty() && self.is_ready(task.awaited_flags);
+        // The buffers of TLS and HTTP may hold more of the last read.
+        let oldest_time = input.last_read_time.or(input.samples.front().map(|sample| sample.1));
+        is_unprocessed.then(|| oldest_time.unwrap_or_else(|| self.get_newest_input_time()))
     }
 
     /// Returns a time by which the kernel had received all input so far.

@@ -95,3 +95,28 @@ fn a_detached_notice_that_follows_its_request_does_not_delay_the_record() {
     let delay_ms = cluster.get_deadline_offset_ms();
     assert!(delay_ms < 1_800, "final after {delay_ms} ms");
 }
+
+#[test]
+fn a_request_that_is_read_before_its_detached_notice_is_on_time() {
+    let cluster = TestCluster::start_in_real_time(ApiAccess::Members);
+    let transactions = [0, 1].map(|bank| cluster.prove_score(bank, 1));
+    let requests = transactions.each_ref().map(|each| cluster.sign_vote_request(0, each));
+    let mut notice_streams = [0, 1].map(|bank| cluster.connect_bank(bank));
+    let mut proof_streams = [0, 1].map(|bank| cluster.connect_bank(bank));
+    cluster.wait_until_offset(-1_000);
+    let senders = cluster.block_api_threads();
+    // The runtime runs the tasks about in the order of their first input.
+    proof_streams.iter_mut().for_each(|stream| stream.send_frames(&[ClientFrame::Padding(vec![])]));
+    cluster.wait_until_offset(-500);
+    for (stream, request) in notice_streams.iter_mut().zip(&requests) {
+        stream.send_frames(&[ClientFrame::Notice(compute_notice(request)), ClientFrame::Ping]);
+    }
+    cluster.wait_until_offset(300);
+    for (stream, request) in proof_streams.iter_mut().zip(requests) {
+        stream.send_frames(&[ClientFrame::Request(7, request)]);
+    }
+    cluster.wait_until_offset(600);
+    drop(senders);
+    let errors = proof_streams.each_mut().map(|stream| stream.receive_response().1.err());
+    assert_eq!(errors, [None; 2]);
+}
