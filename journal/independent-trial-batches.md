@@ -3,7 +3,7 @@
 This is a model's review, not an outside audit. It wrote none of the changes: batched admission, shared streams, the submitter timeout, early votes, the fetcher, id differences, the precomputed record,
 record indexes, the audit of payments and the agent for processors. It ran commit 8af47b31 on real processes, on a machine that compilers kept saturated, so it reports no latency.
 
-It found no forged or lost receipt, no recorded refusal, no invalid or late entry, no fork and no panic. It found one regression: on-time hosted banks lost their round at paused validators. Two causes are fixed, and a third is open.
+It found no forged or lost receipt, no recorded refusal, no invalid or late entry, no fork and no panic. It found one regression: on-time hosted banks lost their round at paused validators. It had three causes, which are all fixed.
 
 ## The regression
 
@@ -22,9 +22,10 @@ A paused process [stamps all unread bytes](stream-stamps.md) of a connection wit
 
 Each cell is one run, and four in the first row. No workload had both processors and a pause across the deadline, and the simulator has no shared streams. `tests/promises/workloads/hosted-stamps.toml` now has both.
 
-**Open.** The last eight were the largest processor's last batches in one round, which three of seven validators answered with `late` after a pause of 8 s. Three of four repetitions of that round had such answers, though from too few validators
+**The third cause.** The last eight were the largest processor's last batches in one round, which three of seven validators answered with `late` after a pause of 8 s. Three of four repetitions of that round had such answers, though from too few validators
 to cost a receipt. In their logs the request's last byte arrives at the resumption, as after a full receive buffer, so it depends on its detached notice. One request still gets its notice's time, and the next ones get none, although
-those notices share one stamp. So the stream of proofs overtakes that of notices. The validator would have to read a member's other streams before it stamps a request as late.
+those notices share one stamp. So the stream of proofs overtakes that of notices. A validator now reads a member's other streams up to the deadline before it stamps a request as late. On-time requests never wait for that.
+A test makes the stream of proofs readable first, and gets `late` without the fix. The workload `hosted-long-pause` lost nothing in four runs with the fix, but on another machine also nothing in three without it, so only the test shows the gain.
 
 | Option | Result |
 | --- | --- |
