@@ -330,3 +330,9 @@ The last certificate can arrive at T + 0.000 s, 1.5 round trips after its reques
 4. **The report** waits until T + 0.6 s for submissions that straddle the deadline and need witnesses. The limit omits that round trip.
 
 No run had production-size forests, AVX2 validators, liars, slow start or a holdout.
+
+## Relays
+
+Question, written before the runs: with relayed proofs, can 30 processors take part, the largest with 42% of the banks, and is the receipt's p99 still within 1 s despite the extra half round trip?
+What do the pieces cost validators that had no idle time in the spike? And what do production-size forests, liars and a large holdout change?
+One machine cannot tell, because each relay sends n² pieces, and 67 live validators need about 270 cores in the spike.
