@@ -173,6 +173,7 @@ mod tests {
             ack_time: None,
         };
         let report = SubmitReport {
+            repair_count: None,
             outcome: SubmitOutcome::Unknown { refusal: None },
             is_settled_by_record: false,
             start_time: std::time::Instant::now(),

@@ -5,10 +5,10 @@ use std::io;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Mutex, MutexGuard};
 
-use zkpot_ledger::{Configuration, PublicKey, SecretKey, Validator};
+use zkpot_ledger::{Committee, Configuration, PublicKey, SecretKey, Validator};
 use zkpot_tls::Identity;
 
-use crate::connection::Usage;
+use crate::connection::{Uplink, Usage};
 use crate::query::ValidatorGroup;
 use crate::{ByteStream, Connector, Endpoint, RequestError, TcpConnector};
 
@@ -23,6 +23,7 @@ pub struct ConnectionSet {
     connector: Arc<dyn Connector>,
     endpoints: Arc<Mutex<Endpoints>>,
     is_shared: Arc<AtomicBool>,
+    uplink: Arc<Uplink>,
 }
 
 impl ConnectionSet {
@@ -43,6 +44,7 @@ impl ConnectionSet {
             connector,
             endpoints: Arc::default(),
             is_shared: Arc::default(),
+            uplink: Arc::default(),
         }
     }
 
@@ -69,9 +71,20 @@ impl ConnectionSet {
         let key = (validator.public_key, validator.api_url.clone());
         let create_endpoint = || {
             let (identity, connector) = (self.lock_identity(), Arc::clone(&self.connector));
-            Arc::new(Endpoint::with_connector(validator.clone(), identity.as_ref(), connector))
+            let uplink = Arc::clone(&self.uplink);
+            Arc::new(Endpoint::with_uplink(validator.clone(), identity.as_ref(), connector, uplink))
         };
         Arc::clone(self.lock_endpoints().entry(key).or_insert_with(create_endpoint))
+    }
+
+    /// Returns the endpoint of each validator of `committee`.
+    pub(crate) fn list_round_endpoints(&self, committee: &Committee) -> Vec<Arc<Endpoint>> {
+        let validators = &committee.get_configuration().validators;
+        validators.iter().map(|validator| self.get_endpoint(validator)).collect()
+    }
+
+    pub(crate) fn get_uplink(&self) -> &Uplink {
+        &self.uplink
     }
 
     pub(crate) fn get_group(&self, validators: &[Validator]) -> ValidatorGroup {

@@ -32,7 +32,9 @@ use zkpot_submission::sanitize_text;
 use zkpot_tls::Identity;
 
 use self::responsiveness::ReadHistory;
-use crate::connection::{Channel, Connection, ConnectionPool, STALL_TIMEOUT, describe_stall};
+use crate::connection::{
+    Channel, Connection, ConnectionPool, STALL_TIMEOUT, Uplink, describe_stall,
+};
 use crate::read_error::is_absence;
 use crate::read_error::is_network_error;
 use crate::slack::{sleep_with_slack, timeout_with_slack};
@@ -136,8 +138,18 @@ impl Endpoint {
         identity: Option<&Identity>,
         connector: Arc<dyn Connector>,
     ) -> Self {
+        Self::with_uplink(validator, identity, connector, Arc::default())
+    }
+
+    /// Creates a pool that shares `uplink` with those of other validators.
+    pub(crate) fn with_uplink(
+        validator: Validator,
+        identity: Option<&Identity>,
+        connector: Arc<dyn Connector>,
+        uplink: Arc<Uplink>,
+    ) -> Self {
         Self {
-            pool: Arc::new(ConnectionPool::new(validator, identity, connector)),
+            pool: Arc::new(ConnectionPool::new(validator, identity, connector, uplink)),
             request_permits: Semaphore::new(MAX_CONCURRENT_REQUESTS),
             read_history: Mutex::default(),
             channel: Mutex::new(None),

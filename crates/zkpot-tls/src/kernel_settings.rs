@@ -42,11 +42,24 @@ fn check_validator(bank_count: usize, read: impl Fn(&str) -> Option<String>) -> 
     limits.into_iter().filter_map(check_limit).collect()
 }
 
+/// It is read once, because each submission would read it for each validator.
+#[cfg(target_os = "linux")]
+static HAS_SLOW_START_AFTER_IDLE: std::sync::LazyLock<bool> =
+    std::sync::LazyLock::new(|| read_setting(IDLE_SETTING).is_some_and(|value| value != "0"));
+
+/// Returns whether the kernel resets the congestion window of `socket` whenever it is idle.
+#[cfg(target_os = "linux")]
+pub(crate) fn is_idle_window_reset(socket: impl AsFd) -> bool {
+    let is_bbr = |name: Vec<u8>| name.starts_with(b"bbr");
+    *HAS_SLOW_START_AFTER_IDLE
+        && !socket2::SockRef::from(&socket).tcp_congestion().is_ok_and(is_bbr)
+}
+
 /// If the kernel would reset the congestion window of `socket` whenever it is idle, selects BBR, which is
 /// exempt. That needs the module `tcp_bbr`. BBR is second best, because it slows down every 10 s.
 pub fn keep_congestion_window(socket: impl AsFd) {
     #[cfg(target_os = "linux")]
-    if read_setting(IDLE_SETTING).is_some_and(|value| value != "0") {
+    if *HAS_SLOW_START_AFTER_IDLE {
         let _ = socket2::SockRef::from(&socket).set_tcp_congestion(b"bbr");
     }
     #[cfg(not(target_os = "linux"))]

@@ -36,7 +36,7 @@ pub use crate::kernel_settings::{
 };
 use crate::signer::HandshakeSigner;
 pub use crate::tcp::connect_tcp;
-pub use crate::tcp_info::{TcpInfo, read_tcp_info};
+pub use crate::tcp_info::{SendWindow, TcpInfo, read_send_window, read_tcp_info};
 use crate::verifier::{ClientKeyVerifier, ServerKeyVerifier, parse_public_key};
 
 /// An encoded Ed25519 public key.

@@ -6,7 +6,7 @@
 use std::sync::{Arc, Mutex, MutexGuard, Weak};
 
 use tokio::net::TcpStream;
-use zkpot_tls::read_tcp_info;
+use zkpot_tls::{SendWindow, read_send_window, read_tcp_info};
 
 use super::MAX_REUSABLE_SILENCE;
 
@@ -34,6 +34,12 @@ impl DeliveryProbe {
     pub fn keep_congestion_window(&self) {
         let socket = lock_mutex(&self.0).upgrade();
         socket.inspect(|socket| zkpot_tls::keep_congestion_window(&*lock_mutex(socket)));
+    }
+
+    /// Returns the socket's congestion window, if the kernel reports it.
+    pub fn read_send_window(&self) -> Option<SendWindow> {
+        let socket = lock_mutex(&self.0).upgrade()?;
+        read_send_window(&*lock_mutex(&socket))
     }
 
     /// Returns whether the other end's kernel has acknowledged all that it has room for, or is doing so.

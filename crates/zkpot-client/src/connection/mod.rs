@@ -5,6 +5,7 @@ mod channel;
 mod connector;
 mod corked;
 mod delivery;
+mod path;
 mod pool;
 mod proxy;
 mod socket;
@@ -31,6 +32,7 @@ pub(crate) use self::channel::{
     Attachment, Channel, Link, MAX_REUSABLE_SILENCE, Message, Repetitions, Usage,
 };
 pub use self::connector::{ByteStream, Connector, TcpConnector};
+pub(crate) use self::path::{Path, Uplink};
 pub(crate) use self::pool::ConnectionPool;
 pub(crate) use self::proxy::ProxyConnector;
 pub use self::proxy::{ProxyUrl, normalize_host};

@@ -11,7 +11,7 @@ use futures::future::select_ok;
 use hyper::header::{ACCEPT, CONTENT_TYPE, HOST};
 use hyper::{Method, Request};
 use rustix::io::Errno;
-use tokio::time::timeout;
+use tokio::time::{Instant, timeout};
 use tokio_rustls::TlsConnector;
 use url::{Position, Url};
 use zkpot_api::{BORSH_MEDIA_TYPE, NOTICE_ALPN_PREFIX, SPARE_ALPN_ENTRY, STREAM_PROTOCOL};
@@ -21,7 +21,9 @@ use zkpot_tls::{Identity, create_client_config, derive_server_name, rustls};
 
 use super::corked::CorkedStream;
 use super::delivery::DeliveryProbe;
-use super::{ByteStream, Connection, Connector, MAX_REUSABLE_SILENCE, describe_root_cause};
+use super::{
+    ByteStream, Connection, Connector, MAX_REUSABLE_SILENCE, Path, Uplink, describe_root_cause,
+};
 use crate::RequestError;
 use crate::slack::timeout_with_slack;
 
@@ -47,6 +49,7 @@ pub(super) struct Hello {
 
 pub(crate) struct ConnectionPool {
     validator: Validator,
+    pub path: Path,
     url: Result<Url, url::ParseError>,
     tls_connector: TlsConnector,
     connector: Arc<dyn Connector>,
@@ -60,8 +63,10 @@ impl ConnectionPool {
         validator: Validator,
         identity: Option<&Identity>,
         connector: Arc<dyn Connector>,
+        uplink: Arc<Uplink>,
     ) -> Self {
         Self {
+            path: Path::new(uplink),
             url: Url::parse(&validator.api_url),
             tls_connector: Arc::new(create_client_config(identity, validator.public_key.0)).into(),
             validator,
@@ -252,7 +257,9 @@ impl ConnectionPool {
     ) -> io::Result<Socket> {
         let name = derive_server_name(url.host_str().unwrap_or_default());
         let connector = self.tls_connector.with_alpn(protocols);
+        let start_time = Instant::now();
         let mut stream = connector.connect(name, CorkedStream::new(stream)).await?;
+        self.path.record_answer(start_time, 0);
         stream.get_mut().0.uncork();
         let is_stream = stream.get_ref().1.alpn_protocol() == Some(STREAM_PROTOCOL);
         Ok(if is_stream {

@@ -412,7 +412,10 @@ async fn check_health(
     notice: Option<Notice>,
 ) -> Result<(), RequestError> {
     let request = add_notice(pool.build_request(Method::GET, paths::HEALTH, Bytes::new())?, notice);
-    connection.send_request(request, MAX_RESPONSE_LENGTH, None).await.map(drop)
+    let start_time = tokio::time::Instant::now();
+    connection.send_request(request, MAX_RESPONSE_LENGTH, None).await?;
+    pool.path.record_answer(start_time, 0);
+    Ok(())
 }
 
 fn add_notice(mut request: hyper::Request<Bytes>, notice: Option<Notice>) -> hyper::Request<Bytes> {

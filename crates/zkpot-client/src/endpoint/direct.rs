@@ -6,7 +6,7 @@ use zkpot_ledger::{ConfigurationHash, DirectRequest, DirectResponse};
 use zkpot_submission::REQUEST_TIMEOUT;
 
 use super::{Endpoint, RequestError};
-use crate::connection::{Attachment, Channel, Link, Usage, post_request};
+use crate::connection::{Attachment, Channel, Link, Path, Usage, post_request};
 use crate::slack::timeout_with_slack;
 
 impl Endpoint {
@@ -49,6 +49,10 @@ impl Endpoint {
     /// Attaches an attempt to the channel, which connects if it must.
     pub(crate) fn open_link(&self, attachment: Attachment) -> Link {
         self.get_channel().open_link(attachment)
+    }
+
+    pub(crate) fn get_path(&self) -> &Path {
+        &self.pool.path
     }
 
     fn get_channel(&self) -> Arc<Channel> {

@@ -234,7 +234,7 @@ impl BatchTask {
                 Some((index, report)) = driver.obtain_report(&*key, |_| false) => {
                     // The last caller may wait for the deliveries as soon as it has its report.
                     delivery = driver.is_finished().then(|| deliveries.subscribe());
-                    reports[index].take().map(|sender| sender.send(report));
+                    reports[index].take().and_then(|sender| sender.send(report).ok());
                 }
                 index = wait_for_dropped_call(&mut reports) => driver.abandon_member(index),
             }

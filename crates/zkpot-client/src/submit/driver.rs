@@ -17,6 +17,7 @@ use zkpot_submission::{
     Action, Event, ON_TIME_MARGIN, REQUEST_TIMEOUT, RequestKind, SubmissionMachine, is_invalid,
 };
 
+use super::relay::{Encoding, plan_upload};
 use crate::connection::{Attachment, Link, Message, Repetitions};
 use crate::{Endpoint, LedgerReader, SubmitOptions, SubmitOutcome, SubmitReport};
 
@@ -51,6 +52,10 @@ struct OpenLink {
 pub(super) struct Driver {
     reader: LedgerReader,
     machine: SubmissionMachine,
+    /// Whether a connection has been open. The first one starts the choice between a relay and uploads.
+    has_connected: bool,
+    /// The machine is not polled before this has ended.
+    encoding: Option<Encoding>,
     /// The reader's newest configuration when the machine's committee was last updated.
     newest_configuration_hash: ConfigurationHash,
     start_time: Instant,
@@ -79,6 +84,8 @@ impl Driver {
             newest_configuration_hash: machine.get_committee().get_configuration_hash(),
             reader,
             machine,
+            has_connected: false,
+            encoding: None,
             start_time: Instant::now(),
             retry_end_time: options.retry_timeout.unwrap_or(Duration::MAX),
             links: HashMap::new(),
@@ -100,6 +107,7 @@ impl Driver {
     ) -> Option<(usize, SubmitReport)> {
         self.repetitions.set_end_time(self.start_time.checked_add(self.retry_end_time));
         while !should_stop(&self.machine) {
+            self.wait_for_encoding().await;
             self.extend_timeouts_for_trials();
             match self.poll_action(sender) {
                 Action::Finish { member_index, outcome } => {
@@ -110,6 +118,16 @@ impl Driver {
             }
         }
         None
+    }
+
+    async fn wait_for_encoding(&mut self) {
+        let Some(encoding) = &mut self.encoding else { return };
+        match encoding.await {
+            Ok((plan, pieces)) => self.machine.set_relay(plan, pieces),
+            Err(error) if error.is_panic() => std::panic::resume_unwind(error.into_panic()),
+            Err(_) => {}
+        }
+        self.encoding = None;
     }
 
     /// Returns whether each member's report has been obtained.
@@ -189,6 +207,7 @@ impl Driver {
             start_time: self.start_time.into_std(),
             certificate_time: self.machine.get_certificate_time(member_index),
             end_time: self.start_time.elapsed(),
+            repair_count: self.machine.count_repairs(member_index),
             requests: self.machine.list_requests(member_index),
         }
     }
@@ -312,6 +331,9 @@ impl Driver {
             _ => {}
         }
         self.update_committee();
+        if event == Event::Connected && !std::mem::replace(&mut self.has_connected, true) {
+            self.encoding = plan_upload(self.reader.get_connections(), &self.machine);
+        }
         self.machine.handle_event(validator, event, self.start_time.elapsed());
     }
 
@@ -337,6 +359,8 @@ impl Driver {
         if std::mem::replace(&mut self.newest_configuration_hash, hash) != hash
             && let Ok(committee) = chain.get_committee(self.get_round())
         {
+            // The pieces are those of the old validators.
+            self.encoding = None;
             self.machine.set_committee(committee);
         }
     }

@@ -2,7 +2,9 @@
 
 mod batcher;
 mod driver;
+mod relay;
 mod report;
+mod upload_plan;
 
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -13,6 +15,7 @@ use zkpot_ledger::{ACTIVATION_DELAY, ChainError, Header, Round, Signer, Transact
 
 use self::batcher::Batcher;
 use self::driver::Driver;
+use self::relay::should_relay;
 pub use self::report::SubmitReport;
 use crate::read_error::check_answer;
 use crate::{
@@ -80,12 +83,13 @@ impl Submitter {
             start_time,
             certificate_time: None,
             end_time: Duration::ZERO,
+            repair_count: None,
             requests: Vec::new(),
         });
         Ok(SubmitReport { outcome: self.complete_outcome(header, report.outcome).await, ..report })
     }
 
-    /// Submits like [`Submitter::submit`], but never in a batch, and sends nothing more once `should_stop`
+    /// Submits like [`Submitter::submit`], but in no batch with others, and sends nothing more once `should_stop`
     /// holds, as after a crash. The outcome is then unknown.
     pub async fn submit_until(
         &self,
@@ -96,8 +100,13 @@ impl Submitter {
     ) -> Result<SubmitReport, ChainError> {
         let (header, seed) = (transaction.get_header(), rand::rng().random());
         let committee = self.reader.get_chain().get_committee(header.round)?;
-        let machine =
-            SubmissionMachine::new(transaction.clone(), committee, options, get_time_ms(), seed);
+        // Only a batch can be relayed. Its driver decides again once a handshake has shown the round trip.
+        let is_batch =
+            should_relay(self.reader.get_connections(), &committee, transaction.proof.len())
+                && Batcher::is_batchable(transaction, &committee);
+        let create_machine =
+            if is_batch { SubmissionMachine::for_lone_batch } else { SubmissionMachine::new };
+        let machine = create_machine(transaction.clone(), committee, options, get_time_ms(), seed);
         let mut driver = Driver::new(self.reader.clone(), machine, options);
         let Some((_, report)) = driver.obtain_report(sender, should_stop).await else {
             return Ok(driver.build_report(0, SubmitOutcome::Unknown { refusal: None }));

@@ -17,6 +17,8 @@ pub struct SubmitReport {
     pub certificate_time: Option<Duration>,
     /// When `outcome` was known.
     pub end_time: Duration,
+    /// `Some` if the proof was relayed: the number of validators that also got it directly.
+    pub repair_count: Option<usize>,
     /// Every vote request, in the order of sending.
     pub requests: Vec<RequestRecord>,
 }

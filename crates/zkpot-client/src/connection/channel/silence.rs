@@ -325,6 +325,7 @@ impl Task {
         (stream.reserving_link, stream.arrivals) = (original.reserving_link, original.arrivals);
         stream.request_arrivals = original.request_arrivals;
         self.slots[slot_index].stream = Some(stream);
+        self.publish_probe();
         self.is_probe_due = !self.probes.is_empty();
         // Whatever has dropped the stream has probably dropped the idle connections too.
         self.pool.close_idle_connections();

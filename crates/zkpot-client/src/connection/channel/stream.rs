@@ -36,6 +36,7 @@ enum State {
 pub(super) struct AwaitedRequest {
     pub link_id: LinkId,
     pub request: Arc<Request>,
+    pub send_time: Instant,
     pub is_answered: bool,
 }
 
@@ -161,9 +162,9 @@ impl Stream {
     /// Queues `request`, and awaits its responses if it has the `link_id` of an attached link.
     pub fn queue_request(&mut self, link_id: Option<LinkId>, request: Arc<Request>, now: Duration) {
         if let Some(link_id) = link_id.filter(|_| request.kind.is_some()) {
-            let awaited =
-                AwaitedRequest { link_id, request: Arc::clone(&request), is_answered: false };
-            self.awaited_requests.insert(request.number, awaited);
+            let (request, send_time) = (Arc::clone(&request), Instant::now());
+            let awaited = AwaitedRequest { link_id, request, send_time, is_answered: false };
+            self.awaited_requests.insert(awaited.request.number, awaited);
         }
         self.last_link = link_id;
         self.queue_frame(Frame::Request(request), now);

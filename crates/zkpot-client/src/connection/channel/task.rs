@@ -455,6 +455,7 @@ impl Task {
         match event {
             StreamEvent::Opened => {
                 self.slots[index].failure_count = 0;
+                self.publish_probe();
                 let stream = self.get_stream_mut(index);
                 let id = stream.reserving_link;
                 self.is_http = stream.get_transport().is_some_and(|transport| transport.is_http());
@@ -468,6 +469,13 @@ impl Task {
         }
     }
 
+    /// Lets the attempts read the window of the stream for [`Class::Proof`].
+    pub fn publish_probe(&self) {
+        if let Some(stream) = &self.slots[Class::Proof as usize].stream {
+            self.pool.path.set_probe(stream.probe.clone());
+        }
+    }
+
     fn handle_response(&mut self, index: usize, Response { answer, newest_hash }: Response) {
         let now = self.now;
         let Some(answer) = answer else {
@@ -475,8 +483,11 @@ impl Task {
                 // A quorum of other validators may have answered first.
                 self.probes.drain(..).for_each(|probe| _ = probe.send(hash));
             }
+            let warming = self.get_stream_mut(index).warming.as_mut();
+            if let Some((duration, length)) = warming.and_then(|w| w.handle_ping_answer(now)) {
+                self.pool.path.record_answer(Instant::now() - duration, length);
+            }
             let stream = self.get_stream_mut(index);
-            stream.warming.iter_mut().for_each(|warming| warming.handle_ping_answer(now));
             let is_awaiting = !stream.awaited_requests.is_empty();
             stream.answered_ping_count = (stream.answered_ping_count + 1) * u32::from(is_awaiting);
             return stream.end_silence(now);
@@ -484,8 +495,13 @@ impl Task {
         let number = self.request_numbers.get(&answer.number).copied();
         let stream = self.get_stream_mut(index);
         if let Some(awaited) = number.and_then(|number| stream.awaited_requests.get_mut(&number)) {
-            awaited.is_answered = true;
-            let (id, request) = (awaited.link_id, Arc::clone(&awaited.request));
+            let was_answered = std::mem::replace(&mut awaited.is_answered, true);
+            let (id, request, send_time) =
+                (awaited.link_id, Arc::clone(&awaited.request), awaited.send_time);
+            // A validator can refuse a request that it has not read.
+            if !was_answered && answer.result.is_ok() {
+                self.pool.path.record_answer(send_time, request.length);
+            }
             self.release_arrival(id);
             if answer.is_final() {
                 self.forget_requests(id, |other| {

@@ -43,13 +43,15 @@ impl Warming {
         Some(frames.chain([Frame::Ping]))
     }
 
-    pub fn handle_ping_answer(&mut self, now: Duration) {
-        let Some(duration) = self.burst_start_time.take().map(|time| now - time) else { return };
+    /// Returns the duration and the length of the burst that the answer ends, if one is in flight.
+    pub fn handle_ping_answer(&mut self, now: Duration) -> Option<(Duration, usize)> {
+        let (duration, length) = (now - self.burst_start_time.take()?, self.burst_length);
         self.round_trip = self.round_trip.min(duration);
         self.burst_length *= 2;
         if self.round_trip < MIN_ROUND_TRIP || duration > MAX_BURST_ROUND_TRIPS * self.round_trip {
             self.max_burst_length = 0;
         }
+        Some((duration, length))
     }
 }
 

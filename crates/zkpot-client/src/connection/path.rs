@@ -1,0 +1,157 @@
+//! What the client has measured about its uplink, and about the path to each validator.
+
+use std::collections::VecDeque;
+use std::sync::{Arc, Mutex};
+use std::time::Duration;
+
+use tokio::time::Instant;
+use zkpot_tls::SendWindow;
+
+use super::delivery::{DeliveryProbe, lock_mutex};
+
+/// A new interval starts with the first delivery of bytes that were sent this long after the last one's start.
+const INTERVAL_SPACING: Duration = Duration::from_millis(100);
+const MAX_INTERVAL_COUNT: usize = 16;
+/// A round trip is known only within this fraction of itself, so no interval counts as shorter.
+const ROUND_TRIP_ERROR_DIVISOR: u32 = 16;
+
+/// The link that all connections of a [`ConnectionSet`](crate::ConnectionSet) share.
+#[derive(Debug, Default)]
+pub(crate) struct Uplink(Mutex<UplinkState>);
+
+#[derive(Debug, Default)]
+struct UplinkState {
+    /// In ascending order of start. They overlap, because all end with the latest delivery.
+    intervals: VecDeque<Interval>,
+    /// In bytes per second.
+    max_rate: f64,
+    /// When it will have sent all that [`Uplink::reserve_time`] was called for.
+    idle_time: Option<Instant>,
+}
+
+/// The uplink has carried `length` bytes between the two times.
+#[derive(Debug)]
+struct Interval {
+    start_time: Instant,
+    end_time: Instant,
+    length: usize,
+}
+
+impl Uplink {
+    /// Returns a lower bound of its rate in bytes per second. A slow validator can only lower a sample, so
+    /// this is the highest one.
+    pub fn get_rate(&self) -> f64 {
+        lock_mutex(&self.0).max_rate
+    }
+
+    /// Returns how long it is reserved from now on.
+    pub fn get_backlog(&self) -> Duration {
+        let idle_time = lock_mutex(&self.0).idle_time;
+        idle_time.map_or(Duration::ZERO, |time| time.saturating_duration_since(Instant::now()))
+    }
+
+    /// Adds `duration` to the backlog.
+    pub fn reserve_time(&self, duration: Duration) {
+        let (idle_time, now) = (&mut lock_mutex(&self.0).idle_time, Instant::now());
+        *idle_time = Some(idle_time.map_or(now, |time| time.max(now)) + duration);
+    }
+
+    /// Notes that `length` bytes, which were queued at `send_time`, have just been answered.
+    fn record_delivery(&self, send_time: Instant, length: usize, round_trip: Duration) {
+        let UplinkState { intervals, max_rate, .. } = &mut *lock_mutex(&self.0);
+        if intervals.back().is_none_or(|last| send_time >= last.start_time + INTERVAL_SPACING) {
+            intervals.drain(..(intervals.len() + 1).saturating_sub(MAX_INTERVAL_COUNT));
+            intervals.push_back(Interval { start_time: send_time, end_time: send_time, length: 0 });
+        }
+        let departure_time = send_time + send_time.elapsed().saturating_sub(round_trip);
+        let min_duration = (round_trip / ROUND_TRIP_ERROR_DIVISOR).max(Duration::from_millis(1));
+        for interval in intervals.iter_mut().take_while(|each| each.start_time <= send_time) {
+            interval.length += length;
+            interval.end_time = interval.end_time.max(departure_time);
+            let duration = min_duration.max(interval.end_time - interval.start_time);
+            *max_rate = max_rate.max(interval.length as f64 / duration.as_secs_f64());
+        }
+    }
+}
+
+/// The path to one validator.
+pub(crate) struct Path {
+    uplink: Arc<Uplink>,
+    state: Mutex<PathState>,
+}
+
+#[derive(Default)]
+struct PathState {
+    round_trip: Option<Duration>,
+    /// The socket of the stream that carries proofs.
+    probe: DeliveryProbe,
+}
+
+impl Path {
+    pub fn new(uplink: Arc<Uplink>) -> Self {
+        Self { uplink, state: Mutex::default() }
+    }
+
+    /// Returns the shortest time in which the validator's process has answered. The kernel's estimate would
+    /// end at a proxy or a load balancer.
+    pub fn get_round_trip(&self) -> Option<Duration> {
+        lock_mutex(&self.state).round_trip
+    }
+
+    /// Returns the window of the stream that carries proofs, if it is open and the kernel reports that.
+    pub fn read_send_window(&self) -> Option<SendWindow> {
+        lock_mutex(&self.state).probe.read_send_window()
+    }
+
+    pub(super) fn set_probe(&self, probe: DeliveryProbe) {
+        lock_mutex(&self.state).probe = probe;
+    }
+
+    /// Notes that the validator has just answered `length` bytes that were queued at `send_time`.
+    pub(super) fn record_answer(&self, send_time: Instant, length: usize) {
+        let duration = send_time.elapsed();
+        let round_trip = {
+            let round_trip = &mut lock_mutex(&self.state).round_trip;
+            *round_trip.insert(round_trip.map_or(duration, |known| known.min(duration)))
+        };
+        if length > 0 {
+            self.uplink.record_delivery(send_time, length, round_trip);
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tokio::time::{advance, sleep_until};
+
+    use super::*;
+
+    const ROUND_TRIP: Duration = Duration::from_millis(250);
+
+    /// Sends `length` bytes to each of 100 validators at once, of which 33 never answer, and returns the
+    /// estimated rate. The others take `answer_delay` to answer.
+    async fn estimate_rate(rate: f64, length: usize, answer_delay: Duration) -> f64 {
+        let (uplink, handshake_time) = (Arc::<Uplink>::default(), Instant::now());
+        let paths = Vec::from_iter((0..100).map(|_| Path::new(Arc::clone(&uplink))));
+        advance(ROUND_TRIP).await;
+        paths.iter().for_each(|path| path.record_answer(handshake_time, 0));
+        let send_time = Instant::now();
+        for (count, path) in (1..).zip(&paths).filter(|(count, _)| count % 3 != 0) {
+            let upload_time = Duration::from_secs_f64((count * length) as f64 / rate);
+            sleep_until(send_time + upload_time + ROUND_TRIP + answer_delay).await;
+            path.record_answer(send_time, length);
+            assert_eq!(path.get_round_trip(), Some(ROUND_TRIP));
+        }
+        uplink.get_rate()
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn the_rate_is_a_lower_bound_that_a_long_burst_approaches() {
+        for (rate, length, delay_ms, min_share) in
+            [(2.5e6, 4_500, 5, 0.6), (125e6, 400_000, 0, 0.6), (125e6, 4_500, 2_000, 0.0)]
+        {
+            let share = estimate_rate(rate, length, Duration::from_millis(delay_ms)).await / rate;
+            assert!(min_share < share && share <= 1.0, "{rate} {length}: {share}");
+        }
+    }
+}
