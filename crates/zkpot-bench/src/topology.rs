@@ -27,6 +27,8 @@ pub struct Topology {
     /// That of the curator, the operators and the non-members.
     default_site: Site,
     pub processor_sites: Vec<Site>,
+    /// The share of all banks that each processor hosts.
+    pub processor_shares: Vec<f64>,
     /// The lowest bank of each processor that has one.
     first_hosted_banks: BTreeMap<usize, usize>,
 }
@@ -46,6 +48,7 @@ impl Topology {
         }
 
         let (processor_sites, mut shares) = list_processors(workload)?;
+        let processor_shares = shares.clone();
         shares.push((1.0 - shares.iter().sum::<f64>()).max(0.0));
         let hosts = assign_shares(*bank_count, &shares, &mut create_rng(*seed, "processors", 0));
         let first_hosted_banks = (hosts.iter().copied().zip(0..*bank_count).rev())
@@ -70,6 +73,7 @@ impl Topology {
             bank_sites: bank_sites.collect(),
             default_site,
             processor_sites,
+            processor_shares,
             first_hosted_banks,
         })
     }

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use serde::Serialize;
 use zkpot_history::{FaultEffect, TimeRange};
-use zkpot_ledger::{get_fault_limit, get_quorum_size};
+use zkpot_ledger::{get_fault_limit, get_quorum_size, get_required_piece_count};
 use zkpot_timeline::Phase;
 
 use super::format_seconds;
@@ -23,6 +23,7 @@ pub struct Limits {
     pub receipt: f64,
     /// The parts of a receipt's limit. The two queues overlap, so only the longer one counts.
     pub receipt_round_trips: f64,
+    /// With a relay, it includes the hop between the validators.
     pub receipt_uplink: f64,
     pub receipt_verification: f64,
     /// The next two are relative to the deadline, in the round that allows the least.
@@ -52,7 +53,7 @@ impl Limits {
         let Observations { validator_count, verification_seconds, receipts, rounds, .. } =
             observations;
         let proof_seconds = verification_seconds.unwrap_or(0.0);
-        let (mut verifiers, mut uplinks) = (Queue::default(), BTreeMap::<_, Queue>::new());
+        let (mut verifiers, mut uplinks) = (Queue::default(), BTreeMap::<_, [Queue; 2]>::new());
         let origin_us = receipts.first().map_or(0, |receipt| receipt.scheduled_us);
         let parts = receipts.iter().map(|receipt| {
             let Sender {
@@ -66,8 +67,13 @@ impl Limits {
             let time = receipt.scheduled_us.saturating_sub(origin_us) as f64 / 1e6;
             let bit_count = 8.0 * proof_length as f64 * get_quorum_size(*validator_count) as f64;
             let upload = uplink_mbit_s.map_or(0.0, |rate| bit_count / (rate * 1e6));
-            let upload = processor
-                .map_or(upload, |index| uplinks.entry(index).or_default().add_job(time, upload));
+            let mut uploads = [upload, upload / get_required_piece_count(*validator_count) as f64];
+            if let Some(index) = processor {
+                let queues = uplinks.entry(index).or_default();
+                uploads = [0, 1].map(|index| queues[index].add_job(time, uploads[index]));
+            }
+            let relay = uploads[1] + observations.peer_round_trip_us as f64 / 2e6;
+            let upload = if observations.can_relay { relay.min(uploads[0]) } else { uploads[0] };
             let work = proof_seconds * (get_fault_limit(*validator_count) + 1) as f64;
             let core_count = count_running_cores(observations, receipt.scheduled_us);
             let verification = verifiers
@@ -141,8 +147,8 @@ impl Limits {
         vec![
             format!(
                 "A receipt needs {round_trips} s of round trips to its nearest quorum, and the longer of two \
-                 queues: {uplink} s to send {quorum_size} copies of the proof over its uplink, and \
-                 {verification} s for {verdict_count} verifications on all cores of the running validators. \
+                 queues: {uplink} s to send {quorum_size} copies of the proof over its uplink, or as many pieces \
+                 and to relay them if that is faster, and {verification} s for {verdict_count} verifications on all cores of the running validators. \
                  Each is the 99th percentile for this run's arrivals. A verification costs {proof_ms:.2} ms in \
                  a full batch on generator 0."
             ),

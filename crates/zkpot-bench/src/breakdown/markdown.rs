@@ -25,6 +25,7 @@ impl fmt::Display for Breakdown {
         writeln!(formatter)?;
         self.write_waits(formatter)?;
         let descriptions = [
+            self.relays.describe(),
             self.slowest_receipts.as_ref().map(|each| each.describe()),
             self.last_validator.as_ref().map(|each| each.describe()),
         ];

@@ -6,6 +6,7 @@ mod limits;
 mod markdown;
 mod observations;
 mod phases;
+mod relays;
 mod shares;
 mod slowest_receipts;
 mod starvation;
@@ -28,6 +29,7 @@ pub use self::observations::{
     RoundObservations, Sender, ValidatorObservation,
 };
 use self::phases::{PhaseRow, list_phase_rows};
+use self::relays::RelayUsage;
 use self::shares::WindowShares;
 use self::slowest_receipts::SlowestReceipts;
 use self::starvation::list_starvation;
@@ -41,6 +43,7 @@ pub struct Breakdown {
     phases: Vec<PhaseRow>,
     limits: Limits,
     limit_explanation: Vec<String>,
+    relays: RelayUsage,
     shares: Vec<WindowShares>,
     /// What a live validator waited for, from the deadline to its report.
     mean_wait_seconds: BTreeMap<Wait, f64>,
@@ -67,6 +70,7 @@ impl Breakdown {
             phases: list_phase_rows(observations, &limits),
             limit_explanation: limits.explain(observations.validator_count),
             limits,
+            relays: RelayUsage::new(observations),
             starvation: list_starvation(observations, &windows),
             shares: windows
                 .into_iter()

@@ -20,6 +20,9 @@ const VERSION: u32 = 1;
 pub struct Observations {
     pub workload_name: String,
     pub validator_count: usize,
+    /// Whether the ledger's rules have relays.
+    #[serde(default)]
+    pub can_relay: bool,
     /// The CPU time of one proof in a full batch, on the processor of generator 0.
     pub verification_seconds: Option<f64>,
     /// The least round trip within which a validator reaches a quorum.
@@ -66,6 +69,8 @@ pub struct ReceiptPhases {
     pub end_times_us: [u64; 3],
     /// The process index of the validator whose answer ended each.
     pub last_validators: [Option<usize>; 3],
+    /// `Some` if the proof was relayed: the number of validators that also got it directly.
+    pub repair_count: Option<usize>,
 }
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -119,6 +124,11 @@ pub struct GeneratorObservations {
 impl ReceiptObservation {
     pub fn get_time(&self) -> TimeRange {
         TimeRange { start_us: self.scheduled_us, end_us: self.end_us }
+    }
+
+    /// Returns `None` unless the proof was relayed.
+    pub fn get_repair_count(&self) -> Option<usize> {
+        self.phases?.repair_count
     }
 
     /// Returns the seconds of the wait for the generator, and of the three phases.

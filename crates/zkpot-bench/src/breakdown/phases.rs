@@ -80,6 +80,19 @@ pub fn list_phase_rows(observations: &Observations, limits: &Limits) -> Vec<Phas
     }
     let values = collect(&|receipt| Some(receipt.get_time().get_duration_us() as f64 / 1e6));
     add_row("receipt", "**Receipt**", Some(limits.receipt), values);
+    let is_relayed = |receipt: &ReceiptObservation| receipt.get_repair_count().is_some();
+    if observations.receipts.iter().any(is_relayed) {
+        for (phase, label, expected) in [
+            ("direct_receipt", "Of a proof that was uploaded directly", false),
+            ("relayed_receipt", "Of a proof that was relayed", true),
+        ] {
+            let values = collect(&|receipt| {
+                (is_relayed(receipt) == expected)
+                    .then(|| receipt.get_time().get_duration_us() as f64 / 1e6)
+            });
+            add_row(phase, label, None, values);
+        }
+    }
 
     for &phase in Phase::VARIANTS {
         let values = observations.rounds.iter().flat_map(|round| {

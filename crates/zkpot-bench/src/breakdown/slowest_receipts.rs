@@ -127,6 +127,11 @@ fn list_traits(
         vec![format!("came from generator {generator}"), format!("had the model {}", sender.model)];
     traits.extend(sender.region.iter().map(|name| format!("came from the region {name:?}")));
     traits.extend(sender.processor.map(|index| format!("shared the uplink of processor {index}")));
+    traits.push(match receipt.get_repair_count() {
+        None => "were uploaded directly".to_owned(),
+        Some(0) => "were relayed".to_owned(),
+        Some(_) => "needed a repair of their relay".to_owned(),
+    });
     let last_validator =
         phases.and_then(|phases| phases.last_validators[phase_index.checked_sub(1)?]);
     traits.extend(last_validator.map(|index| format!("waited last for validator {index}")));

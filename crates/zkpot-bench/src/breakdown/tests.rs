@@ -44,6 +44,7 @@ fn create_observations() -> Observations {
             phases: Some(ReceiptPhases {
                 end_times_us,
                 last_validators: [Some(index as usize % 4); 3],
+                repair_count: None,
             }),
             proving_us: None,
             result_us: None,
@@ -73,6 +74,7 @@ fn create_observations() -> Observations {
     });
     Observations {
         validator_count: 4,
+        can_relay: false,
         verification_seconds: Some(0.002),
         peer_round_trip_us: 200_000,
         rounds: vec![RoundObservations {

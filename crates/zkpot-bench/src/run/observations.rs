@@ -115,6 +115,7 @@ pub async fn gather_observations(
     Observations {
         workload_name: workload.name.clone(),
         validator_count: workload.validator_count,
+        can_relay: session.genesis.has_version_4_rules(),
         verification_seconds,
         peer_round_trip_us: peer_round_trips_us.min().unwrap_or(0),
         rounds: rounds.collect(),

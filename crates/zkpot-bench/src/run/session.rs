@@ -305,6 +305,7 @@ impl Session {
             end_times_us: [vote_time, certificate_time, report.end_time]
                 .map(|time| convert_instant(report.start_time + time)),
             last_validators: answers.map(|answer| Some(self.process_indexes[&answer?.1])),
+            repair_count: report.repair_count,
         })
     }
 
