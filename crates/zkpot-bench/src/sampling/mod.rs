@@ -84,7 +84,7 @@ struct SamplerState {
 
 impl SamplerState {
     fn add_samples(&mut self) {
-        let increases = self.machine.read_increases();
+        let (start_time, increases) = (get_thread_cpu_time(), self.machine.read_increases());
         if !increases.is_empty() {
             self.usage.series.add_sample(get_time_us(), increases);
         }
@@ -93,6 +93,7 @@ impl SamplerState {
             self.usage.validators.entry(*index).or_default().add_sample(reader, increases);
         }
         if let Some(reader) = &mut self.generator {
+            reader.exclude_time(get_thread_cpu_time() - start_time);
             self.usage.generator.get_or_insert_default().add_sample(reader, Vec::new());
         }
     }
@@ -103,7 +104,7 @@ impl SamplerState {
 pub struct Sampler(Arc<Mutex<SamplerState>>);
 
 impl Sampler {
-    /// With `is_generator`, it also samples this process.
+    /// With `is_generator`, it also samples this process, without the time of the samples.
     pub fn start(is_generator: bool) -> Self {
         let state = SamplerState {
             usage: MachineUsage { core_count: list_allowed_cores().len(), ..Default::default() },

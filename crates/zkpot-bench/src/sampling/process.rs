@@ -3,9 +3,10 @@
 use std::collections::BTreeMap;
 use std::ffi::OsString;
 use std::fs::{self, File};
+use std::io::Read;
 use std::mem::replace;
-use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
+use std::time::Duration;
 
 use super::{Counter, convert_ticks};
 
@@ -23,13 +24,14 @@ const THREAD_JOBS: [(&str, Counter); 4] = [
 pub struct ProcessReader {
     directory: PathBuf,
     busy_us: u64,
+    excluded_us: u64,
     /// By thread id.
     threads: BTreeMap<OsString, ThreadReader>,
 }
 
+/// It keeps no file open, because the threads of all validators would take a tenth of a generator's descriptors.
+#[derive(Default)]
 struct ThreadReader {
-    /// It stays open, because most threads are idle and need no other read.
-    schedule_file: File,
     busy_us: u64,
     system_us: u64,
 }
@@ -46,14 +48,22 @@ impl ProcessReader {
         Self {
             directory: format!("/proc/{process_id}").into(),
             busy_us: 0,
+            excluded_us: 0,
             threads: BTreeMap::new(),
         }
+    }
+
+    /// Omits `duration` from the CPU time of the process.
+    pub fn exclude_time(&mut self, duration: Duration) {
+        self.excluded_us += duration.as_micros() as u64;
     }
 
     /// Returns the CPU time of the process, or `None` if it has ended.
     pub fn read_busy_increase(&mut self) -> Option<(Counter, u64)> {
         let Times { user_us, system_us, .. } = read_times(&self.directory)?;
-        Some((Counter::Busy, take_increase(&mut self.busy_us, user_us + system_us)))
+        // The kernel counts in ticks, so the difference can fall.
+        let busy_us = (user_us + system_us).saturating_sub(self.excluded_us).max(self.busy_us);
+        Some((Counter::Busy, take_increase(&mut self.busy_us, busy_us)))
     }
 
     /// Returns the CPU time of each thread, under the counter of its job.
@@ -61,14 +71,9 @@ impl ProcessReader {
         let (mut previous_threads, mut increases) = (std::mem::take(&mut self.threads), Vec::new());
         for entry in fs::read_dir(self.directory.join("task")).into_iter().flatten().flatten() {
             let (id, directory) = (entry.file_name(), entry.path());
-            let reader = previous_threads.remove(&id).or_else(|| {
-                let schedule_file = File::open(directory.join("schedstat")).ok()?;
-                Some(ThreadReader { schedule_file, busy_us: 0, system_us: 0 })
-            });
-            if let Some(mut reader) = reader {
-                increases.extend(reader.read_increases(&directory).into_iter().flatten());
-                self.threads.insert(id, reader);
-            }
+            let mut reader = previous_threads.remove(&id).unwrap_or_default();
+            increases.extend(reader.read_increases(&directory).into_iter().flatten());
+            self.threads.insert(id, reader);
         }
         increases
     }
@@ -83,7 +88,7 @@ impl ProcessReader {
 impl ThreadReader {
     fn read_increases(&mut self, directory: &Path) -> Option<[(Counter, u64); 2]> {
         let mut buffer = [0; 64];
-        let length = self.schedule_file.read_at(&mut buffer, 0).ok()?;
+        let length = File::open(directory.join("schedstat")).ok()?.read(&mut buffer).ok()?;
         let busy_ns = str::from_utf8(&buffer[..length]).ok()?.split_whitespace().next()?;
         let busy_us =
             Some(busy_ns.parse::<u64>().ok()? / 1000).filter(|time| *time > self.busy_us)?;
@@ -114,6 +119,18 @@ mod tests {
 
     use super::*;
     use crate::clock::get_thread_cpu_time;
+
+    #[test]
+    fn keeps_no_file_of_the_process_open() {
+        let mut child = std::process::Command::new("sleep").arg("60").spawn().unwrap();
+        let mut reader = ProcessReader::new(child.id());
+        reader.read_thread_increases();
+        let files = fs::read_dir("/proc/self/fd").unwrap().flatten();
+        let mut targets = files.filter_map(|entry| fs::read_link(entry.path()).ok());
+        let open_file = targets.find(|target| target.starts_with(&reader.directory));
+        child.kill().and_then(|()| child.wait()).unwrap();
+        assert_eq!((reader.threads.len(), open_file), (1, None));
+    }
 
     #[test]
     fn charges_a_threads_cpu_time_to_the_job_in_its_name() {
