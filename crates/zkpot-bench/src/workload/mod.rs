@@ -48,7 +48,7 @@ pub struct Workload {
     pub links: Links,
     /// The kernel's name for the algorithm of `Links::Tcp`, by default `cubic`.
     pub congestion_control: Option<String>,
-    /// The load generator's `net.ipv4.tcp_slow_start_after_idle` with `Links::Tcp`, by default true.
+    /// Every namespace's `net.ipv4.tcp_slow_start_after_idle` with `Links::Tcp`, by default true.
     pub slow_start_after_idle: Option<bool>,
     /// The uplink of each bank that no processor hosts.
     pub bank_uplink_mbit_s: Option<f64>,

@@ -84,7 +84,9 @@ impl Switch {
             stalls: StallLog::default(),
         });
         if scenario.workload.slow_start_after_idle == Some(false) {
-            switch.generator.set_kernel_setting("ipv4/tcp_slow_start_after_idle", "0")?;
+            for namespace in switch.validators.iter().chain([&switch.generator]) {
+                namespace.set_kernel_setting("ipv4/tcp_slow_start_after_idle", "0")?;
+            }
         }
         for sender in (0..count).map(Some).chain([None]) {
             let (weak_switch, mut queue) = (Arc::downgrade(&switch), BinaryHeap::new());
