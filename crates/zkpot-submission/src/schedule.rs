@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use zkpot_ledger::Committee;
+use zkpot_ledger::{Committee, RELAY_TIMEOUT};
 
 /// A submission that starts this long before the deadline is on time.
 pub const ON_TIME_MARGIN: Duration = Duration::from_millis(400);
@@ -47,6 +47,8 @@ pub(crate) struct Schedule {
     pub deadline: Duration,
     /// From when witnesses no longer help at a validator that has received nothing (rule A2).
     pub first_contact_end_time: Duration,
+    /// From when a repair goes at once to every validator that asks for it, because the submitter timeout runs.
+    pub full_repair_time: Duration,
     /// When every validator has sealed the round, so that no further vote is worth waiting for.
     pub settlement_time: Duration,
     /// From when the record is read, if the transaction may be in it.
@@ -82,6 +84,7 @@ impl Schedule {
         Self {
             deadline,
             first_contact_end_time: get_time(round, skew_ms),
+            full_repair_time: get_time(round, skew_ms + RELAY_TIMEOUT.as_millis() as u64),
             settlement_time: get_time(round, settings.get_settlement_interval_ms() + skew_ms)
                 .max(REQUEST_TIMEOUT),
             record_time: deadline + REQUEST_TIMEOUT,

@@ -114,10 +114,14 @@ impl SubmissionMachine {
                 .min(shortage_time + MAX_REPAIR_DELAY)
                 .max(relay.wave_time),
         };
-        if now < time {
-            return Some(time);
+        let full_repair_time = self.schedule.full_repair_time;
+        if now < time.min(full_repair_time) {
+            return Some(time.min(full_repair_time));
         }
-        let surplus = SURPLUS_BASE.saturating_pow(relay.wave_count) - 1;
+        let surplus = match now < full_repair_time {
+            true => SURPLUS_BASE.saturating_pow(relay.wave_count) - 1,
+            false => usize::MAX,
+        };
         let target_count =
             self.committee.get_quorum_size().saturating_add(surplus).min(self.recipients.len());
         let mut counts =
@@ -128,7 +132,7 @@ impl SubmissionMachine {
         }
         relay.wave_count += 1;
         (relay.shortage_time, relay.wave_time) = (Some(now), now + WAVE_INTERVAL);
-        Some(relay.wave_time)
+        Some(relay.wave_time.min(full_repair_time))
     }
 
     /// Rule B5: returns those of `members` that get f + 1 votes if the validators that lack their proofs vote.

@@ -165,6 +165,18 @@ fn liars_that_ignore_their_uploads_delay_a_repair_by_a_few_waves() {
 }
 
 #[test]
+fn from_four_seconds_after_the_deadline_a_repair_is_complete_at_once() {
+    let network = Network { remaining_ms: 200, ..create_network(3) };
+    let run = run_relay(&network, |call| match call.index {
+        ..=FAULT_LIMIT => call.require_upload(),
+        _ => call.decode_after(4 * SECOND),
+    });
+    assert_eq!(check_outcomes(&network, &run), ["saved"; 3]);
+    assert_eq!(run.outcome_time, 5 * ROUND_TRIP + 4 * SECOND);
+    assert_eq!(list_uploads(&run).len(), FAULT_LIMIT + 1);
+}
+
+#[test]
 fn a_request_after_a_reconnect_has_the_piece_again() {
     let (network, mut reset_validators) = (create_network(3), BTreeSet::new());
     let run = run_relay(&network, |call| {
