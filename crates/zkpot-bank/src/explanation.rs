@@ -179,6 +179,14 @@ fn explain_outcome(
             "It has no effect, because it is repeated, late or over the limit, or its holdout is \
              withdrawn or another curator's."
         }
+        Outcome::Frozen { .. } => "It does not count, because the bank's key was frozen.",
+        Outcome::Edited { applied_count, skipped_count } => {
+            return format!(
+                "{applied_count} of its edits take effect in round {}, and {skipped_count} were skipped.",
+                header.round + ACTIVATION_DELAY
+            );
+        }
+        Outcome::Proposal(result) => return format!("The proposal {result}."),
         Outcome::Change(ChangeResult::Superseded) => {
             "It has no effect, because another change of the same configuration took precedence."
         }

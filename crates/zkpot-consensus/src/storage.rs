@@ -211,7 +211,8 @@ pub(crate) fn list_transactions(
 ) -> impl Iterator<Item = (TransactionId, Option<BankId>)> {
     let bank_ids = record.entries.iter().map(|entry| match entry.outcome {
         Outcome::Scored { bank, .. } => Some(bank),
-        Outcome::Registered { .. } | Outcome::Change(_) | Outcome::Curated { .. } => None,
+        Outcome::Frozen { bank } => entry.header.get_submission().map(|_| bank),
+        _ => None,
     });
     ids.as_slice().iter().copied().zip(bank_ids)
 }

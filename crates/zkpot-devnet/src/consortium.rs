@@ -104,9 +104,8 @@ impl Consortium {
             (0..bank_count).map(|index| key_source.create_key("bank", index)).collect();
         let mut delegates = validators.iter().cycle().map(|validator| validator.name.clone());
         let banks = bank_keys.iter().enumerate().map(|(index, key)| Bank {
-            name: format!("bank-{index}"),
-            public_key: Some(key.get_public_key()),
             delegate: delegates.next(),
+            ..Bank::new(format!("bank-{index}"), key.get_public_key())
         });
         let auditor_key = key_source.create_key("auditor", 0);
         let auditor =
@@ -139,6 +138,8 @@ impl Consortium {
             settlement_interval_seconds: None,
             period_round_count: None,
             submitter_timeout_seconds: None,
+            registrars: Vec::new(),
+            committee_round: None,
             schema_changes: Vec::new(),
             predecessor: None,
         };

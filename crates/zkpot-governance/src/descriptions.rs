@@ -156,9 +156,8 @@ pub fn create_genesis(path: &Path) -> Result<Configuration, GovernanceError> {
     let mut default_delegates =
         file.validators.iter().cycle().map(|validator| validator.name.clone());
     let banks = file.banks.into_iter().map(|BankEntry { name, public_key, delegate }| Bank {
-        name,
-        public_key: Some(public_key),
         delegate: delegate.or_else(|| default_delegates.next()),
+        ..Bank::new(name, public_key)
     });
     let settings = Settings {
         chain_id: ChainId(rand::rng().random()),
@@ -176,6 +175,8 @@ pub fn create_genesis(path: &Path) -> Result<Configuration, GovernanceError> {
         settlement_interval_seconds: file.settlement_interval_seconds,
         period_round_count: file.period_round_count,
         submitter_timeout_seconds: file.submitter_timeout_seconds,
+        registrars: Vec::new(),
+        committee_round: None,
         schema_changes: Vec::new(),
         predecessor: None,
         schema_digest: schema_digest.ok_or(GovernanceError::NoSchema)?,

@@ -139,10 +139,12 @@ impl From<HeaderError> for ApiError {
             HeaderError::TooLarge { .. }
             | HeaderError::ModelTooLarge { .. }
             | HeaderError::ForestNotAdmitted => ErrorCode::TooLarge,
-            HeaderError::UnknownBank(_) => ErrorCode::UnknownBank,
-            HeaderError::UnknownOperator(_) | HeaderError::UnknownCurator(_) => {
-                ErrorCode::UnknownOperator
+            HeaderError::UnknownBank(_) | HeaderError::UnknownParticipant(_) => {
+                ErrorCode::UnknownBank
             }
+            HeaderError::UnknownOperator(_)
+            | HeaderError::UnapprovedProposal(_)
+            | HeaderError::UnknownCurator(_) => ErrorCode::UnknownOperator,
             HeaderError::InvalidSignature => ErrorCode::InvalidSignature,
             HeaderError::ProofHashMismatch | HeaderError::WrongProofVersion { .. } => {
                 ErrorCode::InvalidProof
@@ -157,7 +159,10 @@ impl From<HeaderError> for ApiError {
             HeaderError::WithdrawalNotAdmitted(_) => ErrorCode::MalformedRequest,
             HeaderError::UnsupportedRules(_) => ErrorCode::Internal,
             HeaderError::InvalidChange(error) => match error {
-                ChangeError::StaleParent { .. } => ErrorCode::StaleConfiguration,
+                ChangeError::UnknownEditor(_) => ErrorCode::UnknownBank,
+                ChangeError::StaleParent { .. } | ChangeError::StaleCommittee { .. } => {
+                    ErrorCode::StaleConfiguration
+                }
                 ChangeError::TooFewApprovals { .. } | ChangeError::InvalidApproval(_) => {
                     ErrorCode::InsufficientApprovals
                 }

@@ -9,8 +9,8 @@ use zkpot_model::{Architecture, ConfusionMatrix, ModelShape, ProofVersion};
 
 use crate::rules::{decode_value, reject_encoding};
 use crate::{
-    Announcement, BenchmarkDigest, Commitment, Digest, RecordHash, Release, SignedChange,
-    Withdrawal,
+    Announcement, BenchmarkDigest, Commitment, Digest, Edit, EditList, ProposalApprovals,
+    RecordHash, Release, SignedChange, SignedProposal, SignedRecovery, Withdrawal,
 };
 
 /// A network's submission with proof version 1 and no cut-off record.
@@ -23,6 +23,11 @@ const ADVANCE_REGISTRATION_TAG: u8 = 4;
 const ANNOUNCEMENT_TAG: u8 = 5;
 const RELEASE_TAG: u8 = 6;
 const WITHDRAWAL_TAG: u8 = 7;
+const MEMBER_EDITS_TAG: u8 = 8;
+const PROPOSAL_TAG: u8 = 9;
+const APPROVALS_TAG: u8 = 10;
+const RETRACTION_TAG: u8 = 11;
+const RECOVERY_TAG: u8 = 12;
 
 /// The claim that a committed model has this score on the round's benchmark.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -99,6 +104,20 @@ pub enum Body {
     Release(Release),
     /// A curator's statement that a holdout must score no round.
     Withdrawal(Withdrawal),
+    /// Edits by a registrar, or by a bank with its key or its recovery key.
+    #[schema(value_type = Vec<Edit>)]
+    MemberEdits(EditList),
+    /// An operator's proposal, with any approvals that it already has.
+    Proposal(Box<SignedProposal>),
+    /// Approvals of a proposal, sent by any one operator or validator.
+    Approvals(ProposalApprovals),
+    /// A proposer's request to drop its open proposal. The approvals stay valid until it expires.
+    Retraction {
+        /// The hash of the proposal.
+        proposal_hash: Digest,
+    },
+    /// The edits of an offline recovery key, sent by any participant.
+    Recovery(Box<SignedRecovery>),
 }
 
 /// The classes of transactions. A sender has a separate limit per round for each.
@@ -108,7 +127,7 @@ pub enum BodyKind {
     Submission,
     /// A bank's holdout model.
     Registration,
-    /// A transaction that no bank sends.
+    /// An edit of the configuration, or a curator's transaction.
     Governance,
 }
 
@@ -118,9 +137,15 @@ impl Body {
         match self {
             Self::Submission(_) => BodyKind::Submission,
             Self::Registration(_) | Self::AdvanceRegistration(_) => BodyKind::Registration,
-            Self::Change(_) | Self::Announcement(_) | Self::Release(_) | Self::Withdrawal(_) => {
-                BodyKind::Governance
-            }
+            Self::Change(_)
+            | Self::Announcement(_)
+            | Self::Release(_)
+            | Self::Withdrawal(_)
+            | Self::MemberEdits(_)
+            | Self::Proposal(_)
+            | Self::Approvals(_)
+            | Self::Retraction { .. }
+            | Self::Recovery(_) => BodyKind::Governance,
         }
     }
 
@@ -129,6 +154,15 @@ impl Body {
         match self {
             Self::Registration(registration) => Some(*registration),
             Self::AdvanceRegistration(body) => Some(body.registration),
+            _ => None,
+        }
+    }
+
+    /// Returns the edits that a member sends, or that a recovery key has signed.
+    pub fn get_member_edits(&self) -> Option<&EditList> {
+        match self {
+            Self::MemberEdits(edits) => Some(edits),
+            Self::Recovery(signed) => Some(&signed.request.edits),
             _ => None,
         }
     }
@@ -163,6 +197,13 @@ impl BorshSerialize for Body {
             Self::Announcement(body) => borsh::to_writer(writer, &(ANNOUNCEMENT_TAG, body)),
             Self::Release(body) => borsh::to_writer(writer, &(RELEASE_TAG, body)),
             Self::Withdrawal(body) => borsh::to_writer(writer, &(WITHDRAWAL_TAG, body)),
+            Self::MemberEdits(body) => borsh::to_writer(writer, &(MEMBER_EDITS_TAG, body)),
+            Self::Proposal(body) => borsh::to_writer(writer, &(PROPOSAL_TAG, body)),
+            Self::Approvals(body) => borsh::to_writer(writer, &(APPROVALS_TAG, body)),
+            Self::Retraction { proposal_hash } => {
+                borsh::to_writer(writer, &(RETRACTION_TAG, proposal_hash))
+            }
+            Self::Recovery(body) => borsh::to_writer(writer, &(RECOVERY_TAG, body)),
         }
     }
 }
@@ -185,6 +226,11 @@ impl BorshDeserialize for Body {
             ANNOUNCEMENT_TAG => decode_value(reader).map(Self::Announcement),
             RELEASE_TAG => decode_value(reader).map(Self::Release),
             WITHDRAWAL_TAG => decode_value(reader).map(Self::Withdrawal),
+            MEMBER_EDITS_TAG => decode_value(reader).map(Self::MemberEdits),
+            PROPOSAL_TAG => decode_value(reader).map(Self::Proposal),
+            APPROVALS_TAG => decode_value(reader).map(Self::Approvals),
+            RETRACTION_TAG => Ok(Self::Retraction { proposal_hash: decode_value(reader)? }),
+            RECOVERY_TAG => decode_value(reader).map(Self::Recovery),
             SUBMISSION_TAG => {
                 let submission: Submission = decode_value(reader)?;
                 // Each value has one encoding.

@@ -7,84 +7,12 @@ use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 use zkpot_files::FileFormat;
 
+use crate::draft::Draft;
 use crate::{
-    ACTIVATION_DELAY, Bank, Configuration, ConfigurationError, ConfigurationHash, Digest, Domain,
-    EditList, MAX_HEADER_LENGTH, ModelLimit, Participant, PublicKey, RewardRule, Round,
-    ScheduledBenchmark, ScheduledSchema, Settings, Signature, SignatureScheme, Signer, Validator,
+    BankId, ChainId, Configuration, ConfigurationError, ConfigurationHash, Digest, Domain, Edit,
+    EditList, MAX_HEADER_LENGTH, PublicKey, Round, Settings, Signature, SignatureScheme, Signer,
     compute_hash, get_quorum_size,
 };
-
-/// One step of a [`Change`]. Banks, validators and auditors are referred to by name.
-#[derive(Clone, Debug, PartialEq, Eq)]
-#[derive(BorshSerialize, BorshDeserialize, Serialize, Deserialize, ToSchema)]
-#[serde(rename_all = "snake_case", deny_unknown_fields)]
-#[allow(missing_docs, reason = "the fields are those of `Bank` and `Validator`")]
-pub enum Edit {
-    /// Adds a bank under the next unused id.
-    AddBank { name: String, public_key: PublicKey, delegate: Option<String> },
-    /// Ends a bank's membership. It keeps its id and balance.
-    RemoveBank { name: String },
-    /// Replaces a bank's key, or readmits a former member. It keeps its id and balance.
-    RotateBankKey { name: String, public_key: PublicKey },
-    /// Changes a bank's delegate.
-    SetDelegate { name: String, delegate: Option<String> },
-    /// Adds a validator.
-    AddValidator(Validator),
-    /// Replaces the keys and addresses of the validator with the same name.
-    ReplaceValidator(Validator),
-    /// Removes a validator. Its banks are left without a delegate.
-    RemoveValidator { name: String },
-    /// Adds an auditor.
-    AddAuditor(Participant),
-    /// Removes an auditor.
-    RemoveAuditor { name: String },
-    /// Schedules a benchmark, in place of any other with the same first round.
-    ScheduleBenchmark(ScheduledBenchmark),
-    /// Removes a future benchmark from the schedule.
-    UnscheduleBenchmark { first_round: u64 },
-    /// Replaces the metric, the pool and the rank weights.
-    SetRewardRule(RewardRule),
-    /// Replaces the limit on a model's size with one on its hidden units.
-    SetMaxHiddenUnits(u32),
-    /// Raises the rules version. A validator that lacks it records the change, and then stops.
-    SetRulesVersion(u32),
-    /// Replaces the limit on a model's size with one on its estimated verification cost.
-    SetMaxVerificationCost(u32),
-    /// Appoints a curator of rolling holdouts.
-    AddCurator(Participant),
-    /// Removes a curator, with its unreleased holdouts.
-    RemoveCurator { name: String },
-    /// Replaces the time for which rounds use one rolling holdout.
-    SetMaxBenchmarkAgeSeconds(u32),
-    /// Schedules a feature schema, in place of any other that is not in force yet.
-    ScheduleSchema(ScheduledSchema),
-    /// Replaces the time for which a round waits for on-time submissions after its deadline.
-    SetSettlementIntervalSeconds(u32),
-    /// Replaces the time for which a round waits for a slow submitter while no validator is slow.
-    SetSubmitterTimeoutSeconds(u32),
-}
-
-impl Edit {
-    /// The change that raises the version has none of that version's edits, so a release that
-    /// lacks the version can decode the change and report why it stops.
-    fn check_available(&self, parent: &Settings) -> Result<(), ConfigurationError> {
-        match self {
-            Self::SetRewardRule(rule) => rule.check_available(parent),
-            Self::SetMaxVerificationCost(_) => parent.require_rules("set_max_verification_cost", 2),
-            Self::AddCurator(_)
-            | Self::RemoveCurator { .. }
-            | Self::SetMaxBenchmarkAgeSeconds(_) => parent.require_rules("a curator", 2),
-            Self::ScheduleSchema(_) => parent.require_rules("schedule_schema", 2),
-            Self::SetSettlementIntervalSeconds(_) => {
-                parent.require_rules("set_settlement_interval_seconds", 3)
-            }
-            Self::SetSubmitterTimeoutSeconds(_) => {
-                parent.require_rules("set_submitter_timeout_seconds", 4)
-            }
-            _ => Ok(()),
-        }
-    }
-}
 
 /// Edits of one specific configuration. Naming the parent makes a replay ineffective.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -145,8 +73,54 @@ pub enum ChangeError {
          unschedule it, or adopt the schema in a later round"
     )]
     ConflictingSchemas { first_round: Round },
+    #[error("the proposal or request is for chain {actual}, expected {expected}")]
+    WrongChain { expected: ChainId, actual: ChainId },
+    #[error("expiry_round is {actual}, expected {min} to {max}")]
+    InvalidExpiry { actual: Round, min: Round, max: Round },
+    #[error(
+        "the proposal was made for the validators of round {actual}, but they changed in round \
+         {expected}; propose it again"
+    )]
+    StaleCommittee { expected: Round, actual: Round },
+    #[error("no approved proposal leads to the configuration that round {0} schedules")]
+    UnexplainedSuccessor(Round),
+    #[error("edit {}: {cause}", index + 1)]
+    InvalidEdit { index: usize, cause: Box<ChangeError> },
+    #[error("{recovery_key} is not the recovery key of a member whose key is {bank_key}")]
+    StaleRecovery { recovery_key: PublicKey, bank_key: PublicKey },
+    #[error("the recovery key's signature is invalid")]
+    InvalidRecoverySignature,
+    #[error("key {0} is not an unfrozen key of a registrar or bank, or a member's recovery key")]
+    UnknownEditor(PublicKey),
+    #[error("the transaction has {actual} edits, expected 1 to {max}")]
+    InvalidEditCount { actual: usize, max: usize },
+    #[error("the transaction has the edit `{0}` more than once")]
+    RepeatedEdit(&'static str),
+    #[error("a {role} may not send the edit `{edit}`")]
+    ForbiddenEdit { role: &'static str, edit: &'static str },
+    #[error("this {role} has no authority over {name:?}")]
+    NoAuthority { role: &'static str, name: String },
+    #[error("key {0} already has a role in the configuration; generate a new key")]
+    KeyInUse(PublicKey),
+    #[error("bank name {0:?} starts with `#`, which is reserved for discarded banks")]
+    ReservedName(String),
+    #[error(
+        "registrar {name:?} has reached its max_bank_count of {max}, which includes former members"
+    )]
+    RegistrarLimit { name: String, max: u32 },
+    #[error(
+        "registrar {name:?} has no max_bank_count, so it cannot use the bank ids from {first_id} on"
+    )]
+    ReservedIds { name: String, first_id: BankId },
     #[error(transparent)]
     InvalidResult(#[from] ConfigurationError),
+}
+
+impl ChangeError {
+    /// Returns `cause` as the error of the edit at `index`.
+    pub(crate) fn locate_edit(index: usize, cause: Self) -> Self {
+        Self::InvalidEdit { index, cause: Box::new(cause) }
+    }
 }
 
 impl Change {
@@ -169,27 +143,15 @@ impl Change {
         parent: &Configuration,
         activation_round: Round,
     ) -> Result<Configuration, ChangeError> {
-        self.check_parent(parent)?;
-        let mut settings = Settings {
-            parent_hash: Some(self.parent_hash),
-            activation_round,
-            ..Settings::clone(parent)
-        };
-        if parent.has_version_2_rules() {
-            // Otherwise every configuration would repeat all past benchmarks.
-            let recorded_round = activation_round.saturating_sub(ACTIVATION_DELAY);
-            settings.schedule = parent.get_benchmarks_from(recorded_round).to_vec();
-        }
-        for edit in self.edits.iter() {
-            edit.check_available(parent)?;
-            apply_edit(&mut settings, edit)?;
-        }
-        if parent.has_curators() && settings.curators.is_empty() {
-            // Otherwise a benchmark that rolling holdouts replaced, and banks know, would return.
-            settings.schedule.retain(|entry| entry.first_round >= activation_round);
-        }
-        settings.check_benchmark_schemas(parent)?;
-        Ok(Configuration::validate(settings, Some(parent))?)
+        Ok(self.apply_to_draft(&Draft::new(parent, activation_round))?.finish().0)
+    }
+
+    /// Even edits of only the members make a successor, which prevents a replay.
+    pub(crate) fn apply_to_draft<'a>(&self, draft: &Draft<'a>) -> Result<Draft<'a>, ChangeError> {
+        self.check_parent(draft.parent)?;
+        let mut draft = draft.clone();
+        draft.begin_successor();
+        draft.apply_operator_edits(&self.edits, |_, error| error)
     }
 
     fn check_parent(&self, parent: &Configuration) -> Result<(), ChangeError> {
@@ -209,17 +171,46 @@ impl SignedChange {
         scheme: &dyn SignatureScheme,
     ) -> Result<(), ChangeError> {
         self.change.check_parent(parent)?;
-        let digest = self.change.compute_hash();
+        let (digest, quorum_size) = (self.change.compute_hash(), parent.get_quorum_size());
+        parent.check_approvals(&digest, &self.approvals, quorum_size, scheme)
+    }
+}
+
+impl Settings {
+    /// Returns how many validators, or operators, make a quorum.
+    pub fn get_quorum_size(&self) -> usize {
+        get_quorum_size(self.validators.len())
+    }
+
+    /// Returns whether `key` approves configuration changes.
+    pub fn is_operator(&self, key: &PublicKey) -> bool {
+        self.validators.iter().any(|validator| validator.operator_key == *key)
+    }
+
+    /// Returns `key` if it is an operator's, or else the key of the operator whose validator has it.
+    pub fn find_operator_key(&self, key: &PublicKey) -> Option<PublicKey> {
+        let validator = self.validators.iter().find(|validator| validator.public_key == *key);
+        self.is_operator(key).then_some(*key).or(validator.map(|validator| validator.operator_key))
+    }
+
+    /// Checks that `approvals` are signatures on `digest` by at least `min_count` distinct operators.
+    pub fn check_approvals(
+        &self,
+        digest: &Digest,
+        approvals: &[Approval],
+        min_count: usize,
+        scheme: &dyn SignatureScheme,
+    ) -> Result<(), ChangeError> {
         let mut operator_keys = BTreeSet::new();
-        for Approval { operator_key, signature } in &self.approvals {
-            if !(parent.is_operator(operator_key)
+        for Approval { operator_key, signature } in approvals {
+            if !(self.is_operator(operator_key)
                 && operator_keys.insert(operator_key)
-                && scheme.is_valid(&digest, operator_key, signature))
+                && scheme.is_valid(digest, operator_key, signature))
             {
                 return Err(ChangeError::InvalidApproval(*operator_key));
             }
         }
-        let (expected, actual) = (get_quorum_size(parent.validators.len()), operator_keys.len());
+        let (expected, actual) = (min_count, operator_keys.len());
         if actual < expected {
             return Err(ChangeError::TooFewApprovals { expected, actual });
         }
@@ -232,105 +223,4 @@ impl FileFormat for SignedChange {
     const MAGIC: [u8; 8] = *b"ZKPOTCHG";
     /// The margin is for approvals by other keys, which are dropped when the change is submitted.
     const MAX_LENGTH: u64 = 2 * MAX_HEADER_LENGTH as u64;
-}
-
-fn apply_edit(settings: &mut Settings, edit: Edit) -> Result<(), ChangeError> {
-    let Settings { banks, validators, auditors, curators, schedule, activation_round, .. } =
-        settings;
-    match edit {
-        Edit::AddBank { name, public_key, delegate } => {
-            banks.push(Bank { name, public_key: Some(public_key), delegate });
-        }
-        Edit::RemoveBank { name } => find_bank(banks, &name)?.public_key = None,
-        Edit::RotateBankKey { name, public_key } => {
-            find_bank(banks, &name)?.public_key = Some(public_key);
-        }
-        Edit::SetDelegate { name, delegate } => find_bank(banks, &name)?.delegate = delegate,
-        Edit::AddValidator(validator) => validators.push(validator),
-        Edit::ReplaceValidator(validator) => {
-            let index =
-                find_name("validator", validators.iter().map(|v| &v.name), &validator.name)?;
-            validators[index] = validator;
-        }
-        Edit::RemoveValidator { name } => {
-            validators.remove(find_name("validator", validators.iter().map(|v| &v.name), &name)?);
-            for bank in banks {
-                bank.delegate.take_if(|delegate| *delegate == name);
-            }
-        }
-        Edit::AddAuditor(auditor) => auditors.push(auditor),
-        Edit::RemoveAuditor { name } => {
-            auditors.remove(find_name("auditor", auditors.iter().map(|a| &a.name), &name)?);
-        }
-        Edit::AddCurator(curator) => curators.push(curator),
-        Edit::RemoveCurator { name } => {
-            curators.remove(find_name("curator", curators.iter().map(|c| &c.name), &name)?);
-        }
-        Edit::SetMaxBenchmarkAgeSeconds(seconds) => {
-            settings.max_benchmark_age_seconds = Some(seconds)
-        }
-        Edit::SetSettlementIntervalSeconds(seconds) => {
-            settings.settlement_interval_seconds = Some(seconds)
-        }
-        Edit::SetSubmitterTimeoutSeconds(seconds) => {
-            settings.submitter_timeout_seconds = Some(seconds)
-        }
-        Edit::ScheduleSchema(schema) => settings.schedule_schema(schema)?,
-        Edit::ScheduleBenchmark(benchmark) => {
-            check_editable(&benchmark, *activation_round)?;
-            match schedule.binary_search_by_key(&benchmark.first_round, |entry| entry.first_round) {
-                Ok(index) => {
-                    let replaced = std::mem::replace(&mut schedule[index], benchmark);
-                    check_editable(&replaced, *activation_round)?;
-                }
-                Err(index) => schedule.insert(index, benchmark),
-            }
-        }
-        Edit::UnscheduleBenchmark { first_round } => {
-            let index = schedule
-                .binary_search_by_key(&first_round, |entry| entry.first_round)
-                .map_err(|_| ChangeError::UnknownBenchmark(first_round))?;
-            check_editable(&schedule.remove(index), *activation_round)?;
-        }
-        Edit::SetRewardRule(rule) => settings.reward_rule = rule,
-        Edit::SetMaxHiddenUnits(limit) => settings.model_limit = ModelLimit::MaxHiddenUnits(limit),
-        Edit::SetMaxVerificationCost(limit) => {
-            settings.model_limit = ModelLimit::MaxVerificationCost(limit);
-        }
-        Edit::SetRulesVersion(actual) => {
-            let current = std::mem::replace(&mut settings.rules_version, actual);
-            if actual <= current {
-                return Err(ChangeError::RulesNotRaised { current, actual });
-            }
-        }
-    }
-    Ok(())
-}
-
-/// A benchmark can be added or removed only before its cut-off round and its first round. So once
-/// holdout rows may have been released, their entry stays, and their cut-off round cannot move.
-fn check_editable(
-    benchmark: &ScheduledBenchmark,
-    activation_round: Round,
-) -> Result<(), ChangeError> {
-    let round = benchmark.get_cutoff_round().unwrap_or(benchmark.first_round);
-    if round < activation_round {
-        return Err(ChangeError::PastRound { round, activation_round });
-    }
-    Ok(())
-}
-
-fn find_bank<'a>(banks: &'a mut [Bank], name: &str) -> Result<&'a mut Bank, ChangeError> {
-    let index = find_name("bank", banks.iter().map(|bank| &bank.name), name)?;
-    Ok(&mut banks[index])
-}
-
-fn find_name<'a>(
-    role: &'static str,
-    mut names: impl Iterator<Item = &'a String>,
-    name: &str,
-) -> Result<usize, ChangeError> {
-    names
-        .position(|other| other == name)
-        .ok_or_else(|| ChangeError::UnknownName { role, name: name.to_owned() })
 }

@@ -3,16 +3,18 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::ops::{Deref, RangeInclusive};
+use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 use zkpot_files::FileFormat;
 
+use crate::bank_index::BankIndex;
 use crate::schedule::ACTIVATION_DELAY;
 use crate::{
-    Bank, BankId, BenchmarkDigest, ConfigurationHash, Domain, Evaluation, MAX_PERIOD_ROUND_COUNT,
-    ModelLimit, PublicKey, Round, ScheduledBenchmark, Settings, VOTE_TIMEOUT, ValidatorIndex,
-    compute_hash,
+    BankId, Banks, BenchmarkDigest, ConfigurationHash, Digest, Domain, Evaluation,
+    MAX_PERIOD_ROUND_COUNT, MAX_REGISTRAR_COUNT, MemberRole, ModelLimit, PublicKey, Round,
+    ScheduledBenchmark, Settings, VOTE_TIMEOUT, ValidatorIndex, compute_hash,
 };
 
 /// The largest number of validators.
@@ -40,6 +42,10 @@ pub enum ConfigurationError {
     MalformedKey(PublicKey),
     #[error("the delegate {delegate:?} of bank {bank:?} is not a validator")]
     UnknownDelegate { bank: String, delegate: String },
+    #[error("the registrar {registrar:?} of bank {bank:?} is not a registrar")]
+    UnknownRegistrar { bank: String, registrar: String },
+    #[error("the delta and its base do not have each of the bank ids below its bank_count")]
+    IncompleteDelta,
     #[error("an opening balance exceeds {MAX_OPENING_BALANCE}")]
     OpeningBalanceTooLarge,
     #[error("the scheduled first rounds are not distinct, positive and in ascending order")]
@@ -59,14 +65,16 @@ pub enum ConfigurationError {
 }
 
 /// Valid [`Settings`] with their hash. It is encoded as the settings alone.
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, Serialize, Deserialize)]
+#[derive(Clone, Debug, BorshSerialize, Serialize, Deserialize)]
 #[serde(try_from = "Settings", into = "Settings")]
 pub struct Configuration {
     settings: Settings,
     #[borsh(skip)]
     hash: ConfigurationHash,
     #[borsh(skip)]
-    bank_ids: BTreeMap<PublicKey, BankId>,
+    bank_index: BankIndex,
+    #[borsh(skip)]
+    predecessor_hash: Option<Digest>,
 }
 
 impl Configuration {
@@ -75,14 +83,41 @@ impl Configuration {
         self.hash
     }
 
-    /// Returns the id of the member that holds `key`.
+    /// Returns the id of the member that holds `key`, unless that is frozen.
     pub fn find_bank_id(&self, key: &PublicKey) -> Option<BankId> {
-        self.bank_ids.get(key).copied()
+        let id = self.bank_index.find_by_key(key)?;
+        (self.banks[id as usize].get_active_key() == Some(*key)).then_some(id)
     }
 
-    /// Returns the number of banks that are members.
+    /// Returns the id of the member whose frozen key is `key`.
+    pub fn find_frozen_bank_id(&self, key: &PublicKey) -> Option<BankId> {
+        let id = self.bank_index.find_by_key(key)?;
+        let bank = &self.banks[id as usize];
+        (bank.is_frozen && bank.public_key == Some(*key)).then_some(id)
+    }
+
+    /// Returns the id of the present or former bank with `name`.
+    pub fn find_bank_by_name(&self, name: &str) -> Option<BankId> {
+        self.bank_index.find_by_name(name)
+    }
+
+    /// Returns the role in which `key` can send edits.
+    pub fn find_role(&self, key: &PublicKey) -> Option<MemberRole> {
+        self.settings.find_role(&self.bank_index, key)
+    }
+
+    /// Returns the number of banks that are members, with or without a frozen key.
     pub fn get_member_count(&self) -> usize {
-        self.bank_ids.len()
+        self.bank_index.get_member_count()
+    }
+
+    /// Returns the number of present and former banks of `registrar`.
+    pub fn count_registrar_banks(&self, registrar: &str) -> u32 {
+        self.bank_index.count_registrar_banks(registrar)
+    }
+
+    pub(crate) fn get_bank_index(&self) -> &BankIndex {
+        &self.bank_index
     }
 
     /// Returns the index of the validator that signs with `key`.
@@ -90,20 +125,17 @@ impl Configuration {
         (0..).zip(&self.validators).find_map(|(index, v)| (v.public_key == *key).then_some(index))
     }
 
-    /// Returns whether `key` approves configuration changes.
-    pub fn is_operator(&self, key: &PublicKey) -> bool {
-        self.validators.iter().any(|validator| validator.operator_key == *key)
-    }
-
-    /// Returns whether `key` belongs to a bank, validator, operator, auditor or curator.
+    /// Returns whether `key` belongs to a bank, registrar, validator, operator, auditor or curator, and
+    /// is not frozen. A member's recovery key counts too.
     pub fn is_participant(&self, key: &PublicKey) -> bool {
-        self.bank_ids.contains_key(key) || self.iterate_non_bank_keys().any(|other| other == *key)
+        self.is_named_participant(key) || self.iterate_holdout_curators().any(|other| other == *key)
     }
 
     /// Like [`Self::is_participant`], but the curator of a scheduled holdout does not count as such.
     pub fn is_named_participant(&self, key: &PublicKey) -> bool {
-        self.bank_ids.contains_key(key)
-            || self.iterate_named_non_bank_keys().any(|other| other == *key)
+        self.find_bank_id(key).is_some()
+            || self.find_role(key).is_some()
+            || self.iterate_appointed_keys().any(|other| other == *key)
     }
 
     /// Returns the benchmark that this configuration schedules for `round`. If it has curators, a
@@ -128,42 +160,86 @@ impl Configuration {
         self.get_benchmark(round)?.get_cutoff_round().filter(|_| self.has_version_2_rules())
     }
 
-    /// Validates `settings`. The costly check of a key is skipped if `parent` has passed it.
-    pub(crate) fn validate(
+    /// Validates `settings`. It skips the banks and keys that `base` has too, and shares its index.
+    pub fn validate(settings: Settings, base: Option<&Self>) -> Result<Self, ConfigurationError> {
+        let index =
+            settings.validate_against(base.map(|base| (&base.settings, &base.bank_index)))?;
+        Ok(Self::from_valid(settings, index, base))
+    }
+
+    /// Hashes `settings`, which are valid and have `bank_index`.
+    pub(crate) fn from_valid(
         settings: Settings,
-        parent: Option<&Self>,
-    ) -> Result<Self, ConfigurationError> {
-        settings.check_ranges()?;
-        settings.check_features()?;
-        settings.check_members()?;
-        settings.check_schedule()?;
-        let bank_ids: BTreeMap<_, _> = (0..)
-            .zip(&settings.banks)
-            .filter_map(|(id, bank)| Some((bank.public_key?, id)))
-            .collect();
-        let is_checked = |key: &PublicKey| parent.is_some_and(|p| p.bank_ids.contains_key(key));
-        let keys: BTreeSet<_> =
-            bank_ids.keys().copied().chain(settings.iterate_non_bank_keys()).collect();
-        if let Some(key) = keys.into_iter().find(|key| !is_checked(key) && !key.is_well_formed()) {
-            return Err(ConfigurationError::MalformedKey(key));
-        }
-        Ok(Self { hash: compute_hash(Domain::Configuration, &settings), settings, bank_ids })
+        bank_index: BankIndex,
+        base: Option<&Self>,
+    ) -> Self {
+        let predecessor_hash = settings.predecessor.as_ref().map(|predecessor| {
+            let is_shared = |base: &&Self| {
+                base.predecessor.as_ref().is_some_and(|p| Arc::ptr_eq(p, predecessor))
+            };
+            (base.filter(is_shared).and_then(|base| base.predecessor_hash))
+                .unwrap_or_else(|| compute_hash(Domain::Predecessor, predecessor))
+        });
+        let hash = if settings.is_hashed_with_members() {
+            compute_hash(Domain::Configuration, &settings)
+        } else {
+            let rules = Settings { predecessor: None, ..settings.omit_members() };
+            compute_hash(Domain::Rules, &(rules, predecessor_hash))
+        };
+        Self { settings, hash, bank_index, predecessor_hash }
     }
 }
 
+impl PartialEq for Configuration {
+    fn eq(&self, other: &Self) -> bool {
+        self.compute_content_hash() == other.compute_content_hash()
+    }
+}
+
+impl Eq for Configuration {}
+
 impl Settings {
-    fn iterate_named_non_bank_keys(&self) -> impl Iterator<Item = PublicKey> {
+    /// Validates these settings, and returns the index of their banks. It skips the banks and keys that
+    /// the valid settings in `base` have too.
+    pub(crate) fn validate_against(
+        &self,
+        base: Option<(&Self, &BankIndex)>,
+    ) -> Result<BankIndex, ConfigurationError> {
+        self.check_ranges()?;
+        self.check_features()?;
+        self.check_members()?;
+        self.check_schedule()?;
+        let checked_keys: BTreeSet<_> =
+            base.iter().flat_map(|(base, _)| base.iterate_non_bank_keys()).collect();
+        let is_malformed = |key: &PublicKey| !checked_keys.contains(key) && !key.is_well_formed();
+        if let Some(key) = self.iterate_non_bank_keys().find(is_malformed) {
+            return Err(ConfigurationError::MalformedKey(key));
+        }
+        let Some((base, index)) = base else {
+            return BankIndex::default().derive_index(&Banks::default(), self);
+        };
+        if !self.accepts_banks_of(base) {
+            self.banks.iter().try_for_each(|bank| self.check_bank(bank))?;
+        }
+        index.derive_index(&base.banks, self)
+    }
+
+    fn iterate_appointed_keys(&self) -> impl Iterator<Item = PublicKey> {
         let validators = self.validators.iter().flat_map(|v| [v.public_key, v.operator_key]);
         let participants = self.auditors.iter().chain(&self.curators).map(|entry| entry.public_key);
         validators.chain(participants)
     }
 
-    fn iterate_non_bank_keys(&self) -> impl Iterator<Item = PublicKey> {
-        let curators = self.schedule.iter().filter_map(|entry| match entry.evaluation {
+    fn iterate_holdout_curators(&self) -> impl Iterator<Item = PublicKey> {
+        self.schedule.iter().filter_map(|entry| match entry.evaluation {
             Evaluation::Public => None,
             Evaluation::Holdout { curator, .. } => Some(curator),
-        });
-        self.iterate_named_non_bank_keys().chain(curators)
+        })
+    }
+
+    pub(crate) fn iterate_non_bank_keys(&self) -> impl Iterator<Item = PublicKey> {
+        let registrars = self.registrars.iter().map(|registrar| registrar.public_key);
+        self.iterate_appointed_keys().chain(registrars).chain(self.iterate_holdout_curators())
     }
 
     /// Checks that `rules_version` is at least the version `required` for `feature`.
@@ -201,25 +277,37 @@ impl Settings {
         if self.submitter_timeout_seconds.is_some() {
             self.require_rules("submitter_timeout_seconds", 4)?;
         }
+        if !self.registrars.is_empty() {
+            self.require_rules("a registrar", 4)?;
+        }
+        if self.committee_round.is_some() {
+            self.require_rules("committee_round", 4)?;
+        }
         self.reward_rule.check_available(self)
+    }
+
+    pub(crate) fn check_bank_count(&self) -> Result<(), ConfigurationError> {
+        check_range("the bank count", self.banks.len() as u64, 0..=MAX_BANK_COUNT as u64)
     }
 
     fn check_ranges(&self) -> Result<(), ConfigurationError> {
         let validator_count = self.validators.len() as u64;
         check_range("the validator count", validator_count, 1..=MAX_VALIDATOR_COUNT as u64)?;
-        check_range("the bank count", self.banks.len() as u64, 0..=MAX_BANK_COUNT as u64)?;
+        self.check_bank_count()?;
+        let registrar_count = self.registrars.len() as u64;
+        check_range("the registrar count", registrar_count, 0..=MAX_REGISTRAR_COUNT as u64)?;
         let balances = self.get_opening_balances();
-        check_range(
-            "the opening balance count",
-            balances.len() as u64,
-            0..=self.banks.len() as u64,
-        )?;
+        // A successor can be without its members, and no edit changes the opening balances.
+        let max_count =
+            if self.is_hashed_with_members() { self.banks.len() } else { MAX_BANK_COUNT };
+        check_range("the opening balance count", balances.len() as u64, 0..=max_count as u64)?;
         if balances.iter().any(|balance| *balance > MAX_OPENING_BALANCE) {
             return Err(ConfigurationError::OpeningBalanceTooLarge);
         }
         check_range("round_duration_ms", self.timing.round_duration_ms, ROUND_DURATION_MS)?;
         let last_activation_round = if self.parent_hash.is_some() { Round::MAX } else { 1 };
         check_range("activation_round", self.activation_round, 1..=last_activation_round)?;
+        check_range("committee_round", self.get_committee_round(), 1..=self.activation_round)?;
         let positive = 1..=u64::from(u32::MAX);
         check_range("rules_version", self.rules_version.into(), positive.clone())?;
         check_range("the curator count", self.curators.len() as u64, 0..=MAX_CURATOR_COUNT)?;
@@ -243,24 +331,19 @@ impl Settings {
     }
 
     fn check_members(&self) -> Result<(), ConfigurationError> {
-        let (validators, banks) = (self.validators.iter(), self.banks.iter());
-        let validator_names = check_texts("validator name", validators.clone().map(|v| &v.name))?;
+        let (validators, registrars) = (self.validators.iter(), self.registrars.iter());
+        check_texts("validator name", validators.clone().map(|v| &v.name))?;
         check_texts("peer_address", validators.clone().map(|v| &v.peer_address))?;
         check_texts("api_url", validators.clone().map(|v| &v.api_url))?;
-        check_texts("bank name", banks.clone().map(|bank| &bank.name))?;
         check_texts("auditor name", self.auditors.iter().map(|auditor| &auditor.name))?;
         check_texts("curator name", self.curators.iter().map(|curator| &curator.name))?;
         check_distinct("curator key", self.curators.iter().map(|curator| curator.public_key))?;
         check_distinct("validator key", validators.clone().map(|v| v.public_key))?;
         check_distinct("operator key", validators.map(|v| v.operator_key))?;
-        check_distinct("bank key", banks.clone().filter_map(|bank| bank.public_key))?;
-        for Bank { name, delegate, .. } in banks {
-            if let Some(delegate) = delegate.as_ref().filter(|d| !validator_names.contains(d)) {
-                let (bank, delegate) = (name.clone(), delegate.clone());
-                return Err(ConfigurationError::UnknownDelegate { bank, delegate });
-            }
-        }
-        Ok(())
+        check_texts("registrar name", registrars.clone().map(|registrar| &registrar.name))?;
+        check_distinct("registrar key", registrars.clone().map(|registrar| registrar.public_key))?;
+        let mut groups = registrars.filter_map(|registrar| registrar.group.as_ref());
+        groups.try_for_each(|group| check_text("group", group))
     }
 
     fn check_schedule(&self) -> Result<(), ConfigurationError> {
@@ -299,27 +382,29 @@ pub(crate) fn check_range(
     Ok(())
 }
 
+pub(crate) fn check_text(field: &'static str, value: &str) -> Result<(), ConfigurationError> {
+    if !(1..=MAX_TEXT_LENGTH).contains(&value.len()) || value.contains(char::is_control) {
+        return Err(ConfigurationError::InvalidText { field, value: value.to_owned() });
+    }
+    Ok(())
+}
+
 fn check_texts<'a>(
     field: &'static str,
     values: impl Iterator<Item = &'a String> + Clone,
-) -> Result<BTreeSet<&'a String>, ConfigurationError> {
-    let is_invalid = |value: &&String| {
-        !(1..=MAX_TEXT_LENGTH).contains(&value.len()) || value.contains(char::is_control)
-    };
-    match values.clone().find(is_invalid) {
-        Some(value) => Err(ConfigurationError::InvalidText { field, value: value.clone() }),
-        None => check_distinct(field, values),
-    }
+) -> Result<(), ConfigurationError> {
+    values.clone().try_for_each(|value| check_text(field, value))?;
+    check_distinct(field, values)
 }
 
 fn check_distinct<T: Copy + Ord + ToString>(
     field: &'static str,
     mut values: impl Iterator<Item = T>,
-) -> Result<BTreeSet<T>, ConfigurationError> {
+) -> Result<(), ConfigurationError> {
     let mut distinct_values = BTreeSet::new();
     match values.find(|value| !distinct_values.insert(*value)) {
         Some(value) => Err(ConfigurationError::Duplicate { field, value: value.to_string() }),
-        None => Ok(distinct_values),
+        None => Ok(()),
     }
 }
 

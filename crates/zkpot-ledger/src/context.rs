@@ -8,9 +8,9 @@ use crate::registrations::Registrations;
 use crate::schedule::ACTIVATION_DELAY;
 use crate::{
     BankId, BenchmarkDigest, Body, ChainId, ChangeError, Commitment, Committee, Configuration,
-    Digest, Header, HoldoutQueue, MAX_HEADER_LENGTH, PublicKey, RecordHash, Round, RoundBenchmark,
-    ScheduledBenchmark, SignatureScheme, SignedHeader, Submission, Transaction, UnsupportedRules,
-    Verified,
+    Digest, Header, HoldoutQueue, MAX_HEADER_LENGTH, ProposalApprovals, PublicKey, RecordHash,
+    Round, RoundBenchmark, ScheduledBenchmark, SignatureScheme, SignedHeader, SignedProposal,
+    Submission, Transaction, UnsupportedRules, Verified,
 };
 
 /// Why a round does not admit a transaction, whatever its proof.
@@ -27,6 +27,10 @@ pub enum HeaderError {
     UnknownBank(PublicKey),
     #[error("key {0} is not an operator's in this round")]
     UnknownOperator(PublicKey),
+    #[error("key {0} is not a participant's in this round")]
+    UnknownParticipant(PublicKey),
+    #[error("a proposal that a validator's key sends must have the approval of its operator, {0}")]
+    UnapprovedProposal(PublicKey),
     #[error("key {0} is not a curator's in this round")]
     UnknownCurator(PublicKey),
     #[error("the holdout has feature schema {actual}, but this round announces schema {expected}")]
@@ -182,6 +186,12 @@ impl RoundContext {
             true => check_signature(),
             false => Err(HeaderError::UnknownCurator(header.sender)),
         };
+        let check_operator = || {
+            configuration.require_membership_rules()?;
+            let operator_key = configuration.find_operator_key(&header.sender);
+            let operator_key = operator_key.ok_or(HeaderError::UnknownOperator(header.sender))?;
+            check_signature().map(|()| operator_key)
+        };
         match &header.body {
             Body::Submission(submission) => {
                 let bank_id = configuration.get_sender_id(header)?;
@@ -227,6 +237,38 @@ impl RoundContext {
                 signed_change.change.apply_to(configuration, header.round + ACTIVATION_DELAY)?;
                 Ok(())
             }
+            Body::MemberEdits(edits) => {
+                configuration.require_membership_rules()?;
+                configuration.find_editor_role(&header.sender)?;
+                check_signature()?;
+                Ok(configuration.check_member_edits(&header.sender, edits)?)
+            }
+            Body::Recovery(signed) => {
+                configuration.require_membership_rules()?;
+                if !configuration.is_named_participant(&header.sender) {
+                    return Err(HeaderError::UnknownParticipant(header.sender));
+                }
+                check_signature()?;
+                Ok(signed.check_request(configuration, header.round, scheme)?)
+            }
+            Body::Proposal(signed) => {
+                let (operator_key, SignedProposal { proposal, approvals }) =
+                    (check_operator()?, &**signed);
+                // Otherwise a validator's online key could fill the limit of its operator.
+                if header.sender != operator_key
+                    && !approvals.iter().any(|approval| approval.operator_key == operator_key)
+                {
+                    return Err(HeaderError::UnapprovedProposal(operator_key));
+                }
+                configuration.check_approvals(&proposal.compute_hash(), approvals, 0, scheme)?;
+                proposal.apply_to(configuration, header.round + ACTIVATION_DELAY)?;
+                Ok(())
+            }
+            Body::Approvals(ProposalApprovals { proposal_hash, approvals }) => {
+                check_operator()?;
+                Ok(configuration.check_approvals(proposal_hash, approvals, 1, scheme)?)
+            }
+            Body::Retraction { .. } => check_operator().map(drop),
         }
     }
 

@@ -5,7 +5,10 @@ use std::{fmt, io};
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
-use crate::Edit;
+use crate::{Edit, MAX_HEADER_LENGTH};
+
+/// The most bytes of edits that fit a header, with its other fields and the body's tag and count.
+const MAX_MEMBER_EDITS_LENGTH: usize = MAX_HEADER_LENGTH - (32 + 8 + 32 + 1 + 4);
 
 /// A list with the Borsh and serde encodings of a `Vec<Edit>`.
 ///
@@ -25,6 +28,35 @@ impl EditList {
         (0..self.edit_count).map(move |_| {
             BorshDeserialize::deserialize(&mut remainder).expect("push_edit encoded each edit")
         })
+    }
+
+    /// Returns the number of edits.
+    pub fn len(&self) -> usize {
+        self.edit_count as usize
+    }
+
+    /// Returns whether there is no edit.
+    pub fn is_empty(&self) -> bool {
+        self.edit_count == 0
+    }
+
+    /// Cuts `edits` into the fewest lists that each fit a [`Body::MemberEdits`](crate::Body).
+    pub fn split(edits: impl IntoIterator<Item = Edit>) -> Vec<Self> {
+        let mut lists = Vec::<Self>::new();
+        for edit in edits {
+            let length = borsh::object_length(&edit).expect("an edit has a total Borsh encoding");
+            match lists.last_mut() {
+                Some(last) if last.encoding.len() + length <= MAX_MEMBER_EDITS_LENGTH => {
+                    last.push_edit(&edit);
+                }
+                _ => lists.push(Self::from_iter([edit])),
+            }
+        }
+        lists
+    }
+
+    pub(crate) fn get_encoded_length(&self) -> usize {
+        self.encoding.len()
     }
 
     fn push_edit(&mut self, edit: &Edit) {

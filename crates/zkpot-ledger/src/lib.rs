@@ -13,7 +13,9 @@
 mod admission;
 mod api_error;
 mod attempt;
+mod bank_index;
 mod bank_result;
+mod banks;
 mod batch;
 mod body;
 mod byte_array;
@@ -25,15 +27,19 @@ mod committee;
 mod configuration;
 mod context;
 mod direct;
+mod draft;
+mod edit;
 mod edit_list;
 mod hash;
 mod history;
 mod keys;
+mod membership;
 mod merkle;
 mod metric;
 mod period;
 mod ranked_banks;
 mod record;
+mod record_check;
 mod record_index;
 mod registrations;
 mod restoration;
@@ -60,6 +66,7 @@ pub use admission::{Admission, AdmissionCertificate, VoteSignature};
 pub use api_error::{ApiError, ErrorCode};
 pub use attempt::{Attempt, BootId, Intent, Nonce, Notice, SignedIntent, VOTE_TIMEOUT};
 pub use bank_result::{BankEvidence, BankResult};
+pub use banks::{Bank, BankId, Banks, Departure};
 pub use batch::{
     Batch, BatchAck, BatchAdmission, BatchAdmissionRequest, BatchAttempt, BatchCertificate,
     BatchError, BatchMember, BatchReceipt, BatchRequest, BatchResponse, BatchVote,
@@ -70,7 +77,7 @@ pub use batch::{
 pub use body::{AdvanceRegistration, Body, BodyKind, Registration, Submission};
 pub use certificate::{Certificate, Claim, QuorumCollector, Signed, ValidatorSignature};
 pub use chain::{ChainError, ConfigurationChain, ConfigurationTransition, Receipt};
-pub use change::{Approval, Change, ChangeError, Edit, SignedChange};
+pub use change::{Approval, Change, ChangeError, SignedChange};
 pub use committee::{
     CertificateError, Committee, ValidatorIndex, compute_claim_digest, get_fault_limit,
     get_quorum_size, get_required_spare_count,
@@ -78,6 +85,7 @@ pub use committee::{
 pub use configuration::{Configuration, ConfigurationError, MAX_BANK_COUNT, MAX_VALIDATOR_COUNT};
 pub use context::{HeaderError, RoundContext};
 pub use direct::{DirectRequest, DirectResponse, Progress, VoteRequest};
+pub use edit::Edit;
 pub use edit_list::EditList;
 pub use hash::{
     AttemptId, BenchmarkDigest, ChainId, Commitment, ConfigurationHash, Digest, Domain, RecordHash,
@@ -85,6 +93,12 @@ pub use hash::{
 };
 pub use history::ConfigurationHistory;
 pub use keys::{Ed25519, PublicKey, SecretKey, Signature, SignatureScheme, SignedDigest, Signer};
+pub use membership::{
+    ChangedBank, ClosedProposal, HeaderMembership, MAX_BANK_EDIT_COUNT, MAX_OPEN_PROPOSAL_COUNT,
+    MAX_OPEN_PROPOSALS_LENGTH, MAX_REGISTRAR_COUNT, MemberRole, MembersDelta, MembersSummary,
+    OpenProposal, Proposal, ProposalApprovals, ProposalResult, Proposals, RecoveryRequest,
+    Registrar, SignedProposal, SignedRecovery,
+};
 pub use merkle::MerkleTree;
 pub use metric::{Metric, MetricValue};
 pub use period::{MAX_PERIOD_ROUND_COUNT, Period, Periods};
@@ -105,7 +119,7 @@ pub use schedule::{
 };
 pub use schema::{ScheduledSchema, WrongSchema};
 pub use sender_limit::MAX_SENDER_WEIGHT;
-pub use settings::{Bank, BankId, ModelLimit, Participant, Settings, Validator};
+pub use settings::{ModelLimit, Participant, Settings, Validator};
 pub use signature_batch::BatchEquation;
 pub use snapshot::{CertifiedState, CommitteeChange, SnapshotError, StateSnapshot};
 pub use state::{LedgerState, RecordError};

@@ -11,11 +11,15 @@ use utoipa::ToSchema;
 use zkpot_model::decode_bounded;
 
 use crate::claims::Finalize;
-use crate::rules::{MarkedList, MarkedOption, decode_marked_list, decode_value};
+use crate::rules::{
+    MarkedList, MarkedOption, Version4Field, decode_marked_list, decode_value,
+    decode_version_4_field,
+};
 use crate::{
-    BankId, Certificate, ChainId, ConfigurationHash, Digest, Domain, Header, HoldoutQueue,
-    MAX_BANK_COUNT, MAX_VALIDATOR_COUNT, MerkleTree, Metric, RecordHash, Round, RoundBenchmark,
-    ScheduledBenchmark, TransactionId, ValidatorIndex, Verified, Withdrawal, compute_hash, merkle,
+    BankId, Certificate, ChainId, ConfigurationHash, Digest, Domain, Header, HeaderMembership,
+    HoldoutQueue, MAX_BANK_COUNT, MAX_VALIDATOR_COUNT, MerkleTree, Metric, ProposalResult,
+    RecordHash, Round, RoundBenchmark, ScheduledBenchmark, TransactionId, ValidatorIndex, Verified,
+    Withdrawal, compute_hash, merkle,
 };
 
 /// What became of a configuration change.
@@ -25,8 +29,8 @@ use crate::{
 pub enum ChangeResult {
     /// It takes effect two rounds later.
     Applied,
-    /// Another change of the same configuration won: one in the previous round, or one with a lower
-    /// change hash in this round.
+    /// Another edit of the same configuration won: one in the previous round, or a proposal or a change with
+    /// a lower hash in this round. Or edits of the members have made it invalid.
     Superseded,
 }
 
@@ -59,6 +63,33 @@ pub enum Outcome {
         /// concerns a withdrawn holdout or another curator's.
         is_effective: bool,
     },
+    /// A member's edits.
+    Edited {
+        /// The edits that take effect two rounds later.
+        applied_count: u32,
+        /// The edits that others of this round or the previous one have made invalid or overruled.
+        skipped_count: u32,
+    },
+    /// A proposal or its approvals.
+    Proposal(ProposalResult),
+    /// A submission or a registration that does not count, because this record or the previous one
+    /// has frozen the bank's key.
+    Frozen {
+        /// The bank.
+        bank: BankId,
+    },
+}
+
+impl Outcome {
+    /// Returns whether the transaction edited the configuration or its members.
+    pub fn is_applied_edit(self) -> bool {
+        matches!(
+            self,
+            Self::Change(ChangeResult::Applied)
+                | Self::Proposal(ProposalResult::Applied)
+                | Self::Edited { applied_count: 1.., .. }
+        )
+    }
 }
 
 /// One admitted transaction.
@@ -143,7 +174,7 @@ pub struct RecordHeader {
     pub previous_hash: RecordHash,
     /// The round's configuration.
     pub configuration_hash: ConfigurationHash,
-    /// The configuration that a change in this record activates two rounds later.
+    /// The configuration that the edits in this record activate two rounds later.
     pub scheduled_configuration_hash: Option<ConfigurationHash>,
     /// The round's benchmark, and whether it was public or a holdout.
     pub benchmark: Option<ScheduledBenchmark>,
@@ -167,6 +198,9 @@ pub struct RecordHeader {
     /// Records of rules versions 1 and 2 lack it.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub commitments: Option<HeaderCommitments>,
+    /// Records lack it until one under rules version 4 schedules a configuration.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub membership: Option<Box<HeaderMembership>>,
 }
 
 impl RecordHeader {
@@ -210,7 +244,8 @@ impl BorshSerialize for RecordHeader {
         let entries = (benchmark, self.metric, self.entry_count, self.entries_root);
         let results =
             (self.reward_pool, self.unallocated, self.balances_hash, &self.proposer_order);
-        borsh::to_writer(&mut *writer, &(position, scheduled, entries, results))?;
+        let membership = Version4Field(self.membership.as_ref());
+        borsh::to_writer(&mut *writer, &(position, membership, scheduled, entries, results))?;
         self.upcoming
             .as_ref()
             .map_or(Ok(()), |upcoming| borsh::to_writer(&mut *writer, upcoming))?;
@@ -221,7 +256,7 @@ impl BorshSerialize for RecordHeader {
 impl BorshDeserialize for RecordHeader {
     fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
         let (chain_id, round, previous_hash, configuration_hash) = decode_value(reader)?;
-        let MarkedOption { is_extended, value } = decode_value(reader)?;
+        let (membership, MarkedOption { is_extended, value }) = decode_version_4_field(reader)?;
         let MarkedOption { is_extended: has_commitments, value: benchmark } = decode_value(reader)?;
         Ok(Self {
             chain_id,
@@ -238,6 +273,7 @@ impl BorshDeserialize for RecordHeader {
             balances_hash: decode_value(reader)?,
             proposer_order: decode_bounded::<MAX_VALIDATOR_COUNT, _>(reader)?,
             upcoming: is_extended.then(|| decode_value(reader)).transpose()?,
+            membership,
             commitments: has_commitments.then(|| decode_value(reader)).transpose()?,
         })
     }

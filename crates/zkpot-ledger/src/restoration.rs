@@ -61,6 +61,7 @@ impl LedgerState {
         Settings {
             parent_hash: None,
             activation_round: 1,
+            committee_round: None,
             timing: Timing { start_time_ms, ..newest.timing },
             schema_digest,
             schema_changes: second_schema.into_iter().chain(later_schemas).collect(),

@@ -13,6 +13,8 @@ pub const NEWEST_RULES_VERSION: u32 = 4;
 /// Marks a structure with the fields of a later version. It precedes an optional field, whose tag is
 /// 0 or 1, so an earlier decoder rejects it.
 const EXTENSION_MARKER: u8 = 2;
+/// Precedes a [`Version4Field`], where the next field cannot start with it.
+const VERSION_4_MARKER: u8 = 3;
 
 /// The ledger has activated rules that this release does not implement.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
@@ -83,6 +85,25 @@ impl<T: BorshDeserialize> BorshDeserialize for MarkedOption<T> {
         let is_extended = first_byte == EXTENSION_MARKER;
         let consumed_tag: &[u8] = if is_extended { &[] } else { &[first_byte] };
         Ok(Self { is_extended, value: decode_value(&mut consumed_tag.chain(reader))? })
+    }
+}
+
+/// A value whose encoding follows its marker, or has no bytes if it is absent.
+pub(crate) struct Version4Field<T>(pub Option<T>);
+
+impl<T: BorshSerialize> BorshSerialize for Version4Field<T> {
+    fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
+        self.0.as_ref().map_or(Ok(()), |value| (VERSION_4_MARKER, value).serialize(writer))
+    }
+}
+
+/// Reads a [`Version4Field`], and the value after it.
+pub(crate) fn decode_version_4_field<T: BorshDeserialize, U: BorshDeserialize>(
+    reader: &mut impl Read,
+) -> io::Result<(Option<T>, U)> {
+    match u8::deserialize_reader(reader)? {
+        VERSION_4_MARKER => Ok((Some(decode_value(reader)?), decode_value(reader)?)),
+        first_byte => Ok((None, decode_value(&mut [first_byte].chain(reader))?)),
     }
 }
 

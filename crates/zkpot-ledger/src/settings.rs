@@ -12,9 +12,9 @@ use zkpot_model::{ModelShape, decode_bounded};
 use crate::configuration::MAX_CURATOR_COUNT;
 use crate::rules::{MarkedOption, decode_value, reject_encoding};
 use crate::{
-    ChainId, Configuration, ConfigurationHash, Digest, HeaderError, MAX_BANK_COUNT,
-    MAX_VALIDATOR_COUNT, Predecessor, PublicKey, RewardRule, Round, ScheduledBenchmark,
-    ScheduledSchema, Timing,
+    Bank, Banks, ChainId, Configuration, ConfigurationHash, Digest, HeaderError,
+    MAX_REGISTRAR_COUNT, MAX_VALIDATOR_COUNT, Predecessor, PublicKey, Registrar, RewardRule, Round,
+    ScheduledBenchmark, ScheduledSchema, Timing,
 };
 
 const DEFAULT_MAX_BENCHMARK_AGE_SECONDS: u32 = 24 * 60 * 60;
@@ -26,9 +26,10 @@ const SETTLEMENT_INTERVAL_MARKER: u8 = 3;
 const PERIOD_MARKER: u8 = 4;
 /// Precedes the encoded `submitter_timeout_seconds`, in the same way.
 const SUBMITTER_TIMEOUT_MARKER: u8 = 5;
-
-/// A bank's index in [`Settings::banks`]. It survives key rotation and is never reused.
-pub type BankId = u32;
+/// Precedes the encoded `registrars`, unless there are none.
+const REGISTRARS_MARKER: u8 = 6;
+/// Precedes the encoded `committee_round`.
+const COMMITTEE_ROUND_MARKER: u8 = 7;
 
 /// A validator.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -45,19 +46,6 @@ pub struct Validator {
     pub peer_address: String,
     /// The base URL of the HTTP API.
     pub api_url: String,
-}
-
-/// A bank.
-#[derive(Clone, Debug, PartialEq, Eq)]
-#[derive(BorshSerialize, BorshDeserialize, Serialize, Deserialize, ToSchema)]
-#[serde(deny_unknown_fields)]
-pub struct Bank {
-    /// A unique name.
-    pub name: String,
-    /// The key that signs its transactions, or `None` once it has left. Its balance remains.
-    pub public_key: Option<PublicKey>,
-    /// The name of the validator whose turn to propose follows this bank's score.
-    pub delegate: Option<String>,
 }
 
 /// An auditor or a curator. Both may read the ledger.
@@ -113,8 +101,9 @@ pub struct Settings {
     pub timing: Timing,
     /// The validators.
     pub validators: Vec<Validator>,
-    /// All present and former banks, indexed by [`BankId`].
-    pub banks: Vec<Bank>,
+    /// All present and former banks, indexed by [`BankId`](crate::BankId).
+    #[schema(value_type = Vec<Bank>)]
+    pub banks: Banks,
     /// The auditors.
     pub auditors: Vec<Participant>,
     /// The digest of the first feature schema. See [`Settings::get_schema_digest`].
@@ -152,6 +141,13 @@ pub struct Settings {
     /// How long a round waits for a slow submitter while no validator is slow; 10 s if absent.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub submitter_timeout_seconds: Option<u32>,
+    /// The registrars.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub registrars: Vec<Registrar>,
+    /// The first round of these `validators`. Only the successor of a configuration with rules version 4
+    /// has it, and its hash omits `banks` and `registrars`.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub committee_round: Option<Round>,
 }
 
 fn get_implicit_rules_version() -> u32 {
@@ -163,6 +159,11 @@ fn is_implicit_rules_version(rules_version: &u32) -> bool {
 }
 
 impl Settings {
+    /// Returns `committee_round`, or else `activation_round`.
+    pub fn get_committee_round(&self) -> Round {
+        self.committee_round.unwrap_or(self.activation_round)
+    }
+
     /// Returns `max_benchmark_age_seconds`, or its default.
     pub fn get_max_benchmark_age_seconds(&self) -> u32 {
         self.max_benchmark_age_seconds.unwrap_or(DEFAULT_MAX_BENCHMARK_AGE_SECONDS)
@@ -235,6 +236,12 @@ impl BorshSerialize for Settings {
                         borsh::to_writer(&mut *writer, &(marker, value))?;
                     }
                 }
+                if !self.registrars.is_empty() {
+                    borsh::to_writer(&mut *writer, &(REGISTRARS_MARKER, &self.registrars))?;
+                }
+                if let Some(round) = self.committee_round {
+                    borsh::to_writer(&mut *writer, &(COMMITTEE_ROUND_MARKER, round))?;
+                }
                 borsh::to_writer(&mut *writer, &(max_age, &self.schema_changes))?;
                 self.predecessor.as_ref().map_or(Ok(()), |value| borsh::to_writer(writer, value))
             }
@@ -253,7 +260,7 @@ impl BorshDeserialize for Settings {
             activation_round: decode_value(reader)?,
             timing: decode_value(reader)?,
             validators: decode_bounded::<MAX_VALIDATOR_COUNT, _>(reader)?,
-            banks: decode_bounded::<MAX_BANK_COUNT, _>(reader)?,
+            banks: decode_value(reader)?,
             auditors: decode_value(reader)?,
             schema_digest: decode_value(reader)?,
             schedule: decode_value(reader)?,
@@ -267,6 +274,8 @@ impl BorshDeserialize for Settings {
             settlement_interval_seconds: None,
             period_round_count: None,
             submitter_timeout_seconds: None,
+            registrars: Vec::new(),
+            committee_round: None,
         };
         if !is_extended {
             settings.model_limit = ModelLimit::MaxHiddenUnits(decode_value(reader)?);
@@ -284,6 +293,18 @@ impl BorshDeserialize for Settings {
                 *option = Some(decode_value(reader)?);
                 next_byte = decode_value(reader)?;
             }
+        }
+        if next_byte == REGISTRARS_MARKER {
+            settings.registrars = decode_bounded::<MAX_REGISTRAR_COUNT, _>(reader)?;
+            // Each value has one encoding.
+            if settings.registrars.is_empty() {
+                return reject_encoding("the registrars that follow a marker must not be empty");
+            }
+            next_byte = decode_value(reader)?;
+        }
+        if next_byte == COMMITTEE_ROUND_MARKER {
+            settings.committee_round = Some(decode_value(reader)?);
+            next_byte = decode_value(reader)?;
         }
         let max_age: MarkedOption<u32> =
             decode_value(&mut io::Read::chain(&[next_byte][..], &mut *reader))?;

@@ -79,8 +79,9 @@ pub(crate) fn build_genesis(setup: &Setup) -> Arc<Configuration> {
     }
     settings.validators.truncate(setup.validator_count);
     settings.banks.truncate(setup.bank_count.min(MAX_BANK_COUNT));
-    for (index, bank) in settings.banks.iter_mut().enumerate() {
-        bank.delegate = Some(settings.validators[index % setup.validator_count].name.clone());
+    for index in 0..settings.banks.len() {
+        settings.banks[index].delegate =
+            Some(settings.validators[index % setup.validator_count].name.clone());
     }
     if setup.has_curator {
         let public_key = get_bank_key(CURATOR_KEY_INDEX);

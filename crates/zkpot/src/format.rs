@@ -1,7 +1,10 @@
 //! The text form of values that several reports contain.
 
 use comfy_table::{Table, presets};
-use zkpot_ledger::{Edit, Evaluation, RewardRule, ScheduledBenchmark, ScheduledSchema, Validator};
+use zkpot_ledger::{
+    Edit, Evaluation, PublicKey, Registrar, RewardRule, ScheduledBenchmark, ScheduledSchema,
+    Validator,
+};
 
 /// Returns `rows` in aligned columns below `header`.
 pub fn format_table<const N: usize>(
@@ -35,8 +38,6 @@ pub fn format_reward_rule(rule: &RewardRule) -> String {
 
 /// Names come from the proposer, so they are printed quoted and escaped.
 pub fn describe_edit(edit: &Edit) -> String {
-    let describe_delegate =
-        |name: &Option<String>| name.as_ref().map_or("none".to_owned(), |name| format!("{name:?}"));
     let describe_validator = |validator: &Validator| {
         let Validator { name, public_key, operator_key, peer_address, api_url } = validator;
         format!(
@@ -45,14 +46,40 @@ pub fn describe_edit(edit: &Edit) -> String {
     };
     match edit {
         Edit::AddBank { name, public_key, delegate } => {
-            format!("Add bank {name:?}: key {public_key}, delegate {}", describe_delegate(delegate))
+            format!("Add bank {name:?}: key {public_key}, delegate {}", format_name(delegate))
+        }
+        Edit::EnrollBank { name, public_key, delegate, recovery_key, group, registrar } => format!(
+            "Add bank {name:?} with key {public_key}, delegate {}, recovery key {}, group {} and registrar {}",
+            format_name(delegate),
+            format_key(recovery_key),
+            format_name(group),
+            format_name(registrar)
+        ),
+        Edit::FreezeBank { name } => format!("Freeze the key of bank {name:?}"),
+        Edit::UnfreezeBank { name } => format!("Unfreeze the key of bank {name:?}"),
+        Edit::SetRecoveryKey { name, recovery_key } => {
+            format!("Set the recovery key of bank {name:?} to {}", format_key(recovery_key))
+        }
+        Edit::SetGroup { name, group } => {
+            format!("Set the group of bank {name:?} to {}", format_name(group))
+        }
+        Edit::SetRegistrar { name, registrar } => {
+            format!("Set the registrar of bank {name:?} to {}", format_name(registrar))
+        }
+        Edit::AddRegistrar(registrar) => format!("Add {}", format_registrar(registrar)),
+        Edit::ReplaceRegistrar(registrar) => format!("Replace {}", format_registrar(registrar)),
+        Edit::RemoveRegistrar { name } => format!("Remove registrar {name:?}"),
+        Edit::FreezeRegistrar { name } => format!("Freeze the key of registrar {name:?}"),
+        Edit::FreezeBanks { registrar } => format!("Freeze all banks of registrar {registrar:?}"),
+        Edit::DiscardBanks { registrar, first_id } => {
+            format!("Discard the banks of registrar {registrar:?} from id {first_id} on")
         }
         Edit::RemoveBank { name } => format!("Remove bank {name:?}"),
         Edit::RotateBankKey { name, public_key } => {
             format!("Set the key of bank {name:?} to {public_key}")
         }
         Edit::SetDelegate { name, delegate } => {
-            format!("Set the delegate of bank {name:?} to {}", describe_delegate(delegate))
+            format!("Set the delegate of bank {name:?} to {}", format_name(delegate))
         }
         Edit::AddValidator(validator) => format!("Add validator {}", describe_validator(validator)),
         Edit::ReplaceValidator(validator) => {
@@ -98,4 +125,23 @@ pub fn describe_scope(scope: zkpot_audit::ProofScope) -> &'static str {
         zkpot_audit::ProofScope::All => "",
         zkpot_audit::ProofScope::Payments => "only the payments of ",
     }
+}
+
+fn format_name(name: &Option<String>) -> String {
+    name.as_ref().map_or_else(|| "none".to_owned(), |name| format!("{name:?}"))
+}
+
+fn format_key(key: &Option<PublicKey>) -> String {
+    key.map_or_else(|| "none".to_owned(), |key| key.to_string())
+}
+
+fn format_registrar(registrar: &Registrar) -> String {
+    let Registrar { name, public_key, max_bank_count, group, is_frozen } = registrar;
+    let limit =
+        max_bank_count.map_or_else(|| "no limit".to_owned(), |max| format!("at most {max} banks"));
+    let status = if *is_frozen { "frozen key" } else { "key" };
+    format!(
+        "registrar {name:?} with {status} {public_key}, {limit} and group {}",
+        format_name(group)
+    )
 }

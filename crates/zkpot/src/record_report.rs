@@ -91,6 +91,7 @@ impl RecordReport {
                 }
                 // The header lists the resulting holdouts, and `entries` the submissions.
                 (_, Outcome::Curated { .. } | Outcome::Scored { .. }) => {}
+                (_, Outcome::Edited { .. } | Outcome::Proposal(_) | Outcome::Frozen { .. }) => {}
                 _ => unreachable!("a quorum recomputed the record, so each outcome fits its body"),
             }
         }

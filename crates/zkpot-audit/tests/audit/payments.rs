@@ -32,8 +32,8 @@ async fn start_cluster(rank_weights: Vec<u32>) -> (MockCluster, Vec<Transaction>
         let larger = TestConsortium::new(1, 7, DELEGATES.len());
         let settings = &mut consortium.settings;
         (settings.banks, consortium.bank_keys) = (larger.settings.banks, larger.bank_keys);
-        for (bank, delegate) in settings.banks.iter_mut().zip(DELEGATES) {
-            bank.delegate = delegate.map(|index| format!("validator-{index}"));
+        for (id, delegate) in DELEGATES.into_iter().enumerate() {
+            settings.banks[id].delegate = delegate.map(|index| format!("validator-{index}"));
         }
         settings.schema_digest = benchmark.get_schema().get_digest().into();
         settings.schedule[0].digest = BenchmarkDigest(benchmark.get_digest());

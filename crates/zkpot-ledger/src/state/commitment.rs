@@ -33,7 +33,7 @@ impl LedgerState {
                 == is_cutoff.then_some(&record_hash)
             && self.balances.compute_hash() == header.balances_hash
             && self.proposer_order == header.proposer_order
-            && self.scheduled_configuration.as_ref().map(|scheduled| scheduled.get_hash())
+            && self.get_scheduled_configuration().map(|scheduled| scheduled.get_hash())
                 == header.scheduled_configuration_hash
             && (self.configuration.get_hash() == header.configuration_hash
                 || self.configuration.parent_hash == Some(header.configuration_hash))
@@ -56,6 +56,7 @@ impl LedgerState {
             cutoff_registrations,
             extension,
             withdrawn_digests,
+            membership,
         } = self;
         let StateExtension {
             cutoff_record_hashes,
@@ -65,9 +66,11 @@ impl LedgerState {
         } = extension;
         let mut earlier_record_hashes = cutoff_record_hashes.clone();
         earlier_record_hashes.remove(round);
-        let scheduled_hash = scheduled_configuration.as_ref().map(|scheduled| scheduled.get_hash());
+        let scheduled_hash =
+            scheduled_configuration.as_ref().map(|scheduled| scheduled.compute_content_hash());
         let rules = (
-            configuration.get_hash(),
+            configuration.compute_content_hash(),
+            membership.summarize(),
             MarkedList(withdrawn_digests),
             scheduled_hash,
             proposer_order,

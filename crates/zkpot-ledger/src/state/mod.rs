@@ -1,7 +1,9 @@
 //! The state transition: each record is a pure function of the previous state and a set of headers.
 
 mod commitment;
+mod edits;
 
+use std::borrow::Cow;
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
@@ -10,17 +12,17 @@ use std::sync::Arc;
 use borsh::{BorshDeserialize, BorshSerialize};
 use zkpot_model::decode_bounded;
 
+use self::edits::MembershipState;
 use crate::record::compute_entries_root;
 use crate::registrations::{Registrations, apply_registrations};
-use crate::rules::{MarkedList, decode_marked_list, decode_value};
-use crate::schedule::ACTIVATION_DELAY;
+use crate::rules::{MarkedList, decode_marked_list, decode_value, reject_encoding};
 use crate::scoring::{Headers, Ranking};
 use crate::withdrawal::apply_withdrawals;
 use crate::{
-    Balances, BankId, BenchmarkDigest, Body, ChangeResult, Committee, Configuration, Digest, Entry,
+    Balances, BankId, BenchmarkDigest, Body, BodyKind, Committee, Configuration, Digest, Entry,
     Header, HeaderCommitments, HeaderError, HoldoutQueue, MAX_VALIDATOR_COUNT, MetricValue,
     Outcome, RankedBanks, Record, RecordHash, RecordHeader, Registration, Round, RoundBenchmark,
-    RoundContext, SignatureScheme, TransactionId, UnsupportedRules, UpcomingBenchmarks,
+    RoundContext, Settings, SignatureScheme, TransactionId, UnsupportedRules, UpcomingBenchmarks,
     ValidatorIndex, Withdrawal,
 };
 
@@ -47,7 +49,7 @@ pub struct LedgerState {
     record_hash: RecordHash,
     /// The configuration of round `round + 1`.
     configuration: Arc<Configuration>,
-    /// The configuration of round `round + 2`, if it differs.
+    /// The configuration of round `round + 2`, if it or its members differ.
     scheduled_configuration: Option<Arc<Configuration>>,
     proposer_order: Vec<ValidatorIndex>,
     balances: Arc<Balances>,
@@ -57,6 +59,7 @@ pub struct LedgerState {
     extension: StateExtension,
     /// The latest withdrawn holdouts, oldest first. It stays empty before rules version 4.
     withdrawn_digests: Vec<BenchmarkDigest>,
+    membership: MembershipState,
 }
 
 /// The state that rules version 2 adds. It stays empty under version 1.
@@ -87,6 +90,7 @@ impl LedgerState {
             cutoff_registrations: BTreeMap::new(),
             extension: StateExtension::default(),
             withdrawn_digests: Vec::new(),
+            membership: MembershipState::default(),
         }
     }
 
@@ -133,9 +137,11 @@ impl LedgerState {
         &self.configuration
     }
 
-    /// Returns the configuration that the last applied record schedules, if there is one.
+    /// Returns the configuration that the last applied record schedules, if there is one. Edits of only
+    /// the members make none.
     pub fn get_scheduled_configuration(&self) -> Option<&Arc<Configuration>> {
-        self.scheduled_configuration.as_ref()
+        let hash = self.configuration.get_hash();
+        self.scheduled_configuration.as_ref().filter(|scheduled| scheduled.get_hash() != hash)
     }
 
     /// Returns the configuration of the round after the next.
@@ -194,10 +200,23 @@ impl LedgerState {
         let mut next = self.clone();
         next.round = round;
         next.configuration = Arc::clone(self.get_newest_configuration());
-        let applied_change = self.select_change(&headers)?;
-        let applied_change_id = applied_change.as_ref().map(|(id, _)| *id);
-        next.scheduled_configuration = applied_change.map(|(_, child)| Arc::new(child));
-        next.apply_registrations(configuration, &headers)?;
+        let (edit_outcomes, membership) =
+            next.apply_edits(configuration, &headers).map_err(HeaderError::from)?;
+        let find_frozen_id = |header: &Header| {
+            let states = [&self.membership, &next.membership];
+            let is_frozen = |id: &BankId| states.iter().any(|state| state.frozen_ids.contains(id));
+            let is_banks = header.body.get_kind() != BodyKind::Governance;
+            configuration.find_bank_id(&header.sender).filter(|id| is_banks && is_frozen(id))
+        };
+        let frozen_senders: BTreeMap<_, _> = headers
+            .iter()
+            .filter_map(|(id, header)| Some((*id, find_frozen_id(header)?)))
+            .collect();
+        let mut counted_headers = Cow::Borrowed(&headers);
+        for id in frozen_senders.keys() {
+            counted_headers.to_mut().remove(id);
+        }
+        next.apply_registrations(configuration, &counted_headers)?;
         next.extension.previous_holdouts = self.get_holdout_queue().clone();
         let (queue, withdrawn_digests) =
             (&mut next.extension.holdouts, &mut next.withdrawn_digests);
@@ -208,7 +227,7 @@ impl LedgerState {
                 .unzip();
         curated_ids.extend(queue.apply_headers(configuration, round, &headers, withdrawn_digests));
         next.retain_cutoffs();
-        let ranking = Ranking::new(configuration, &headers)?;
+        let ranking = Ranking::new(configuration, &counted_headers)?;
         next.pay_rewards(configuration, &ranking);
         let values = ranking.0.iter().map(|(bank_id, best)| (*bank_id, best.value));
         next.proposer_order = order_proposers(&next.configuration, round, &values.collect());
@@ -216,6 +235,9 @@ impl LedgerState {
         let mut entries = Vec::with_capacity(headers.len());
         for (id, header) in headers {
             let outcome = match header.body {
+                _ if frozen_senders.contains_key(&id) => {
+                    Outcome::Frozen { bank: frozen_senders[&id] }
+                }
                 Body::Submission(_) => {
                     ranking.get_outcome(configuration.get_sender_id(header)?, id)
                 }
@@ -226,10 +248,12 @@ impl LedgerState {
                     let bank = configuration.get_sender_id(header)?;
                     Outcome::Registered { bank, is_current: next.is_current_registration(bank, id) }
                 }
-                Body::Change(_) if applied_change_id == Some(id) => {
-                    Outcome::Change(ChangeResult::Applied)
-                }
-                Body::Change(_) => Outcome::Change(ChangeResult::Superseded),
+                Body::Change(_)
+                | Body::MemberEdits(_)
+                | Body::Proposal(_)
+                | Body::Approvals(_)
+                | Body::Retraction { .. }
+                | Body::Recovery(_) => edit_outcomes[&id],
             };
             entries.push(Entry { header: header.clone(), outcome });
         }
@@ -246,10 +270,7 @@ impl LedgerState {
             round,
             previous_hash: self.record_hash,
             configuration_hash: configuration.get_hash(),
-            scheduled_configuration_hash: next
-                .scheduled_configuration
-                .as_ref()
-                .map(|c| c.get_hash()),
+            scheduled_configuration_hash: next.get_scheduled_configuration().map(|c| c.get_hash()),
             benchmark: self.get_benchmark(round).map(|benchmark| benchmark.scheduled),
             metric: configuration.reward_rule.metric,
             entry_count: entries.len().try_into().expect("a record fits in memory"),
@@ -262,6 +283,7 @@ impl LedgerState {
                 .has_version_2_rules()
                 .then(|| next.describe_upcoming_benchmarks(withdrawals)),
             commitments,
+            membership,
         };
         next.record_hash = header.compute_hash();
         if configuration.has_version_2_rules() && next.cutoff_registrations.contains_key(&round) {
@@ -282,26 +304,6 @@ impl LedgerState {
             return Err(RecordError::Mismatch { round: next.round });
         }
         Ok(next)
-    }
-
-    /// Returns the change that takes effect, with its result. A configuration has at most one
-    /// successor: the earliest round wins, then the lowest change hash, then the lowest id.
-    fn select_change(
-        &self,
-        headers: &Headers,
-    ) -> Result<Option<(TransactionId, Configuration)>, HeaderError> {
-        if self.scheduled_configuration.is_some() {
-            return Ok(None);
-        }
-        let changes = headers.iter().filter_map(|(id, header)| match &header.body {
-            Body::Change(signed_change) => Some((*id, &signed_change.change)),
-            _ => None,
-        });
-        let Some((id, change)) = changes.min_by_key(|(id, change)| (change.compute_hash(), *id))
-        else {
-            return Ok(None);
-        };
-        Ok(Some((id, change.apply_to(&self.configuration, self.round + 1 + ACTIVATION_DELAY)?)))
     }
 
     fn apply_registrations(
@@ -367,7 +369,7 @@ impl LedgerState {
 /// The fields of version 2 follow those of version 1 once the next round has rules version 2.
 impl BorshSerialize for LedgerState {
     fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
-        let position = (self.round, self.record_hash, &self.configuration);
+        let position = (self.round, self.record_hash, &self.configuration, &self.membership);
         let withdrawn_digests = MarkedList(&self.withdrawn_digests);
         let rules = (&self.scheduled_configuration, &self.proposer_order);
         let banks = (&self.balances, &self.registrations, &self.cutoff_registrations);
@@ -381,13 +383,22 @@ impl BorshSerialize for LedgerState {
 
 impl BorshDeserialize for LedgerState {
     fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
-        let (round, record_hash, configuration) = decode_value(reader)?;
-        let (withdrawn_digests, scheduled_configuration) = decode_marked_list(reader)?;
+        let (round, record_hash, configuration): (_, _, Arc<Configuration>) = decode_value(reader)?;
+        let (membership, next_byte) = MembershipState::decode_marked(reader)?;
+        let (withdrawn_digests, scheduled): (_, Option<Settings>) =
+            decode_marked_list(&mut io::Read::chain(&[next_byte][..], &mut *reader))?;
+        let scheduled_configuration = (scheduled.map(|mut settings| {
+            settings.share_memory_with(&configuration);
+            Configuration::validate(settings, Some(&configuration)).map(Arc::new)
+        }))
+        .transpose()
+        .or_else(|error| reject_encoding(error.to_string()))?;
         let mut state = Self {
             round,
             record_hash,
             configuration,
             withdrawn_digests,
+            membership,
             scheduled_configuration,
             proposer_order: decode_bounded::<MAX_VALIDATOR_COUNT, _>(reader)?,
             balances: decode_value(reader)?,

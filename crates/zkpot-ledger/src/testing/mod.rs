@@ -53,9 +53,8 @@ impl TestConsortium {
         let validator_keys = derive_keys("validator", validator_count);
         let bank_keys = derive_keys("bank", bank_count);
         let banks = bank_keys.iter().enumerate().map(|(index, key)| Bank {
-            name: format!("bank-{index}"),
-            public_key: Some(key.get_public_key()),
             delegate: Some(format!("validator-{}", index % validator_count)),
+            ..Bank::new(format!("bank-{index}"), key.get_public_key())
         });
         let validators = validator_keys.iter().enumerate();
         let settings = Settings {
@@ -80,6 +79,8 @@ impl TestConsortium {
             settlement_interval_seconds: None,
             period_round_count: None,
             submitter_timeout_seconds: None,
+            registrars: Vec::new(),
+            committee_round: None,
             schema_changes: Vec::new(),
             predecessor: None,
         };

@@ -164,7 +164,10 @@ impl Monitor {
         let is_holdout = record.header.benchmark.is_some_and(|b| b.get_cutoff_round().is_some());
         for Entry { outcome, .. } in &record.entries {
             self.coverage.increment(match outcome {
-                Outcome::Curated { .. } => continue,
+                Outcome::Curated { .. }
+                | Outcome::Edited { .. }
+                | Outcome::Proposal(_)
+                | Outcome::Frozen { .. } => continue,
                 Outcome::Scored { .. } if is_holdout => Counter::HoldoutSubmissionRecorded,
                 Outcome::Scored { .. } => Counter::TransactionRecorded,
                 Outcome::Registered { .. } => Counter::RegistrationRecorded,

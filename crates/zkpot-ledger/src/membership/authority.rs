@@ -1,0 +1,238 @@
+//! Which edits a registrar, a recovery key and a bank's key may send, and whose edits win in a record.
+
+use std::collections::BTreeMap;
+
+use crate::bank_index::BankIndex;
+use crate::draft::{DISCARDED_NAME_PREFIX, Draft};
+use crate::scoring::Headers;
+use crate::{
+    Bank, BankId, Banks, Body, ChangeError, Configuration, Edit, EditList, MAX_BANK_COUNT, Outcome,
+    PublicKey, Settings, TransactionId,
+};
+
+/// The most edits in a transaction of a bank's key or recovery key.
+pub const MAX_BANK_EDIT_COUNT: usize = 4;
+/// Only operators, and registrars with a limit, add banks from this id on. So a stolen registrar key
+/// cannot exhaust the ids.
+const FIRST_RESERVED_ID: BankId = MAX_BANK_COUNT as BankId / 2;
+
+/// The authority of a key that sends edits without the operators, in descending order.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum MemberRole {
+    /// The key of the registrar with this name.
+    Registrar(String),
+    /// The recovery key of this bank.
+    RecoveryKey(BankId),
+    /// The key of this bank.
+    BankKey(BankId),
+}
+
+impl MemberRole {
+    /// Returns the name of the role, for messages.
+    pub fn get_name(&self) -> &'static str {
+        match self {
+            Self::Registrar(_) => "registrar",
+            Self::RecoveryKey(_) => "recovery key",
+            Self::BankKey(_) => "bank's key",
+        }
+    }
+
+    fn may_send(&self, edit: &Edit) -> bool {
+        match edit {
+            Edit::FreezeBank { .. } => true,
+            Edit::UnfreezeBank { .. }
+            | Edit::RotateBankKey { .. }
+            | Edit::SetRecoveryKey { .. } => !matches!(self, Self::BankKey(_)),
+            Edit::AddBank { .. }
+            | Edit::EnrollBank { .. }
+            | Edit::RemoveBank { .. }
+            | Edit::SetDelegate { .. }
+            | Edit::FreezeBanks { .. }
+            | Edit::FreezeRegistrar { .. } => matches!(self, Self::Registrar(_)),
+            _ => false,
+        }
+    }
+
+    fn controls_bank(&self, id: BankId, bank: &Bank) -> bool {
+        match self {
+            Self::Registrar(name) => bank.registrar.as_ref() == Some(name),
+            Self::RecoveryKey(own_id) | Self::BankKey(own_id) => *own_id == id,
+        }
+    }
+}
+
+impl Settings {
+    pub(crate) fn find_role(&self, index: &BankIndex, key: &PublicKey) -> Option<MemberRole> {
+        let registrar = self.registrars.iter().find(|r| r.public_key == *key && !r.is_frozen);
+        if let Some(registrar) = registrar {
+            return Some(MemberRole::Registrar(registrar.name.clone()));
+        }
+        let id = index.find_by_key(key)?;
+        let bank = &self.banks[id as usize];
+        if bank.public_key? == *key {
+            return (!bank.is_frozen).then_some(MemberRole::BankKey(id));
+        }
+        Some(MemberRole::RecoveryKey(id))
+    }
+
+    pub(super) fn is_key_in_use(&self, index: &BankIndex, key: &PublicKey) -> bool {
+        index.find_by_key(key).is_some() || self.iterate_non_bank_keys().any(|other| other == *key)
+    }
+}
+
+impl Configuration {
+    /// Checks that `sender` may send `edits`, and that each of them applies to this configuration.
+    pub fn check_member_edits(
+        &self,
+        sender: &PublicKey,
+        edits: &EditList,
+    ) -> Result<(), ChangeError> {
+        self.require_membership_rules()?;
+        let role = self.find_editor_role(sender)?;
+        let is_registrar = matches!(role, MemberRole::Registrar(_));
+        let max = if is_registrar { MAX_BANK_COUNT } else { MAX_BANK_EDIT_COUNT };
+        if !(1..=max).contains(&edits.len()) {
+            return Err(ChangeError::InvalidEditCount { actual: edits.len(), max });
+        }
+        // Each of them scans all banks.
+        if edits.iter().filter(|edit| matches!(edit, Edit::FreezeBanks { .. })).count() > 1 {
+            return Err(ChangeError::RepeatedEdit("freeze_banks"));
+        }
+        let mut draft = Draft::new(self, self.activation_round);
+        edits.iter().enumerate().try_for_each(|(index, edit)| {
+            let result = draft.apply_authorized_edit(&role, edit);
+            result.map_err(|cause| ChangeError::locate_edit(index, cause))
+        })
+    }
+
+    pub(crate) fn find_editor_role(&self, sender: &PublicKey) -> Result<MemberRole, ChangeError> {
+        self.find_role(sender).ok_or(ChangeError::UnknownEditor(*sender))
+    }
+}
+
+impl Draft<'_> {
+    fn apply_authorized_edit(&mut self, role: &MemberRole, edit: Edit) -> Result<(), ChangeError> {
+        if !role.may_send(&edit) {
+            return Err(ChangeError::ForbiddenEdit { role: role.get_name(), edit: edit.into() });
+        }
+        let refuse =
+            |name: &str| ChangeError::NoAuthority { role: role.get_name(), name: name.to_owned() };
+        if let Some(name) = edit.get_bank_name() {
+            let id = self.find_bank_id(name)?;
+            if !role.controls_bank(id, &self.settings.banks[id as usize]) {
+                return Err(refuse(name));
+            }
+        }
+        let mut edit = match edit {
+            Edit::AddBank { name, public_key, delegate } => {
+                let (recovery_key, group, registrar) = (None, None, None);
+                Edit::EnrollBank { name, public_key, delegate, recovery_key, group, registrar }
+            }
+            edit => edit,
+        };
+        match (role, &mut edit) {
+            (MemberRole::Registrar(own_name), Edit::EnrollBank { name, registrar, .. }) => {
+                let registrar = registrar.get_or_insert_with(|| own_name.clone());
+                if registrar != own_name {
+                    return Err(refuse(registrar));
+                }
+                self.check_addition(own_name, name)?;
+            }
+            (
+                MemberRole::Registrar(own_name),
+                Edit::FreezeBanks { registrar: name } | Edit::FreezeRegistrar { name },
+            ) if name != own_name => return Err(refuse(name)),
+            _ => {}
+        }
+        let new_keys = match edit {
+            Edit::EnrollBank { public_key, recovery_key, .. } => [Some(public_key), recovery_key],
+            Edit::RotateBankKey { public_key, .. } => [Some(public_key), None],
+            Edit::SetRecoveryKey { recovery_key, .. } => [None, recovery_key],
+            _ => [None, None],
+        };
+        match new_keys.iter().flatten().find(|key| self.settings.is_key_in_use(&self.index, key)) {
+            Some(key) => Err(ChangeError::KeyInUse(*key)),
+            None => self.apply_member_edit(edit),
+        }
+    }
+
+    fn check_addition(&self, registrar: &str, bank_name: &str) -> Result<(), ChangeError> {
+        if bank_name.starts_with(DISCARDED_NAME_PREFIX) {
+            return Err(ChangeError::ReservedName(bank_name.to_owned()));
+        }
+        let name = registrar.to_owned();
+        match self.settings.find_registrar(registrar).and_then(|entry| entry.max_bank_count) {
+            Some(max) if self.index.count_registrar_banks(registrar) >= max => {
+                Err(ChangeError::RegistrarLimit { name, max })
+            }
+            None if self.settings.banks.len() >= FIRST_RESERVED_ID as usize => {
+                Err(ChangeError::ReservedIds { name, first_id: FIRST_RESERVED_ID })
+            }
+            _ => Ok(()),
+        }
+    }
+
+    /// Returns whether `edit` concerns a bank whose keys a higher authority has replaced in this record,
+    /// so that `prior_banks` differ from the parent's, or would undo a freeze of this record.
+    fn is_overruled(&self, edit: &Edit, prior_banks: &Banks) -> bool {
+        let Some(id) = edit.get_bank_name().and_then(|name| self.index.find_by_name(name)) else {
+            return false;
+        };
+        let [original, prior] = [&self.parent.banks, prior_banks]
+            .map(|banks| banks.get(id as usize).map(|bank| (bank.public_key, bank.recovery_key)));
+        original != prior
+            || (matches!(edit, Edit::UnfreezeBank { .. }) && self.frozen_ids.contains(&id))
+    }
+}
+
+/// Applies the members' edits among `headers` to `draft`, which has no edits yet, and returns their
+/// outcomes. The freezes come first, then `apply_proposals`, the registrars and the recovery keys.
+///
+/// So nothing in the same record prevents a freeze, a freeze never hits a key that the same record
+/// sets, and a key that a higher authority replaces has no last word.
+pub(crate) fn apply_member_edits<'a>(
+    draft: &mut Draft<'a>,
+    headers: &Headers,
+    apply_proposals: impl FnOnce(&mut Draft<'a>),
+) -> BTreeMap<TransactionId, Outcome> {
+    let mut transactions = Vec::new();
+    for (id, header) in headers {
+        let (editor, edits, role) = match &header.body {
+            Body::MemberEdits(edits) => {
+                (&header.sender, edits, draft.parent.find_role(&header.sender))
+            }
+            Body::Recovery(signed) => {
+                (&signed.recovery_key, &signed.request.edits, signed.find_role(draft.parent))
+            }
+            _ => continue,
+        };
+        let mut applied_count = 0;
+        if let Some(role) = &role {
+            for edit in edits.iter().filter(Edit::is_freeze) {
+                applied_count += u32::from(draft.apply_authorized_edit(role, edit).is_ok());
+            }
+        }
+        transactions.push((*id, editor, edits, role, applied_count));
+    }
+    apply_proposals(draft);
+    for is_registrar_phase in [true, false] {
+        let prior_banks = draft.settings.banks.clone();
+        for (_, editor, edits, role, applied_count) in &mut transactions {
+            let Some(role) = role.as_ref().filter(|role| {
+                matches!(role, MemberRole::Registrar(_)) == is_registrar_phase
+                    && draft.settings.find_role(&draft.index, editor).as_ref() == Some(*role)
+            }) else {
+                continue;
+            };
+            for edit in edits.iter().filter(|edit| !edit.is_freeze()) {
+                let is_applied = !draft.is_overruled(&edit, &prior_banks)
+                    && draft.apply_authorized_edit(role, edit).is_ok();
+                *applied_count += u32::from(is_applied);
+            }
+        }
+    }
+    let outcomes = transactions.into_iter().map(|(id, _, edits, _, applied_count)| {
+        (id, Outcome::Edited { applied_count, skipped_count: edits.len() as u32 - applied_count })
+    });
+    outcomes.collect()
+}
