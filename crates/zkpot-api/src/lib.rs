@@ -26,7 +26,8 @@ pub use status::{Availability, GatewayStatus, HistoryMargin, HistoryStatus, Peer
 pub use stream::{ClientFrame, SPARE_ALPN_ENTRY, STREAM_PROTOCOL, ServerFrame};
 pub use timeline::{
     AckLatency, MAX_OPEN_VOTE_COUNT, MAX_TIMELINE_PAGE_LENGTH, MAX_VIEW_COUNT, OpenVote, PeerTimes,
-    PhaseTimes, ProposalState, RoundTimeline, STORED_TIMELINE_COUNT, ViewTimeline, Wait,
+    PhaseTimes, ProposalState, RelayActivity, RoundTimeline, STORED_TIMELINE_COUNT, ViewTimeline,
+    Wait,
 };
 pub use zkpot_ledger::{ApiError, ErrorCode};
 

@@ -40,6 +40,9 @@ pub struct RoundTimeline {
     pub admitted_count: u32,
     /// How long banks waited for its acks.
     pub ack_latency: AckLatency,
+    /// What it did with relayed proofs, if it had any since its start.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub relays: Option<RelayActivity>,
     /// The senders whose admissions it waited for last, latest first.
     pub open_votes: Vec<OpenVote>,
     /// The views in which it waited, and the last one.
@@ -122,6 +125,30 @@ pub struct AckLatency {
     pub median_ms: u32,
     /// The 99th percentile.
     pub p99_ms: u32,
+}
+
+/// One validator's relays of proofs in a round. Its times are durations.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(default)]
+pub struct RelayActivity {
+    /// The relays that it decoded.
+    pub decoded_count: u32,
+    /// Those that decoded to other proofs than their headers name, or did not fit into memory.
+    pub failed_count: u32,
+    /// Those that it gave up, because too few pieces arrived or it no longer needed them.
+    pub abandoned_count: u32,
+    /// The bytes of the proofs that it decoded.
+    pub decoded_bytes: u64,
+    /// The bytes of the pieces that it queued for its peers.
+    pub sent_bytes: u64,
+    /// The median time from the start of a relay to its decoded proofs.
+    pub median_ms: u32,
+    /// The 99th percentile of that time.
+    pub p99_ms: u32,
+    /// The longest wait of a relay for a decoding thread.
+    pub max_wait_ms: u32,
+    /// The pieces that contradicted their relay's plan, by the index of their sender.
+    pub invalid_piece_counts: BTreeMap<ValidatorIndex, u32>,
 }
 
 /// A vote that kept a validator from closing the round.

@@ -156,9 +156,10 @@ impl Driver {
             self.perform_effect(effect);
         }
         self.update_verifiers();
-        for (committee, timeline) in
+        for (committee, mut timeline) in
             self.replica.poll_timelines(self.inbox.get_clock().get_timestamp())
         {
+            timeline.relays = self.services.relays.summarize_round(timeline.round);
             self.services.timelines.publish_timeline(&committee, timeline);
         }
         self.batch_start_time = Instant::now();
@@ -338,7 +339,7 @@ impl Driver {
                     .for_each(|digest| tables.prepare_benchmark(digest));
             }
             Effect::StartRelay(job) => self.services.relays.start_relay(job),
-            Effect::EndRelay(_, relay_id) => self.services.relays.end_relay(relay_id),
+            Effect::EndRelay(round, relay_id) => self.services.relays.end_relay(round, relay_id),
             Effect::SetPeers(validators) => {
                 self.services.peer_selector.set_replica_peers(validators)
             }

@@ -173,7 +173,7 @@ define_metrics! {
     open_relays: Gauge = Gauge::default(),
     /// The memory of the received pieces.
     relay_memory_bytes: Gauge = Gauge::default(),
-    /// The longest current wait for a relay thread.
+    /// The longest recent wait of a piece for a thread of this validator, or for its uplink.
     relay_backlog_seconds: FloatGauge = Gauge::default(),
     /// The bytes sent on relay connections, which peer_sent_bytes omits.
     relay_sent_bytes: Counter = Counter::default(),
@@ -193,6 +193,8 @@ define_metrics! {
     handshake_wait_seconds: Histogram = create_latency_histogram(),
     /// The time from a client request's arrival, through its signature check, to the consensus thread.
     request_wait_seconds: Histogram = create_latency_histogram(),
+    /// The time from the start of a relay to its decoded proofs.
+    relay_seconds: Histogram = create_latency_histogram(),
     /// The time that an event waits for the consensus thread.
     event_wait_seconds: Histogram = create_latency_histogram(),
     /// The time that a proof waits for a verifier thread.

@@ -52,12 +52,27 @@ pub enum Output {
         relay_id: RelayId,
         /// For each of the plan's members, the decoded proof if it has the job's hash.
         proofs: Vec<Option<Bytes>>,
+        /// Why it has ended.
+        outcome: RelayOutcome,
+        /// The time since its start.
+        duration: Duration,
     },
-    /// This peer has sent a piece that contradicts its relay's plan, which no correct one does.
-    InvalidPiece(PublicKey),
+    /// The validator at this index has sent a piece that contradicts the job's plan, which no correct one does.
+    InvalidPiece(Arc<RelayJob>, ValidatorIndex),
 }
 
-/// The current load of an [`Assembler`], and its totals since it was created.
+/// Why an [`Assembler`] has ended a relay.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum RelayOutcome {
+    /// It was decoded to the proofs that its headers name.
+    Decoded,
+    /// It was decoded to at least one other proof.
+    Mismatched,
+    /// Its pieces did not fit into memory.
+    Evicted,
+}
+
+/// The current load of an [`Assembler`].
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct AssemblerStatus {
     /// The relays that have started and not ended.
@@ -66,22 +81,15 @@ pub struct AssemblerStatus {
     pub started_bytes: usize,
     /// The memory of the pieces that precede their request.
     pub early_bytes: usize,
-    /// The pieces that were hashed.
+    /// The pieces that it has ever hashed.
     pub hashed_count: u64,
-    /// The relays that were decoded to the proofs that their headers name.
-    pub decoded_count: u64,
-    /// The relays that were decoded to at least one other proof.
-    pub mismatched_count: u64,
-    /// The relays that the replica ended before they were decoded.
-    pub abandoned_count: u64,
-    /// The relays that failed for lack of memory.
-    pub evicted_count: u64,
 }
 
 /// A started relay.
 struct Relay {
     job: Arc<RelayJob>,
     priority: RelayPriority,
+    start_time: Duration,
     piece_length: usize,
     /// The validators whose piece has arrived. A second one is ignored.
     senders: ValidatorSet,
@@ -146,6 +154,7 @@ impl Assembler {
             piece_length: job.plan.get_piece_length(job.committee.get_validator_count()),
             job,
             priority,
+            start_time: now,
             senders: ValidatorSet::default(),
             checked: BTreeMap::new(),
             unchecked: Vec::new(),
@@ -159,9 +168,9 @@ impl Assembler {
         }
     }
 
-    /// Stops collecting the pieces of `relay_id`, with no [`Output::Ended`].
-    pub fn end_relay(&mut self, relay_id: RelayId) {
-        self.status.abandoned_count += u64::from(self.remove_relay(relay_id).is_some());
+    /// Stops collecting the pieces of `relay_id`, with no [`Output::Ended`]. Returns whether it was open.
+    pub fn end_relay(&mut self, relay_id: RelayId) -> bool {
+        self.remove_relay(relay_id).is_some()
     }
 
     /// Adds what `peer` has sent as its piece of `relay_id`.
@@ -176,13 +185,13 @@ impl Assembler {
         let Some(index) = index.filter(|index| !relay.senders.contains(*index)) else { return };
         relay.senders.insert(index);
         if piece.bytes.len() != relay.piece_length {
-            return self.outputs.push_back(Output::InvalidPiece(peer));
+            return self.outputs.push_back(Output::InvalidPiece(Arc::clone(&relay.job), index));
         }
         relay.byte_count += measure_piece(&piece);
         self.status.started_bytes += measure_piece(&piece);
         relay.unchecked.push((index.into(), piece));
         self.queue_decoding(relay_id, now);
-        self.evict_relays();
+        self.evict_relays(now);
     }
 
     /// Returns whether [`Self::take_task`] would return a task.
@@ -192,14 +201,14 @@ impl Assembler {
 
     /// Returns the next task. Own pieces are first, because every peer waits for them.
     pub fn take_task(&mut self) -> Option<Task> {
-        if let Some((priority, (_, job, index))) = self.own_checks.pop_first() {
-            return Some(Task { job, priority, work: Work::CheckOwnPiece(index) });
+        if let Some((priority, (queued_at, job, index))) = self.own_checks.pop_first() {
+            return Some(Task { job, priority, queued_at, work: Work::CheckOwnPiece(index) });
         }
-        let (priority, (_, relay_id)) = self.decodings.pop_first()?;
+        let (priority, (queued_at, relay_id)) = self.decodings.pop_first()?;
         let relay = self.relays.get_mut(&relay_id).expect("an ended relay has no queued task");
         let (checked, unchecked) = (mem::take(&mut relay.checked), mem::take(&mut relay.unchecked));
         let work = Work::Decode { checked, unchecked };
-        Some(Task { job: Arc::clone(&relay.job), priority, work })
+        Some(Task { job: Arc::clone(&relay.job), priority, queued_at, work })
     }
 
     /// Continues with the `result` of a task.
@@ -209,9 +218,9 @@ impl Assembler {
         if let Outcome::Incomplete { invalid_indices, .. }
         | Outcome::Decoded { invalid_indices, .. } = &outcome
         {
-            let get_key = |index: &usize| job.committee.get_key(*index as ValidatorIndex).ok();
-            let peers = invalid_indices.iter().filter_map(get_key);
-            self.outputs.extend(peers.map(Output::InvalidPiece));
+            let report =
+                |index: &usize| Output::InvalidPiece(Arc::clone(&job), *index as ValidatorIndex);
+            self.outputs.extend(invalid_indices.iter().map(report));
         }
         // The relay may have ended, and even started again, while the task ran.
         let relay_id = job.relay_id;
@@ -229,11 +238,11 @@ impl Assembler {
             }
             (Outcome::Decoded { proofs, .. }, Some(_)) => {
                 let mut pairs = proofs.iter().zip(&job.proof_hashes);
-                match pairs.all(|(proof, hash)| proof.is_some() == hash.is_some()) {
-                    true => self.status.decoded_count += 1,
-                    false => self.status.mismatched_count += 1,
-                }
-                self.report_end(&job, proofs);
+                let outcome = match pairs.all(|(proof, hash)| proof.is_some() == hash.is_some()) {
+                    true => RelayOutcome::Decoded,
+                    false => RelayOutcome::Mismatched,
+                };
+                self.report_end(relay_id, proofs, outcome, now);
             }
             (Outcome::OwnPieceChecked { is_valid: false, .. }, _) | (_, None) => {}
         }
@@ -278,20 +287,26 @@ impl Assembler {
         }
     }
 
-    fn evict_relays(&mut self) {
+    fn evict_relays(&mut self, now: Duration) {
         while self.status.started_bytes > self.limits.max_started_bytes
-            && let Some((_, relay_id)) = self.ids_by_priority.last_key_value()
+            && let Some((_, &relay_id)) = self.ids_by_priority.last_key_value()
         {
-            let job = Arc::clone(&self.relays[relay_id].job);
-            self.status.evicted_count += 1;
-            self.report_end(&job, vec![None; job.plan.proof_lengths.len()]);
+            let proofs = vec![None; self.relays[&relay_id].job.plan.proof_lengths.len()];
+            self.report_end(relay_id, proofs, RelayOutcome::Evicted, now);
         }
     }
 
-    fn report_end(&mut self, job: &RelayJob, proofs: Vec<Option<Bytes>>) {
-        let (round, relay_id) = (job.committee.get_round(), job.relay_id);
-        self.remove_relay(relay_id);
-        self.outputs.push_back(Output::Ended { round, relay_id, proofs });
+    fn report_end(
+        &mut self,
+        relay_id: RelayId,
+        proofs: Vec<Option<Bytes>>,
+        outcome: RelayOutcome,
+        now: Duration,
+    ) {
+        let relay = self.remove_relay(relay_id).expect("the callers name an open relay");
+        let (round, duration) =
+            (relay.job.committee.get_round(), now.saturating_sub(relay.start_time));
+        self.outputs.push_back(Output::Ended { round, relay_id, proofs, outcome, duration });
     }
 
     fn remove_relay(&mut self, relay_id: RelayId) -> Option<Relay> {

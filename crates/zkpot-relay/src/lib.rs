@@ -14,7 +14,7 @@ mod tests;
 
 use zkpot_ledger::{Committee, Digest, Piece, PublicKey, RelayId, RelayPlan};
 
-pub use self::assembler::{Assembler, AssemblerLimits, AssemblerStatus, Output};
+pub use self::assembler::{Assembler, AssemblerLimits, AssemblerStatus, Output, RelayOutcome};
 pub use self::coding::{check_piece, decode, encode};
 pub use self::early_pieces::EARLY_PIECE_TIMEOUT;
 pub use self::fairness::RelayPriority;

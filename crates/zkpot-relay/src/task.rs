@@ -2,9 +2,10 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
-use zkpot_ledger::{Piece, get_required_piece_count};
+use zkpot_ledger::{Piece, Round, get_required_piece_count};
 
 use crate::{RelayJob, RelayPriority, check_piece, decode};
 
@@ -13,6 +14,7 @@ use crate::{RelayJob, RelayPriority, check_piece, decode};
 pub struct Task {
     pub(crate) job: Arc<RelayJob>,
     pub(crate) priority: RelayPriority,
+    pub(crate) queued_at: Duration,
     pub(crate) work: Work,
 }
 
@@ -39,9 +41,19 @@ pub(crate) enum Outcome {
 }
 
 impl Task {
+    /// Returns the round of its relay.
+    pub fn get_round(&self) -> Round {
+        self.job.committee.get_round()
+    }
+
+    /// Returns the time since which it could have run.
+    pub fn get_queue_time(&self) -> Duration {
+        self.queued_at
+    }
+
     /// Hashes each piece at most once, and decodes at most once.
     pub fn run(self) -> TaskResult {
-        let Self { job, priority, work } = self;
+        let Self { job, priority, work, .. } = self;
         let (validator_count, mut hashed_count) = (job.committee.get_validator_count(), 0);
         let mut is_valid = |index, piece: &Piece| {
             hashed_count += 1;

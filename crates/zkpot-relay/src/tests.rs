@@ -36,6 +36,7 @@ fn corrupt_piece(piece: &Piece) -> Piece {
 struct Host {
     committee: Committee,
     assembler: Assembler,
+    outcomes: Vec<RelayOutcome>,
 }
 
 /// One relay, as its submitter has encoded it.
@@ -57,7 +58,11 @@ impl Host {
     fn new(validator_count: usize, limits: AssemblerLimits) -> Self {
         let genesis = TestConsortium::new(1, validator_count, 1).build_genesis();
         let committee = Committee::new(1, genesis, &Ed25519);
-        Self { assembler: Assembler::new(committee.get_key(0).unwrap(), limits), committee }
+        Self {
+            assembler: Assembler::new(committee.get_key(0).unwrap(), limits),
+            committee,
+            outcomes: Vec::new(),
+        }
     }
 
     /// Each member is a bank's number and the length of its proof.
@@ -97,10 +102,11 @@ impl Host {
         while let Some(output) = self.assembler.poll_output() {
             match output {
                 Output::SendPiece(job, _) => outputs.sent_ids.push(job.relay_id),
-                Output::Ended { relay_id, proofs, .. } => outputs.ends.push((relay_id, proofs)),
-                Output::InvalidPiece(peer) => {
-                    outputs.invalid_indices.push(self.committee.find_index(&peer).unwrap().into());
+                Output::Ended { relay_id, proofs, outcome, .. } => {
+                    outputs.ends.push((relay_id, proofs));
+                    self.outcomes.push(outcome);
                 }
+                Output::InvalidPiece(_, index) => outputs.invalid_indices.push(index.into()),
             }
         }
         outputs
@@ -179,7 +185,8 @@ fn sends_the_own_piece_at_once_and_hashes_only_k_pieces() {
     host.add_pieces(&payload, 1..34);
     assert_eq!((host.run_tasks(), host.count_bytes()), (Outputs::default(), 0));
     let status = host.assembler.get_status();
-    assert_eq!((status.hashed_count, status.decoded_count, status.open_count), (60, 1, 0));
+    assert_eq!((status.hashed_count, status.open_count), (60, 0));
+    assert_eq!(host.outcomes, [RelayOutcome::Decoded]);
 }
 
 #[test]
@@ -219,7 +226,7 @@ fn only_the_members_with_another_hash_or_without_one_are_missing() {
     host.add_pieces(&payload, 3..4);
     let outputs = host.run_tasks();
     assert_eq!((outputs.ends, outputs.invalid_indices), (vec![payload.get_end()], Vec::new()));
-    assert_eq!(host.assembler.get_status().mismatched_count, 1);
+    assert_eq!(host.outcomes, [RelayOutcome::Mismatched]);
 }
 
 #[test]
@@ -232,10 +239,10 @@ fn an_ended_relay_still_sends_the_own_piece_but_reports_nothing() {
     host.start_relay(&payloads[1]);
     host.add_pieces(&payloads[1], 1..4);
     let sent_ids = Vec::from_iter(payloads.iter().map(|payload| payload.job.relay_id));
-    sent_ids.iter().for_each(|id| host.assembler.end_relay(*id));
+    assert!(sent_ids.iter().all(|id| host.assembler.end_relay(*id)));
     tasks.into_iter().for_each(|task| host.assembler.finish_task(task.run(), NOW));
     assert_eq!(host.run_tasks(), Outputs { sent_ids, ..Outputs::default() });
-    assert_eq!((host.assembler.get_status().abandoned_count, host.count_bytes()), (2, 0));
+    assert_eq!(host.count_bytes(), 0);
 }
 
 #[test]
@@ -282,5 +289,5 @@ fn without_memory_the_relay_of_the_heaviest_bank_fails() {
     assert!(host.count_bytes() <= 100_000);
     let expected = [(payloads[0].job.relay_id, vec![None]), payloads[1].get_end()];
     assert!(host.run_tasks().ends == expected);
-    assert_eq!(host.assembler.get_status().evicted_count, 1);
+    assert_eq!(host.outcomes, [RelayOutcome::Evicted, RelayOutcome::Decoded]);
 }

@@ -1,7 +1,7 @@
 //! Builds the report of one round.
 
 use strum::VariantArray;
-use zkpot_api::Wait;
+use zkpot_api::{RoundTimeline, Wait};
 
 use crate::report::{Phase, PhaseSummary, RoundReport};
 use crate::round::RoundTimelines;
@@ -28,6 +28,7 @@ impl RoundTimelines {
                 .and_then(|(_, time_ms)| time_ms),
             late_validators: late_validators.map(|row| row.name.clone()).collect(),
             held_validators: held_validators.map(|row| row.name.clone()).collect(),
+            invalid_piece_senders: self.list_invalid_piece_senders(),
             causes: causes::find_causes(self, &validators),
             phases: Phase::VARIANTS
                 .iter()
@@ -37,6 +38,16 @@ impl RoundTimelines {
             validators,
             conflicts: self.list_conflicts(),
         }
+    }
+
+    fn list_invalid_piece_senders(&self) -> Vec<String> {
+        let count_pieces = |timeline: &RoundTimeline, index: usize| {
+            timeline.relays.as_ref()?.invalid_piece_counts.get(&index.try_into().ok()?).copied()
+        };
+        let is_confirmed =
+            |index: &usize| self.confirm_value(|each| count_pieces(each, *index).unwrap_or(0)) > 0;
+        let indexes = (0..self.committee.get_validator_count()).filter(is_confirmed);
+        indexes.map(|index| self.get_validator_name(index)).collect()
     }
 
     fn summarize_phase(&self, phase: Phase) -> Option<PhaseSummary> {

@@ -62,6 +62,7 @@ pub(crate) fn assess_validators(round: &RoundTimelines) -> Vec<ValidatorReport> 
             phases: timeline.map(|timeline| timeline.phases),
             waits_ms: timeline.map(|timeline| timeline.waits_ms.clone()).unwrap_or_default(),
             ack_latency: timeline.map(|each| each.ack_latency).filter(|latency| latency.count > 0),
+            relays: timeline.and_then(|each| each.relays.clone()),
         }
     };
     (0..count).map(assess_validator).collect()

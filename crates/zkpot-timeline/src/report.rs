@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::fmt;
 
 use serde::{Deserialize, Serialize};
-use zkpot_api::{AckLatency, Conflict, PhaseTimes, Wait};
+use zkpot_api::{AckLatency, Conflict, PhaseTimes, RelayActivity, Wait};
 use zkpot_ledger::Round;
 
 use crate::Distribution;
@@ -26,6 +26,8 @@ pub struct RoundReport {
     pub late_validators: Vec<String>,
     /// Those that only closed the round late, and say that banks made them wait. Nobody can check that.
     pub held_validators: Vec<String>,
+    /// Those from which f + 1 others have received an invalid piece of a relayed proof.
+    pub invalid_piece_senders: Vec<String>,
     /// What was slow, in descending order of the delay that it caused.
     pub causes: Vec<Cause>,
     /// When the validators finished each phase. Only the medians withstand liars.
@@ -163,6 +165,8 @@ pub struct ValidatorReport {
     pub waits_ms: BTreeMap<Wait, u32>,
     /// How long banks waited for its acks.
     pub ack_latency: Option<AckLatency>,
+    /// What it did with relayed proofs.
+    pub relays: Option<RelayActivity>,
 }
 
 /// A verified conflict, with the name of its signer.

@@ -37,6 +37,11 @@ impl RoundTimelines {
             timeline.open_votes.truncate(MAX_OPEN_VOTE_COUNT);
             timeline.views.truncate(MAX_VIEW_COUNT);
             timeline.conflicts.truncate(self.timelines.len());
+            if let Some(relays) = &mut timeline.relays {
+                relays
+                    .invalid_piece_counts
+                    .retain(|index, _| usize::from(*index) < self.timelines.len());
+            }
             self.timelines[usize::from(index)] = Some(timeline);
         }
     }

@@ -4,8 +4,8 @@ use std::ops::Range;
 
 use strum::VariantArray;
 use zkpot_api::{
-    AckLatency, Conflict, OpenVote, PeerTimes, PhaseTimes, ProposalState, RoundClaim,
-    RoundTimeline, SignedClaim, ViewTimeline, Wait,
+    AckLatency, Conflict, OpenVote, PeerTimes, PhaseTimes, ProposalState, RelayActivity,
+    RoundClaim, RoundTimeline, SignedClaim, ViewTimeline, Wait,
 };
 use zkpot_ledger::claims::{Finalize, Nullify};
 use zkpot_ledger::testing::TestConsortium;
@@ -198,4 +198,20 @@ fn a_range_counts_each_confirmed_round_as_punctual_late_or_absent() {
     );
     assert_eq!(row.delay.map(|delay| (delay.median_ms, delay.max_ms)), Some((0, 800)));
     assert_eq!(report.slowest_rounds[0].report_delay_ms, 900);
+}
+
+#[test]
+fn only_f_plus_one_timelines_name_the_sender_of_invalid_pieces() {
+    let report = combine_timelines(|_, index| {
+        let accusations = [(3, LIARS), (99, 0..34), (u16::MAX, 0..VALIDATOR_COUNT)];
+        let accused = accusations.into_iter().filter(|(_, accusers)| accusers.contains(&index));
+        let invalid_piece_counts = accused.map(|(sender, _)| (sender, 7)).collect();
+        let relays = Some(RelayActivity { invalid_piece_counts, ..RelayActivity::default() });
+        Some(RoundTimeline { relays, ..create_timeline(300, 0..0) })
+    });
+    assert_eq!(report.invalid_piece_senders, ["validator-99"]);
+    assert_eq!(
+        report.validators[0].relays.as_ref().unwrap().invalid_piece_counts,
+        [(99, 7)].into()
+    );
 }

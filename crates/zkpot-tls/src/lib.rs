@@ -14,6 +14,7 @@ mod tcp_info;
 #[cfg(test)]
 mod tests;
 mod verifier;
+mod warming;
 
 use std::fmt;
 use std::str::FromStr;
@@ -38,6 +39,7 @@ use crate::signer::HandshakeSigner;
 pub use crate::tcp::connect_tcp;
 pub use crate::tcp_info::{SendWindow, TcpInfo, read_send_window, read_tcp_info};
 use crate::verifier::{ClientKeyVerifier, ServerKeyVerifier, parse_public_key};
+pub use crate::warming::Warming;
 
 /// An encoded Ed25519 public key.
 pub type PublicKeyBytes = [u8; 32];

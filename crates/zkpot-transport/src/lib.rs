@@ -141,6 +141,8 @@ struct Context {
     introductions: IntroductionAcceptor,
     comparisons: ComparisonAcceptor,
     last_refusal_log: Mutex<Option<Instant>>,
+    /// The bytes per second for which each relay connection opens its window, at every change.
+    relay_rate: watch::Sender<usize>,
 }
 
 /// The validators to keep links to.
@@ -232,6 +234,7 @@ impl Transport {
             peers: RwLock::default(),
             endpoints: Mutex::default(),
             last_refusal_log: Mutex::default(),
+            relay_rate: watch::Sender::new(0),
         });
         let accept_peers = inbound::accept_peers(Arc::clone(&context), listener);
         (context.spawn_task)("peer listener", accept_peers.boxed());
@@ -322,11 +325,6 @@ impl Transport {
     pub fn is_receiving_catch_up(&self, key: &PublicKey) -> bool {
         let peer = self.context.find_peer(key);
         peer.is_some_and(|peer| peer.inbound_lanes[TrafficClass::CatchUp as usize].is_receiving())
-    }
-
-    /// Returns the name of the peer with `key`.
-    pub fn get_peer_name(&self, key: &PublicKey) -> Option<String> {
-        self.context.find_peer(key).map(|peer| peer.get_name())
     }
 
     /// Returns the key and name of each peer.

@@ -228,11 +228,16 @@ async fn run_link(
 }
 
 /// The listener sends nothing after the handshake, so any result of a read ends the connection.
-pub(crate) async fn wait_for_close(mut reader: impl AsyncRead + Unpin) -> ConnectionError {
+async fn wait_for_close(mut reader: impl AsyncRead + Unpin) -> ConnectionError {
+    read_byte(&mut reader).await.err().unwrap_or(ConnectionError::WrongProtocol)
+}
+
+pub(crate) async fn read_byte(
+    reader: &mut (impl AsyncRead + Unpin),
+) -> Result<u8, ConnectionError> {
     match reader.read_u8().await {
-        Ok(_) => ConnectionError::WrongProtocol,
-        Err(error) if error.kind() == UnexpectedEof => ConnectionError::Closed,
-        Err(error) => error.into(),
+        Err(error) if error.kind() == UnexpectedEof => Err(ConnectionError::Closed),
+        result => Ok(result?),
     }
 }
 

@@ -176,7 +176,8 @@ impl<'a> FaultPlan<'a> {
             };
             conditions.clock_offset_ms += spec.get_clock_offset_ms().unwrap_or(0);
             if spec.kind == FaultKind::Byzantine {
-                let default = Behavior::VARIANTS[position % Behavior::VARIANTS.len()];
+                // The variants after these add nothing: every adversary lies about its pieces.
+                let default = Behavior::VARIANTS[position % Behavior::WithholdPieces as usize];
                 conditions.behavior = Some(spec.behavior.unwrap_or(default));
                 conditions.client_behavior = spec.client_behavior;
             }

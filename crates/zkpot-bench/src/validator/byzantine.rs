@@ -6,8 +6,8 @@ use bytes::Bytes;
 use zkpot_consensus::{ClosingAnnouncement, IdSet, Message, Proposal, RoundMessage, SignedBallot};
 use zkpot_ledger::claims::{Closed, Finalize, Manifest, Notarize, Nullify};
 use zkpot_ledger::{
-    Claim, Committee, Configuration, Ed25519, PublicKey, RecordHash, Round, SecretKey, Signed,
-    TransactionId, Verified,
+    Claim, Committee, Configuration, Ed25519, Piece, PublicKey, RecordHash, Round, SecretKey,
+    Signed, TransactionId, Verified,
 };
 use zkpot_node::{ArchiveDecorator, ArchiveRequest, BenchmarkMessage, MessageDecorator};
 
@@ -30,6 +30,12 @@ impl Adversary {
 
     pub fn set_behavior(&self, behavior: Option<Behavior>) {
         *self.behavior.write().expect("no holder panics") = behavior;
+    }
+
+    /// Returns the behavior, unless it concerns only pieces.
+    fn get_message_behavior(&self) -> Option<Behavior> {
+        let behavior = *self.behavior.read().expect("no holder panics");
+        behavior.filter(|each| !matches!(each, Behavior::WithholdPieces | Behavior::CorruptPieces))
     }
 
     fn sign_claim<C: Claim>(&self, round: Round, claim: C) -> Option<Signed<C>> {
@@ -109,7 +115,7 @@ impl Adversary {
 impl MessageDecorator for Adversary {
     /// Every adversary sends the correct manifest of a benchmark, and none supplies the file.
     fn decorate_benchmark_reply(&self, mut reply: BenchmarkMessage) -> Option<BenchmarkMessage> {
-        match (*self.behavior.read().expect("no holder panics"), &mut reply) {
+        match (self.get_message_behavior(), &mut reply) {
             (None, _) => {}
             (Some(Behavior::HeartbeatsOnly | Behavior::Withhold), _) => return None,
             (Some(_), BenchmarkMessage::Blocks(_, blocks)) => {
@@ -120,8 +126,17 @@ impl MessageDecorator for Adversary {
         Some(reply)
     }
 
+    /// No adversary supplies its piece of a relay.
+    fn decorate_piece(&self, piece: Piece) -> Option<Piece> {
+        match *self.behavior.read().expect("no holder panics") {
+            None => Some(piece),
+            Some(Behavior::HeartbeatsOnly | Behavior::Withhold | Behavior::WithholdPieces) => None,
+            Some(_) => Some(Piece { bytes: invert_bytes(&piece.bytes), ..piece }),
+        }
+    }
+
     fn decorate_message(&self, recipient: PublicKey, message: &Message) -> Vec<Message> {
-        let behavior = *self.behavior.read().expect("no holder panics");
+        let behavior = self.get_message_behavior();
         // All adversaries agree on which half of the validators they deceive.
         let is_deceived = self.genesis.find_validator_index(&recipient).is_some_and(|i| i % 2 == 1);
         match (behavior, message.clone()) {
@@ -156,7 +171,7 @@ impl ArchiveDecorator for Adversary {
         request: ArchiveRequest,
         value: Option<Bytes>,
     ) -> Option<Option<Bytes>> {
-        match (*self.behavior.read().expect("no holder panics"), request) {
+        match (self.get_message_behavior(), request) {
             (None, _) | (_, ArchiveRequest::Inventory(_)) => Some(value),
             (Some(Behavior::HeartbeatsOnly | Behavior::Withhold), _) => None,
             (Some(_), _) => Some(value.map(|bytes| invert_bytes(&bytes))),

@@ -250,6 +250,10 @@ pub enum Behavior {
     CorruptData,
     /// No `Closed` and no manifest, but it takes part in everything else.
     DelaySeal,
+    /// It relays no piece of a proof, and is otherwise correct.
+    WithholdPieces,
+    /// It relays pieces with other bytes, and is otherwise correct.
+    CorruptPieces,
 }
 
 /// How a Byzantine validator responds to a bank.

@@ -93,6 +93,7 @@ impl Node {
                 credentials.secret_key.get_public_key(),
                 limits,
                 inbox.clone(),
+                Arc::clone(&metrics),
             ),
             runtimes: Some(runtimes),
             inbox,

@@ -19,7 +19,7 @@ fn start_cluster(bank_count: usize) -> TestCluster {
 }
 
 /// Returns the next final response, with the last vote and all refusals of its request.
-fn receive_answers(stream: &mut FrameStream) -> BatchResponse {
+pub fn receive_answers(stream: &mut FrameStream) -> BatchResponse {
     let mut answers = BatchResponse::default();
     loop {
         let ServerFrame::Response(_, result) = stream.receive_frame().unwrap() else { continue };

@@ -32,7 +32,11 @@ pub fn flip_bit_in(path: &Path, pattern: &[u8]) {
     assert!(offsets.map(flip_bit).count() > 0, "the file lacks the pattern");
 }
 
-fn start_with_decorator(cluster: &mut TestCluster, index: usize, value: Arc<dyn MessageDecorator>) {
+pub fn start_with_decorator(
+    cluster: &mut TestCluster,
+    index: usize,
+    value: Arc<dyn MessageDecorator>,
+) {
     let environment = Environment { message_decorator: Some(value), ..cluster.prepare_start() };
     cluster.nodes[index] = Some(Node::start(&cluster.configs[index], environment).unwrap());
 }

@@ -67,7 +67,11 @@ impl FrameStream {
 impl TestCluster {
     /// Opens a stream to validator 0.
     pub fn open_frame_stream(&self, key: Option<&SecretKey>) -> FrameStream {
-        FrameStream(self.open_stream_with_alpn(0, key, vec![STREAM_PROTOCOL.to_vec()]))
+        self.open_frame_stream_to(0, key)
+    }
+
+    pub fn open_frame_stream_to(&self, index: usize, key: Option<&SecretKey>) -> FrameStream {
+        FrameStream(self.open_stream_with_alpn(index, key, vec![STREAM_PROTOCOL.to_vec()]))
     }
 
     /// Returns a stream of `bank` whose handshake is complete.

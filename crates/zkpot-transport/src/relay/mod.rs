@@ -10,6 +10,7 @@ mod sender;
 use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use bytes::Bytes;
 use zkpot_ledger::{MAX_BATCH_LENGTH, Piece, PublicKey, RelayId};
 use zkpot_relay::RelayPriority;
 
@@ -29,6 +30,10 @@ const MAX_MESSAGE_LENGTH: usize = MAX_BATCH_LENGTH + (1 << 10);
 pub enum RelayMessage {
     /// The sender's own piece of a relay.
     Piece(RelayId, Piece),
+    /// Bytes that only open TCP's windows.
+    Padding(Bytes),
+    /// Ends a burst of padding. The listener answers with one byte.
+    Ping,
 }
 
 impl Transport {
@@ -51,10 +56,15 @@ impl Transport {
         }
     }
 
-    /// Drops the queued pieces that are stale, and returns the number of peers for which one had waited
-    /// longer than `max_wait`.
-    pub fn expire_pieces(&self, max_wait: Duration) -> usize {
+    /// Makes each relay connection, and each later one, send enough padding to carry `bytes_per_second`.
+    pub fn open_relay_windows(&self, bytes_per_second: usize) {
+        self.context.relay_rate.send_replace(bytes_per_second);
+    }
+
+    /// Drops the queued pieces that are stale. Returns, for each peer, the longest wait of a piece since the
+    /// last call.
+    pub fn expire_pieces(&self) -> Vec<Duration> {
         let (peers, now) = (self.context.peers.read(), self.context.get_monotonic_time());
-        peers.values().filter(|peer| peer.piece_queue.expire_frames(now) > max_wait).count()
+        peers.values().map(|peer| peer.piece_queue.expire_frames(now)).collect()
     }
 }

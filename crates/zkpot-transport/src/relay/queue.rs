@@ -26,6 +26,8 @@ struct State {
     /// Each frame with the time at which it was queued.
     frames: BTreeMap<RelayPriority, (Bytes, Duration)>,
     byte_count: usize,
+    /// The longest wait of a frame that was taken since the last expiry.
+    max_wait: Duration,
 }
 
 impl PieceQueue {
@@ -73,6 +75,7 @@ impl PieceQueue {
             && let Some((_, (frame, queued_at))) = state.frames.pop_first()
         {
             state.byte_count -= frame.len();
+            state.max_wait = state.max_wait.max(now.saturating_sub(queued_at));
             if now < queued_at + MAX_AGE {
                 length += frame.len();
                 frames.push(frame);
@@ -83,10 +86,10 @@ impl PieceQueue {
         frames
     }
 
-    /// Drops the stale frames, and returns the longest wait of any frame.
+    /// Drops the stale frames, and returns the longest wait of any frame since the last call.
     pub fn expire_frames(&self, now: Duration) -> Duration {
-        let (State { frames, byte_count, .. }, mut max_wait) =
-            (&mut *self.state.lock(), Duration::ZERO);
+        let State { frames, byte_count, max_wait, .. } = &mut *self.state.lock();
+        let mut max_wait = std::mem::take(max_wait);
         frames.retain(|_, (frame, queued_at)| {
             let wait = now.saturating_sub(*queued_at);
             max_wait = max_wait.max(wait);
@@ -138,5 +141,6 @@ mod tests {
         assert_eq!((queue.expire_frames(MAX_AGE), queue.get_byte_count()), (MAX_AGE, 2));
         assert_eq!(take_indices(&queue, usize::MAX, MAX_AGE * 2), [2]);
         assert_eq!((queue.get_byte_count(), queue.dropped_pieces.get()), (0, 2));
+        assert_eq!([(); 2].map(|()| queue.expire_frames(MAX_AGE * 2)), [MAX_AGE, Duration::ZERO]);
     }
 }

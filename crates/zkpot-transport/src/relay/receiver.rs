@@ -3,10 +3,10 @@
 use std::convert::Infallible;
 
 use bytes::{Buf, BytesMut};
-use tokio::io::{AsyncRead, AsyncReadExt};
+use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite};
 
 use super::{MAX_MESSAGE_LENGTH, RelayMessage};
-use crate::wire::{ConnectionError, check_frame_length};
+use crate::wire::{ConnectionError, check_frame_length, write_value};
 use crate::{Context, Peer};
 
 /// The free space for each read, which TLS fills from its buffer of at most this length.
@@ -16,7 +16,7 @@ const READ_LENGTH: usize = 32 << 10;
 pub(crate) async fn receive_pieces(
     context: &Context,
     peer: &Peer,
-    mut connection: impl AsyncRead + Unpin,
+    mut connection: impl AsyncRead + AsyncWrite + Unpin,
 ) -> Result<Infallible, ConnectionError> {
     let mut buffer = BytesMut::new();
     loop {
@@ -25,12 +25,20 @@ pub(crate) async fn receive_pieces(
             0 => return Err(ConnectionError::Closed),
             length => context.metrics.relay_received_bytes.inc_by(length as u64),
         };
-        let mut pieces = Vec::new();
-        while let Some(RelayMessage::Piece(relay_id, piece)) = take_message(&mut buffer)? {
-            pieces.push((relay_id, piece));
+        let (mut pieces, mut has_ping) = (Vec::new(), false);
+        while let Some(message) = take_message(&mut buffer)? {
+            match message {
+                RelayMessage::Piece(relay_id, piece) => pieces.push((relay_id, piece)),
+                RelayMessage::Padding(_) => {}
+                RelayMessage::Ping => has_ping = true,
+            }
         }
         if !pieces.is_empty() && peer.get_roles().is_active {
             context.handler.handle_pieces(peer.public_key, pieces);
+        }
+        // A correct sender has one ping in flight.
+        if has_ping {
+            write_value(&mut connection, 0_u8).await?;
         }
     }
 }

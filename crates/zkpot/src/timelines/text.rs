@@ -51,6 +51,20 @@ fn format_validator(row: &ValidatorReport) -> [String; 8] {
     ]
 }
 
+fn format_relays(row: &ValidatorReport) -> Option<[String; 8]> {
+    let relays = row.relays.as_ref()?;
+    Some([
+        row.name.clone(),
+        relays.decoded_count.to_string(),
+        relays.failed_count.to_string(),
+        relays.abandoned_count.to_string(),
+        format!("{:.1} MB", relays.sent_bytes as f64 / 1e6),
+        format_duration(relays.median_ms),
+        format_duration(relays.p99_ms),
+        format_duration(relays.max_wait_ms),
+    ])
+}
+
 impl fmt::Display for TimelineReport {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         let report = &self.round;
@@ -76,6 +90,12 @@ impl fmt::Display for TimelineReport {
         });
         let header = ["After the deadline", "Validators", "Half", "90%", "Last"];
         writeln!(formatter, "{}\n", format_table(header, phases))?;
+        let relay_rows = Vec::from_iter(report.validators.iter().filter_map(format_relays));
+        if !relay_rows.is_empty() {
+            let header =
+                ["Relays of", "Decoded", "Failed", "Abandoned", "Sent", "Half", "99%", "Backlog"];
+            writeln!(formatter, "{}\n", format_table(header, relay_rows.into_iter()))?;
+        }
         let mut names_by_error = BTreeMap::<_, Vec<_>>::new();
         for (name, error) in &self.missing_timelines {
             names_by_error.entry(error).or_default().push(name.as_str());
@@ -112,6 +132,13 @@ impl fmt::Display for TimelineReport {
         match &report.late_validators[..] {
             [] => writeln!(formatter, "Late validators: none")?,
             names => writeln!(formatter, "Late validators: {}", names.join(", "))?,
+        }
+        if !report.invalid_piece_senders.is_empty() {
+            writeln!(
+                formatter,
+                "Relayed invalid pieces: {}",
+                report.invalid_piece_senders.join(", ")
+            )?;
         }
         for (name, time_ms) in &self.slow_apis_ms {
             writeln!(

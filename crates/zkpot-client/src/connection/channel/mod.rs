@@ -9,7 +9,6 @@ mod repetitions;
 mod silence;
 mod stream;
 mod task;
-mod warming;
 
 use std::convert::Infallible;
 use std::sync::Arc;

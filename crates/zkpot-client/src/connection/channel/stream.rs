@@ -9,9 +9,9 @@ use futures::future::BoxFuture;
 use tokio::time::Instant;
 use zkpot_ledger::Notice;
 use zkpot_submission::ON_TIME_MARGIN;
+use zkpot_tls::Warming;
 
 use super::LinkId;
-use super::warming::Warming;
 use crate::RequestError;
 use crate::connection::ConnectionPool;
 use crate::connection::delivery::DeliveryProbe;

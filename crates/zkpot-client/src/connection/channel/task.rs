@@ -10,11 +10,11 @@ use tokio::sync::{mpsc, oneshot};
 use tokio::time::Instant;
 use zkpot_ledger::{ConfigurationHash, DirectRequest, Notice};
 use zkpot_submission::{Event, RequestKind};
+use zkpot_tls::Warming;
 
 use super::clock::LocalClock;
 use super::silence::{DEADLINE_MARGIN, Spare};
 use super::stream::{Stream, StreamEvent, WRITE_MARGIN};
-use super::warming::Warming;
 use super::{Attachment, Command, LinkId, Message, Usage};
 use crate::RequestError;
 use crate::connection::ConnectionPool;
@@ -24,6 +24,8 @@ use crate::connection::transport::{Frame, Request, Response};
 const SHARED_STREAM_COUNT: usize = 3;
 /// The windows that padding opens for [`Class::Proof`] and [`Class::Control`], in bytes.
 const MAX_BURST_LENGTHS: [usize; 2] = [3 << 20, 384 << 10];
+/// The most padding in one frame.
+const MAX_PADDING_LENGTH: usize = 256 << 10;
 /// HTTP carries one request at a time, so concurrent attempts get up to this many connections.
 const MAX_HTTP_CONNECTION_COUNT: usize = 16;
 /// The requests of a finished attempt are still sent while at most this many bytes are queued.
@@ -420,8 +422,12 @@ impl Task {
             stream.probe.keep_congestion_window();
             Warming::new(max_length)
         });
-        let frames = warming.start_burst(now);
-        frames.map(|frames| frames.for_each(|frame| stream.queue_frame(frame, now))).is_some()
+        let Some(length) = warming.start_burst(now) else { return false };
+        for offset in (0..length).step_by(MAX_PADDING_LENGTH) {
+            stream.queue_frame(Frame::Padding(MAX_PADDING_LENGTH.min(length - offset)), now);
+        }
+        stream.queue_frame(Frame::Ping, now);
+        true
     }
 
     fn remove_item(&mut self, number: u64) -> Option<(LinkId, Item)> {

@@ -1,23 +1,19 @@
-//! Opens the congestion and receive windows of a processor's new stream before its proofs need them.
+//! Opens the congestion and receive windows of a connection before a burst needs them.
 //!
-//! TCP starts with 14 KB for each round trip, and doubles that once per round trip. The stream does the
+//! TCP starts with 14 KB for each round trip, and doubles that once per round trip. The sender does the
 //! same with padding while it is idle: each burst ends with a ping, whose answer starts the next one.
 
 use std::time::Duration;
 
-use crate::connection::transport::Frame;
-
 /// It fits TCP's initial window.
 const FIRST_BURST_LENGTH: usize = 12 << 10;
-/// The most padding in one frame.
-const MAX_FRAME_LENGTH: usize = 256 << 10;
 /// Below this round trip, slow start costs less than the padding.
 const MIN_ROUND_TRIP: Duration = Duration::from_millis(20);
 /// A burst that takes this many round trips has filled the link.
 const MAX_BURST_ROUND_TRIPS: u32 = 3;
 
-/// Its durations are times of the channel's clock.
-pub(super) struct Warming {
+/// The bursts of one connection. Each `now` is a time of one monotonic clock.
+pub struct Warming {
     burst_length: usize,
     max_burst_length: usize,
     /// `Some` until the ping after the last burst is answered.
@@ -32,15 +28,17 @@ impl Warming {
         Self { burst_length: FIRST_BURST_LENGTH, max_burst_length, burst_start_time, round_trip }
     }
 
-    /// Returns the frames of the next burst, unless one is in flight or the last has been sent.
-    pub fn start_burst(&mut self, now: Duration) -> Option<impl Iterator<Item = Frame> + use<>> {
-        let length = self.burst_length;
-        (self.burst_start_time.is_none() && length <= self.max_burst_length).then_some(())?;
-        self.burst_start_time = Some(now);
-        let offsets = (0..length).step_by(MAX_FRAME_LENGTH);
-        let frames =
-            offsets.map(move |offset| Frame::Padding(MAX_FRAME_LENGTH.min(length - offset)));
-        Some(frames.chain([Frame::Ping]))
+    /// Returns the length of the next burst, unless one is in flight or the last has been sent.
+    pub fn start_burst(&mut self, now: Duration) -> Option<usize> {
+        (!self.is_in_burst() && self.burst_length <= self.max_burst_length).then(|| {
+            self.burst_start_time = Some(now);
+            self.burst_length
+        })
+    }
+
+    /// Returns whether a burst awaits the answer to its ping.
+    pub fn is_in_burst(&self) -> bool {
+        self.burst_start_time.is_some()
     }
 
     /// Returns the duration and the length of the burst that the answer ends, if one is in flight.
@@ -62,8 +60,7 @@ mod tests {
     /// Returns the padding that is sent on a link with `round_trip_ms` and `bytes_per_ms`.
     fn count_padding(round_trip_ms: usize, bytes_per_ms: usize) -> usize {
         let (mut warming, mut now, mut total) = (Warming::new(3 << 20), Duration::ZERO, 0);
-        while let Some(frames) = warming.start_burst(now) {
-            let length: usize = frames.map(|f| if let Frame::Padding(n) = f { n } else { 0 }).sum();
+        while let Some(length) = warming.start_burst(now) {
             assert!(warming.start_burst(now).is_none());
             now += Duration::from_millis((round_trip_ms + length / bytes_per_ms) as u64);
             warming.handle_ping_answer(now);
