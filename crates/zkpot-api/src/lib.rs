@@ -4,6 +4,7 @@
 //! an [`ApiError`] in JSON.
 
 mod admission;
+mod compression;
 mod conflict;
 mod former_members;
 mod manifest;
@@ -14,9 +15,12 @@ mod stream;
 mod timeline;
 
 pub use admission::{AdmissionProof, BenchmarkRelease};
+pub use compression::{
+    ChunkDecoder, CompressedIndex, compress_file, is_compressible, open_original,
+};
 pub use conflict::{ClaimSubject, Conflict, InvalidConflict, RoundClaim, SignedClaim};
 pub use former_members::{FormerMember, FormerMembers};
-pub use manifest::Manifest;
+pub use manifest::{ChunkLayout, DownloadQuery, DownloadSize, Manifest};
 pub use reads::{
     AdjacentEntries, BalancesResponse, CONFIGURATION_PAGE_LENGTH, ConfigurationQuery,
     EntrySelection, HeaderQuery, MAX_INDEX_COUNT, MAX_PAGE_LENGTH, MAX_WAIT_MS, PageQuery,

@@ -48,9 +48,14 @@ pub const CONFIGURATIONS: &str = "/v1/configurations";
 /// `GET` with [`ConfigurationQuery`](crate::ConfigurationQuery) returns the
 /// [`InclusionProof`](zkpot_ledger::InclusionProof)s of the next few applied changes.
 pub const CHANGES: &str = "/v1/changes";
-/// `GET` returns the benchmark file. `PUT` with the query
+/// `GET` with [`DownloadQuery`](crate::DownloadQuery) returns the benchmark file. `PUT` with the query
 /// [`BenchmarkRelease`](crate::BenchmarkRelease) takes it, and answers 204 once it is durable.
 pub const BENCHMARK: &str = "/v1/benchmarks/{digest}";
+/// `PUT` equals that of [`BENCHMARK`], which takes a compressed file too. Release 0.4 lacks both
+/// this route and that ability.
+pub const COMPRESSED_BENCHMARK: &str = "/v1/benchmarks/{digest}/compressed";
+/// `GET` returns the [`DownloadSize`](crate::DownloadSize) of a stored benchmark.
+pub const BENCHMARK_SIZE: &str = "/v1/benchmarks/{digest}/size";
 /// `GET` returns the [`Manifest`](crate::Manifest) of the benchmark file.
 pub const BENCHMARK_MANIFEST: &str = "/v1/benchmarks/{digest}/manifest";
 /// `GET` returns the benchmark's table of `kind`, which the client must check against the rows.

@@ -4,6 +4,7 @@ mod direct;
 mod responsiveness;
 
 use std::fmt::{self, Display};
+use std::io::{Cursor, Read};
 use std::ops::{Range, RangeInclusive};
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Mutex};
@@ -17,8 +18,9 @@ use serde::Serialize;
 use tokio::sync::Semaphore;
 use zkpot_api::{
     AdjacentEntries, BalancesResponse, BenchmarkRelease, CONFIGURATION_PAGE_LENGTH,
-    ConfigurationQuery, GatewayStatus, HeaderQuery, Manifest, PageQuery, RoundTimeline, Status,
-    TRANSACTION_PAGE_LENGTH, TransactionQuery, WaitQuery, paths,
+    ConfigurationQuery, DownloadQuery, DownloadSize, GatewayStatus, HeaderQuery, Manifest,
+    PageQuery, RoundTimeline, Status, TRANSACTION_PAGE_LENGTH, TransactionQuery, WaitQuery,
+    open_original, paths,
 };
 use zkpot_files::FileFormat;
 use zkpot_ledger::{
@@ -38,6 +40,7 @@ use crate::connection::{
 use crate::read_error::is_absence;
 use crate::read_error::is_network_error;
 use crate::slack::{sleep_with_slack, timeout_with_slack};
+use crate::tasks::spawn_blocking_task;
 use crate::{Connector, RequestError, TcpConnector};
 
 /// Validators report a round at slightly different times.
@@ -124,6 +127,8 @@ pub struct Endpoint {
     read_history: Mutex<ReadHistory>,
     /// `None` before its first use.
     channel: Mutex<Option<Arc<Channel>>>,
+    /// Whether a quorum has fetched the last benchmark that was uploaded to this validator.
+    pub(crate) has_forwarded_upload: AtomicBool,
 }
 
 impl Endpoint {
@@ -153,6 +158,7 @@ impl Endpoint {
             request_permits: Semaphore::new(MAX_CONCURRENT_REQUESTS),
             read_history: Mutex::default(),
             channel: Mutex::new(None),
+            has_forwarded_upload: false.into(),
         }
     }
 
@@ -364,11 +370,28 @@ impl Endpoint {
         &self,
         digest: BenchmarkDigest,
     ) -> Result<Benchmark, RequestError> {
-        let request = self.build_get(paths::BENCHMARK, &[&digest]);
+        let request = self.build_benchmark_request(digest);
         // The validator may have to reconstruct a pruned holdout first.
         let file =
             self.fetch_bytes(request, Limits { header_timeout: None, ..LARGE_RESPONSE }).await?;
-        Benchmark::decode_file(&file).map_err(RequestError::from_invalid)
+        let decode = move || {
+            let (length, reader) = open_original(Cursor::new(&file), Benchmark::MAX_LENGTH)?;
+            if length == file.len() as u64 {
+                return Benchmark::decode_file(&file);
+            }
+            let mut original = Vec::new();
+            reader.take(length).read_to_end(&mut original)?;
+            Benchmark::decode_file(&original)
+        };
+        spawn_blocking_task(decode).await.map_err(RequestError::from_invalid)
+    }
+
+    /// Returns how many bytes one bank downloads for the scheduled benchmark with `digest`.
+    pub(crate) async fn fetch_download_size(
+        &self,
+        digest: BenchmarkDigest,
+    ) -> Result<DownloadSize, RequestError> {
+        self.fetch_value(self.build_get(paths::BENCHMARK_SIZE, &[&digest]), SMALL_RESPONSE).await
     }
 
     /// Returns the encoding of a benchmark's table, which must be checked against the rows.
@@ -412,14 +435,15 @@ impl Endpoint {
         self.fetch_with_wait(request, REPORT_WAIT, limits).await
     }
 
-    /// Returns the bytes of `resource` at the offsets in `range`, which is not empty.
+    /// Returns the bytes of `resource` at the offsets in `range`, which has whole chunks of its manifest,
+    /// or their shorter encoding.
     pub(crate) async fn fetch_range(
         &self,
         resource: Resource,
         range: Range<usize>,
     ) -> Result<Vec<u8>, RequestError> {
         let request = match resource {
-            Resource::Benchmark { digest } => self.build_get(paths::BENCHMARK, &[&digest]),
+            Resource::Benchmark { digest } => self.build_benchmark_request(digest),
             Resource::Record { round } => self.build_get(paths::RECORD, &[&round]),
         };
         let limits = Limits { max_length: range.len(), ..LARGE_RESPONSE };
@@ -433,7 +457,18 @@ impl Endpoint {
         release: BenchmarkRelease,
         file: Bytes,
     ) -> Result<(), RequestError> {
-        let request = self.build_request(Method::PUT, paths::BENCHMARK, &[&digest]);
+        self.upload_file(paths::BENCHMARK, digest, release, file).await
+    }
+
+    /// Like [`Endpoint::store_benchmark`], by the route with the path `template`.
+    pub(crate) async fn upload_file(
+        &self,
+        template: &str,
+        digest: BenchmarkDigest,
+        release: BenchmarkRelease,
+        file: Bytes,
+    ) -> Result<(), RequestError> {
+        let request = self.build_request(Method::PUT, template, &[&digest]);
         let request = request.query(&release).body(file);
         self.fetch_value(request, Limits { timeout: LARGE_RESPONSE.timeout, ..SMALL_RESPONSE })
             .await
@@ -458,6 +493,10 @@ impl Endpoint {
             Limits { timeout: limits.timeout + wait, header_timeout, repeat_delay, ..limits },
         )
         .await
+    }
+
+    fn build_benchmark_request(&self, digest: BenchmarkDigest) -> RequestBuilder {
+        self.build_get(paths::BENCHMARK, &[&digest]).query(&DownloadQuery { accept_zstd: true })
     }
 
     fn build_get(&self, template: &str, parameters: &[&dyn Display]) -> RequestBuilder {

@@ -51,7 +51,7 @@ use self::inbound::InboundLane;
 use self::introduction::IntroductionAcceptor;
 use self::large_frames::LargeFrames;
 pub use self::messages::{
-    ArchiveMessage, ArchiveRequest, BenchmarkMessage, BlockManifest, PeerMessage,
+    ArchiveMessage, ArchiveRequest, BenchmarkMessage, BlockManifest, FileEncoding, PeerMessage,
 };
 pub use self::proxy_protocol::{TrustedProxies, read_proxy_header};
 use self::queue::SendQueue;

@@ -29,19 +29,30 @@ pub enum BenchmarkMessage {
     ChunkRequest(BenchmarkDigest, u32),
     /// The chunk with this index.
     Chunk(BenchmarkDigest, u32, Bytes),
-    /// Asks for a `Manifest`.
-    ManifestRequest(BenchmarkDigest),
+    /// Asks for a `Manifest`, of the original file or of one with this encoding.
+    ManifestRequest(BenchmarkDigest, FileEncoding),
     /// The sender holds the benchmark, and serves these blocks.
     Manifest(BenchmarkDigest, BlockManifest),
-    /// Asks for the blocks with these indexes.
-    BlockRequest(BenchmarkDigest, Vec<u32>),
+    /// Asks for the blocks with these indexes, of the file with this encoding.
+    BlockRequest(BenchmarkDigest, FileEncoding, Vec<u32>),
     /// Requested blocks, each with its index.
     Blocks(BenchmarkDigest, Vec<(u32, Vec<u8>)>),
+}
+
+/// The form in which a benchmark's file is transferred.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
+pub enum FileEncoding {
+    /// The stored file.
+    Original,
+    /// The compressed file of `docs/api.md`.
+    Compressed,
 }
 
 /// The hashes by which a file can be fetched from several peers at once.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct BlockManifest {
+    /// Which file the blocks are of.
+    pub encoding: FileEncoding,
     /// The SHA-256 hash of each block.
     pub block_hashes: Vec<Digest>,
 }
@@ -58,7 +69,7 @@ impl BenchmarkMessage {
             self,
             Self::Query(_)
                 | Self::ChunkRequest(..)
-                | Self::ManifestRequest(_)
+                | Self::ManifestRequest(..)
                 | Self::BlockRequest(..)
         )
     }

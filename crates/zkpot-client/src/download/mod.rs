@@ -7,17 +7,20 @@ mod scheduler;
 #[cfg(test)]
 mod tests;
 
+use std::io::Read;
 use std::ops::Range;
-use std::sync::{Arc, Mutex};
+use std::sync::{Arc, LazyLock, Mutex};
+use std::thread::available_parallelism;
 use std::time::Duration;
 
+use borsh::BorshDeserialize;
+use bytes::Bytes;
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use rand::seq::SliceRandom;
 use tokio::sync::Semaphore;
 use tokio::time::{Instant, sleep, sleep_until, timeout};
-use zkpot_api::Manifest;
-use zkpot_files::FileFormat;
+use zkpot_api::{ChunkDecoder, Manifest};
 use zkpot_ledger::{BenchmarkDigest, FinalHeader, FinalRecord, Verified};
 use zkpot_model::Benchmark;
 
@@ -25,6 +28,7 @@ use self::scheduler::Scheduler;
 use crate::configurations::ConfigurationTracker;
 use crate::endpoint::Resource;
 use crate::read_error::check_answer;
+use crate::tasks::spawn_blocking_task;
 use crate::{Endpoint, ReadError, RequestError};
 
 /// The silence after which another validator is probed for the download of a whole benchmark.
@@ -35,6 +39,16 @@ const SECOND_DOWNLOAD_DELAY: Duration = Duration::from_secs(4);
 const MANIFEST_RETRY_INTERVAL: Duration = Duration::from_secs(2);
 /// The first delay instead, if a manifest would make f + 1 validators reconstruct a pruned holdout.
 const PRUNED_MANIFEST_DELAY: Duration = Duration::from_secs(30);
+
+/// A decoded benchmark can be many times as large as its chunks, so each core decodes one at a time.
+static DECODING_PERMITS: LazyLock<Semaphore> =
+    LazyLock::new(|| Semaphore::new(available_parallelism().map_or(1, usize::from)));
+
+/// A manifest, with the f + 1 validators that have sent it.
+struct AgreedManifest {
+    manifest: Arc<Manifest>,
+    witnesses: Vec<Arc<Endpoint>>,
+}
 
 /// Downloads files from the validators of whichever round is open at each request.
 pub(crate) struct FileDownloader<'a> {
@@ -89,13 +103,18 @@ impl<'a> FileDownloader<'a> {
     async fn download_benchmark(
         &self,
         digest: BenchmarkDigest,
-        manifest: &Manifest,
+        manifest: &AgreedManifest,
     ) -> Result<Benchmark, ReadError> {
-        let file = self.download_resource(Resource::Benchmark { digest }, manifest).await?;
-        // Decoding takes seconds for the largest file, and must not delay a submission.
-        let decoding = tokio::task::spawn_blocking(move || Benchmark::decode_file(&file));
+        let mut file = self.download_resource(Resource::Benchmark { digest }, manifest).await?;
+        let permit = DECODING_PERMITS.acquire().await;
+        // Decoding takes a second for the largest file, and must not delay a submission.
+        let decoding = spawn_blocking_task(move || {
+            let _permit = permit;
+            // The digest covers the content, so the file's header and checksum add nothing.
+            <([u8; 8], u32, Benchmark)>::deserialize_reader(&mut file)
+        });
         match decoding.await {
-            Ok(Ok(benchmark)) if benchmark.get_digest() == digest.0 => Ok(benchmark),
+            Ok((.., benchmark)) if benchmark.get_digest() == digest.0 => Ok(benchmark),
             _ => Box::pin(self.download_whole_benchmark(digest, probe_validator)).await,
         }
     }
@@ -107,35 +126,49 @@ impl<'a> FileDownloader<'a> {
     ) -> Result<Option<Verified<FinalRecord>>, ReadError> {
         let resource = Resource::Record { round: header.round };
         let Some(manifest) = self.fetch_agreed_manifest(resource).await else { return Ok(None) };
-        let bytes = self.download_resource(resource, &manifest).await?;
-        let Ok(record) = borsh::from_slice(&bytes) else { return Ok(None) };
+        let mut file = self.download_resource(resource, &manifest).await?;
+        let Ok(record) = borsh::from_reader(&mut file) else { return Ok(None) };
         Ok(self.configurations.get_chain().verify_record(FinalRecord { record, certificate }).ok())
     }
 
     /// Returns `None` if f + 1 validators do not agree on a manifest: fewer are reachable, or hold
     /// `resource`. One validator may still supply all of it.
-    async fn fetch_agreed_manifest(&self, resource: Resource) -> Option<Manifest> {
-        let fetch =
-            |endpoint: Arc<Endpoint>| async move { endpoint.fetch_manifest(resource).await };
-        self.configurations.get_validators().query_agreement(resource.to_string(), fetch).await.ok()
+    async fn fetch_agreed_manifest(&self, resource: Resource) -> Option<AgreedManifest> {
+        let (sender, answers) = std::sync::mpsc::channel();
+        let fetch = |endpoint: Arc<Endpoint>| {
+            let sender = sender.clone();
+            async move {
+                let manifest = endpoint.fetch_manifest(resource).await?;
+                let _ = sender.send((endpoint, manifest.clone()));
+                Ok(manifest)
+            }
+        };
+        let validators = self.configurations.get_validators();
+        let manifest = validators.query_agreement(resource.to_string(), fetch).await.ok()?;
+        let witnesses = answers.try_iter().filter(|(_, answer)| *answer == manifest);
+        let witnesses = witnesses.map(|(endpoint, _)| endpoint).collect();
+        Some(AgreedManifest { manifest: Arc::new(manifest), witnesses })
     }
 
     async fn download_resource(
         &self,
         resource: Resource,
-        manifest: &Manifest,
-    ) -> Result<Vec<u8>, ReadError> {
+        AgreedManifest { manifest, witnesses }: &AgreedManifest,
+    ) -> Result<impl Read + Send + use<>, ReadError> {
         // An order by response time would leave the links of the most distant validators unused.
         let mut endpoints = self.configurations.get_validators().into_endpoints();
         endpoints.shuffle(&mut rand::rng());
+        // Each silent source that is asked first would cost a longer hedge delay than the last.
+        endpoints.sort_by_key(|each| !witnesses.iter().any(|other| Arc::ptr_eq(each, other)));
         // The connections of all banks' manifests would otherwise stay open throughout the burst.
         endpoints.iter().skip(1).for_each(|endpoint| endpoint.close_idle_connections());
         let fetch_range = |index: usize, range| endpoints[index].fetch_range(resource, range);
         let result = download_chunks(manifest, endpoints.len(), fetch_range).await;
-        result.map_err(|(index, cause)| {
+        let chunks = result.map_err(|(index, cause)| {
             let validator = endpoints[index].get_validator().name.clone();
             ReadError::Failed { resource: resource.to_string(), validator, cause }
-        })
+        })?;
+        Ok(ChunkDecoder::new(manifest.get_layout(), chunks.into_iter().map(Ok)))
     }
 
     /// Like [`Self::fetch_benchmark`], but from one validator, so that only that one has to
@@ -190,20 +223,22 @@ async fn probe_validator(endpoint: Arc<Endpoint>) -> Result<(), RequestError> {
     endpoint.fetch_gateway_status().await.map(drop)
 }
 
-/// Returns the file of `manifest`, or the index of the last source that failed, with the cause.
-/// `fetch_range` takes a source's index and a range of bytes.
+/// Returns the encoded chunks of `manifest`, or the index of the last source that failed, with the cause.
+/// `fetch_range` takes a source's index and a range of bytes, and returns them or their encoding.
 async fn download_chunks<F: Future<Output = Result<Vec<u8>, RequestError>>>(
-    manifest: &Manifest,
+    manifest: &Arc<Manifest>,
     source_count: usize,
     fetch_range: impl Fn(usize, Range<usize>) -> F,
-) -> Result<Vec<u8>, (usize, RequestError)> {
+) -> Result<Vec<Bytes>, (usize, RequestError)> {
+    let layout = manifest.get_layout();
     let (mut scheduler, mut responses) =
-        (Scheduler::new(manifest, source_count, Instant::now()), FuturesUnordered::new());
+        (Scheduler::new(layout, source_count, Instant::now()), FuturesUnordered::new());
     while !scheduler.is_complete() {
         let (start_time, now) = (scheduler.get_next_start_time(), Instant::now());
         if start_time.is_some_and(|time| time <= now) {
-            let (source_index, range, cancellation) = scheduler.start_request(now);
-            let response = fetch_range(source_index, range);
+            let (source_index, indexes, cancellation) = scheduler.start_request(now);
+            let body = fetch_range(source_index, layout.get_byte_range(indexes.clone()));
+            let response = async move { verify_chunks(manifest, indexes, body.await?).await };
             responses.push(
                 cancellation
                     .run_until_cancelled_owned(async move { (source_index, response.await) }),
@@ -219,5 +254,16 @@ async fn download_chunks<F: Future<Output = Result<Vec<u8>, RequestError>>>(
             () = sleep_until(start_time.unwrap_or(now)), if start_time.is_some() => {}
         }
     }
-    Ok(scheduler.into_file())
+    Ok(scheduler.into_chunks())
+}
+
+/// Decoding and hashing large chunks takes tens of milliseconds, and must not delay a submission.
+async fn verify_chunks(
+    manifest: &Arc<Manifest>,
+    indexes: Range<usize>,
+    body: Vec<u8>,
+) -> Result<Vec<Bytes>, RequestError> {
+    let manifest = Arc::clone(manifest);
+    let verify = move || manifest.verify_chunks(indexes, body.into());
+    spawn_blocking_task(verify).await.map_err(RequestError::from_invalid)
 }

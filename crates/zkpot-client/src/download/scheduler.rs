@@ -10,7 +10,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use tokio::time::Instant;
 use tokio_util::sync::{CancellationToken, DropGuard};
-use zkpot_api::Manifest;
+use zkpot_api::ChunkLayout;
 
 use crate::RequestError;
 use crate::query::{PROGRESS_TIMEOUT, RETRY_DELAY};
@@ -41,10 +41,9 @@ struct Request {
     _cancellation: DropGuard,
 }
 
-pub(super) struct Scheduler<'a> {
-    manifest: &'a Manifest,
+pub(super) struct Scheduler {
     hedge_delay: Duration,
-    /// The verified chunks.
+    /// The verified chunks, in their transfer encoding.
     chunks: Vec<Option<Bytes>>,
     /// Those that have supplied a chunk are first, so that a download meets few faulty sources, and
     /// the fastest is the first of those.
@@ -57,15 +56,14 @@ pub(super) struct Scheduler<'a> {
     min_duration: Duration,
 }
 
-impl<'a> Scheduler<'a> {
-    pub fn new(manifest: &'a Manifest, source_count: usize, now: Instant) -> Self {
-        let chunk_seconds = manifest.get_chunk_length() as f64 / MIN_BYTES_PER_SECOND;
+impl Scheduler {
+    pub fn new(layout: ChunkLayout, source_count: usize, now: Instant) -> Self {
+        let chunk_seconds = layout.get_chunk_length() as f64 / MIN_BYTES_PER_SECOND;
         let create_source = |index| IdleSource { index, chunk_duration: None, ready_time: now };
         Self {
-            manifest,
             hedge_delay: MAX_HEDGE_DELAY
                 .min(MIN_HEDGE_DELAY + Duration::from_secs_f64(chunk_seconds)),
-            chunks: vec![None; manifest.get_chunk_count()],
+            chunks: vec![None; layout.get_chunk_count()],
             idle_sources: (0..source_count).map(create_source).collect(),
             requests: Vec::new(),
             last_success: now..now,
@@ -77,10 +75,8 @@ impl<'a> Scheduler<'a> {
         self.chunks.iter().all(Option::is_some)
     }
 
-    pub fn into_file(self) -> Vec<u8> {
-        let mut file = Vec::with_capacity(self.manifest.length as usize);
-        self.chunks.into_iter().flatten().for_each(|chunk| file.extend_from_slice(&chunk));
-        file
+    pub fn into_chunks(self) -> Vec<Bytes> {
+        self.chunks.into_iter().flatten().collect()
     }
 
     /// Returns when to start a request, or `None` if no source is idle. The delay grows with the
@@ -96,7 +92,7 @@ impl<'a> Scheduler<'a> {
         Some(ready_time.max(newest.start_time + delay))
     }
 
-    /// Returns the index of a source, the bytes to ask it for, and the token that cancels the request.
+    /// Returns the index of a source, the chunks to ask it for, and the token that cancels the request.
     /// The download must be incomplete, and have a next start time.
     pub fn start_request(&mut self, now: Instant) -> (usize, Range<usize>, CancellationToken) {
         let source = self.idle_sources.pop_front().expect("there is a next start time");
@@ -118,20 +114,22 @@ impl<'a> Scheduler<'a> {
             start_time: now,
             _cancellation: cancellation.clone().drop_guard(),
         });
-        (source.index, self.manifest.get_byte_range(chunk_indexes), cancellation)
+        (source.index, chunk_indexes, cancellation)
     }
 
-    /// Records the `result` of the request to the source at `index`. An error ends the download.
+    /// Records the verified chunks, or the failure, of the request to the source at `index`. An error ends the download.
     pub fn finish_request(
         &mut self,
         index: usize,
-        result: Result<Vec<u8>, RequestError>,
+        result: Result<Vec<Bytes>, RequestError>,
         now: Instant,
     ) -> Result<(), RequestError> {
         let Some(request) = self.requests.extract_if(.., |r| r.source_index == index).next() else {
             return Ok(());
         };
-        let result = result.and_then(|bytes| self.store_chunks(&request, bytes.into()));
+        let result = result.map(|chunks| {
+            self.chunks.splice(request.chunk_indexes.clone(), chunks.into_iter().map(Some));
+        });
         let chunks = &self.chunks;
         self.requests.retain(|other| chunks[other.chunk_indexes.clone()].contains(&None));
         let Err(cause) = result else {
@@ -159,17 +157,5 @@ impl<'a> Scheduler<'a> {
 
     fn is_unrequested(&self, chunk_index: usize) -> bool {
         self.chunks.get(chunk_index) == Some(&None) && self.count_requests(chunk_index) == 0
-    }
-
-    fn store_chunks(&mut self, request: &Request, mut bytes: Bytes) -> Result<(), RequestError> {
-        for index in request.chunk_indexes.clone() {
-            let chunk = bytes.split_to(self.manifest.get_chunk_length().min(bytes.len()));
-            if !self.manifest.is_valid_chunk(index, &chunk) {
-                let cause = format!("chunk {index} does not have the manifest's hash");
-                return Err(RequestError::InvalidAnswer(cause));
-            }
-            self.chunks[index] = Some(chunk);
-        }
-        Ok(())
     }
 }

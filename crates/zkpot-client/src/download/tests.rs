@@ -12,6 +12,7 @@ use rand::rngs::StdRng;
 use tokio::io::{AsyncReadExt, AsyncWriteExt, DuplexStream};
 use tokio::time::sleep;
 use zkpot_api::GatewayStatus;
+use zkpot_files::FileFormat;
 use zkpot_ledger::Validator;
 use zkpot_ledger::testing::TestConsortium;
 use zkpot_model::{FeatureColumn, FeatureSchema};
@@ -35,10 +36,10 @@ enum Fault {
     Disconnect,
 }
 
-fn create_file() -> (Vec<u8>, Manifest) {
+fn create_file() -> (Vec<u8>, Arc<Manifest>) {
     let file = Vec::from_iter((0..1_000_000_u32).map(|offset| (offset % 251) as u8));
     let manifest = Manifest::from_reader(&file[..], file.len() as u64).unwrap();
-    (file, manifest)
+    (file, manifest.into())
 }
 
 /// Returns the traffic over the payload, and the seconds until the last client has the file. All links
@@ -71,7 +72,10 @@ async fn run_burst(fault: Option<Fault>, ideal_seconds: f64) -> (f64, f64) {
         let mut order = Vec::from_iter(0..VALIDATOR_COUNT);
         order.shuffle(&mut StdRng::seed_from_u64(seed));
         let fetch_range = |index: usize, range| send_range(order[index], range);
-        assert!(download_chunks(manifest, VALIDATOR_COUNT, fetch_range).await.unwrap() == *file);
+        assert!(
+            download_chunks(manifest, VALIDATOR_COUNT, fetch_range).await.unwrap().concat()
+                == *file
+        );
     };
     join_all((0..CLIENT_COUNT as u64).map(download)).await;
     (sent_length.get() as f64 / payload_length, start_time.elapsed().as_secs_f64())
@@ -96,7 +100,7 @@ async fn ten_faulty_validators_add_at_most_a_fifth_to_the_traffic_of_a_burst() {
 async fn a_long_round_trip_does_not_limit_requests_to_one_chunk() {
     let file = vec![1; 2_700_000];
     let (manifest, start_time) =
-        (Manifest::from_reader(&file[..], 2_700_000).unwrap(), Instant::now());
+        (Arc::new(Manifest::from_reader(&file[..], 2_700_000).unwrap()), Instant::now());
     let fetch_range = |_, range: Range<usize>| {
         sleep(Duration::from_millis(380)).map(|()| Ok(file[range].to_vec()))
     };
@@ -109,12 +113,12 @@ fn a_trickled_chunk_does_not_postpone_the_second_request_for_a_stalled_one() {
     let (file, start_time) = (vec![1; 3 * (32 << 10)], Instant::now());
     let manifest = Manifest::from_reader(&file[..], file.len() as u64).unwrap();
     let get_time = |seconds| start_time + Duration::from_secs(seconds);
-    let mut scheduler = Scheduler::new(&manifest, 4, start_time);
+    let mut scheduler = Scheduler::new(manifest.get_layout(), 4, start_time);
     let [stalled, trickled, fast] =
         [0, 1, 12].map(|seconds| scheduler.start_request(get_time(seconds)));
     for ((index, range, _), seconds) in [(&fast, 13), (&trickled, 14)] {
         scheduler
-            .finish_request(*index, Ok(file[range.clone()].to_vec()), get_time(seconds))
+            .finish_request(*index, Ok(vec![Bytes::new(); range.len()]), get_time(seconds))
             .unwrap();
     }
     assert!(scheduler.get_next_start_time().unwrap() <= get_time(14));
@@ -154,7 +158,7 @@ async fn resumes_after_an_outage_of_all_validators_unless_it_is_too_long() {
             Ok(file[range].to_vec())
         };
         let result = download_chunks(manifest, 4, fetch_range).await;
-        assert_eq!(result.is_ok_and(|actual| actual == *file), is_completed);
+        assert_eq!(result.is_ok_and(|actual| actual.concat() == *file), is_completed);
         assert_eq!(sent_length.get() == file.len(), is_completed);
     }
 }
@@ -171,7 +175,7 @@ async fn a_silent_outage_of_five_seconds_costs_a_download_less_than_a_round_of_f
         }
         Ok(file[range].to_vec())
     };
-    assert!(download_chunks(manifest, 4, fetch_range).await.unwrap() == *file);
+    assert!(download_chunks(manifest, 4, fetch_range).await.unwrap().concat() == *file);
     let duration = start_time.elapsed();
     assert!(duration.as_secs() < 15, "the stalled download outlasts a round: {duration:?}");
 }

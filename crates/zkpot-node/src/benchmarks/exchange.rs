@@ -13,6 +13,7 @@ mod server;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::io::{self, Seek, SeekFrom, Write};
+use std::num::NonZeroU32;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -30,7 +31,7 @@ use self::download::{Download, Request};
 use self::optional::OptionalDownloads;
 use self::schema_search::SchemaSearch;
 use self::server::{ManifestServer, compute_block_hash, read_blocks, read_chunk};
-use super::{Answers, BenchmarkStore};
+use super::{Answers, BenchmarkStore, ImportError};
 use crate::MessageDecorator;
 use crate::view::ReplicaView;
 
@@ -63,11 +64,12 @@ pub(crate) async fn exchange_benchmarks(
     transport: Transport,
     view: Arc<ReplicaView>,
     decorator: Option<Arc<dyn MessageDecorator>>,
+    uplink_mbit_s: NonZeroU32,
     mut messages: UnboundedReceiver<BenchmarkDelivery>,
 ) {
     let mut inventory = store.inventory.subscribe();
     inventory.mark_changed();
-    let (downloads, optional, announced, announced_schemas, manifest_server) = Default::default();
+    let (downloads, optional, announced, announced_schemas) = Default::default();
     let search = SchemaSearch::new(BTreeSet::new(), BTreeSet::new());
     let start_time = Instant::now();
     let mut exchange = Exchange {
@@ -76,7 +78,7 @@ pub(crate) async fn exchange_benchmarks(
         view,
         decorator,
         start_time,
-        manifest_server,
+        manifest_server: ManifestServer::new(uplink_mbit_s),
         downloads,
         optional,
         announced,
@@ -122,10 +124,15 @@ impl Exchange {
             .retain(|digest, _| missing.contains(digest) || self.optional.is_running(*digest));
         let (own_key, now) = (self.transport.get_public_key(), self.get_time());
         for digest in missing {
-            self.downloads.entry(digest).or_insert_with(|| Download::new(own_key, now));
+            let download =
+                self.downloads.entry(digest).or_insert_with(|| Download::new(own_key, now));
+            if scheduled.contains(&digest) {
+                download.accept_compression();
+            }
         }
         let available = &scheduled & &stored;
         for digest in available.difference(&self.announced) {
+            self.store.start_compression(*digest);
             self.broadcast_message(BenchmarkMessage::Offer(*digest));
         }
         self.announced = available;
@@ -211,15 +218,24 @@ impl Exchange {
                 match (self.downloads.get(&digest), self.transport.get_wire_version(&peer)) {
                     (None, _) if self.is_optional(digest) => self.optional.enqueue_digest(digest),
                     (Some(download), Some(6..)) if download.needs_offer(&peer) => {
-                        self.send_message(peer, BenchmarkMessage::ManifestRequest(digest));
+                        let encoding = download.get_accepted_encoding(&peer);
+                        self.send_message(
+                            peer,
+                            BenchmarkMessage::ManifestRequest(digest, encoding),
+                        );
                     }
                     (Some(_), Some(..6)) => self.add_offer(peer, digest, None),
                     _ => {}
                 }
             }
-            BenchmarkMessage::ManifestRequest(digest) => {
+            BenchmarkMessage::ManifestRequest(digest, encoding) => {
                 let (store, transport) = (Arc::clone(&self.store), self.transport.clone());
-                self.manifest_server.start_reply((peer, digest, permit), store, transport);
+                self.manifest_server.start_reply(
+                    (peer, digest, permit),
+                    encoding,
+                    store,
+                    transport,
+                );
             }
             BenchmarkMessage::Manifest(digest, manifest) => {
                 let max_count = Benchmark::MAX_LENGTH as usize / BlockManifest::BLOCK_LENGTH;
@@ -231,10 +247,11 @@ impl Exchange {
                 let reply = self.store.run_blocking(move |store| read_chunk(store, digest, index));
                 reply.await.into_iter().for_each(|reply| self.send_reply(peer, reply));
             }
-            BenchmarkMessage::BlockRequest(digest, mut indexes) => {
+            BenchmarkMessage::BlockRequest(digest, encoding, mut indexes) => {
                 indexes.truncate(BLOCK_LIMITS.max_item_count);
-                let reply =
-                    self.store.run_blocking(move |store| read_blocks(store, digest, indexes));
+                let reply = self
+                    .store
+                    .run_blocking(move |store| read_blocks(store, digest, encoding, indexes));
                 reply.await.into_iter().for_each(|reply| self.send_reply(peer, reply));
             }
             BenchmarkMessage::Chunk(digest, index, chunk) => {
@@ -314,9 +331,12 @@ impl Exchange {
         tracing::info!(%digest, source_count = copy.sources.len(), "downloaded a benchmark");
         match self.store.import_upload(digest, |_| Ok(None), file).await {
             Ok(()) => drop(self.downloads.remove(&digest)),
-            result => {
-                tracing::warn!(%peer, %digest, ?result, "cannot use a peer's benchmark");
-                download.discard_copy(&peer);
+            Err(error) => {
+                tracing::warn!(%peer, %digest, %error, "cannot use a peer's benchmark");
+                match error {
+                    ImportError::WriteFailed => download.discard_copy(&peer),
+                    _ => download.refute_copy(&peer),
+                }
             }
         }
     }
@@ -337,9 +357,8 @@ impl Exchange {
         for (digest, request) in requests {
             match request {
                 Request::Query => self.query_peers(digest),
-                Request::Blocks(peer, indexes) => {
-                    self.send_message(peer, BenchmarkMessage::BlockRequest(digest, indexes))
-                }
+                Request::Blocks(peer, encoding, indexes) => self
+                    .send_message(peer, BenchmarkMessage::BlockRequest(digest, encoding, indexes)),
                 Request::Chunk(peer, index) => {
                     self.send_message(peer, BenchmarkMessage::ChunkRequest(digest, index))
                 }
@@ -356,7 +375,10 @@ impl Exchange {
                 self.send_message(
                     peer,
                     match self.transport.get_wire_version(&peer) {
-                        Some(6..) => BenchmarkMessage::ManifestRequest(digest),
+                        Some(6..) => BenchmarkMessage::ManifestRequest(
+                            digest,
+                            download.get_accepted_encoding(&peer),
+                        ),
                         _ => BenchmarkMessage::Query(digest),
                     },
                 );

@@ -1,6 +1,6 @@
 //! Checks and stores the benchmarks of the configuration, of uploads and of downloads.
 
-use std::io::{Seek, Write};
+use std::io::{BufReader, Write};
 use std::path::Path;
 use std::sync::Arc;
 use std::{fs, io};
@@ -13,7 +13,7 @@ use zkpot_model::Benchmark;
 use super::BenchmarkStore;
 use super::error::ImportError;
 use super::lookup::FileSummary;
-use super::reading::{compute_file_digest, decode_benchmark};
+use super::reading::{compute_file_digest, decode_benchmark, open_received};
 use crate::{NodeError, StorageError};
 
 impl BenchmarkStore {
@@ -35,7 +35,7 @@ impl BenchmarkStore {
         tempfile::tempfile_in(self.create_staging_directory()?)
     }
 
-    /// Stores the benchmark in `file` if it has the `expected` digest, and the schema that
+    /// Stores the benchmark in `file`, which may be compressed, if it has the `expected` digest, and the schema that
     /// `select_schema` returns for it, or else that of its round.
     ///
     /// A file with another digest is refused before it is decoded, and without waiting for other imports.
@@ -55,13 +55,13 @@ impl BenchmarkStore {
         let (store, guard) = (Arc::clone(self), Arc::clone(&self.upload_lock).lock_owned().await);
         let import = tokio::task::spawn_blocking(move || {
             let _guard = guard;
-            let length = file.metadata().map_err(|_| ImportError::WriteFailed)?.len();
+            let (length, _) = open_received(&file).map_err(|_| ImportError::WriteFailed)?;
             let evicted = store.cache.lock().evict_entries(length, ACTIVATION_DELAY as usize);
             drop(evicted);
             let benchmark = decode_benchmark(&file).map_err(ImportError::Malformed)?;
             let copy_file = |mut target: &fs::File| {
-                (&file).rewind()?;
-                io::copy(&mut &file, &mut target).map(drop)
+                let mut original = BufReader::with_capacity(1 << 20, open_received(&file)?.1);
+                io::copy(&mut original, &mut target).map(drop)
             };
             store.import_benchmark(expected, select_schema(&benchmark)?, &benchmark, copy_file)
         });
@@ -127,7 +127,8 @@ impl BenchmarkStore {
             .map_err(StorageError::Io)?;
         tracing::info!(%digest, row_count = benchmark.get_row_count(), "stored a benchmark");
         let schema_digest = Digest(benchmark.get_schema().get_digest());
-        let summary = FileSummary { schema_digest, row_count: benchmark.get_row_count() };
+        let (row_count, feature_count) = (benchmark.get_row_count(), benchmark.get_feature_count());
+        let summary = FileSummary { schema_digest, row_count, feature_count };
         self.summaries.lock().insert(digest, summary);
         self.inventory.send_modify(|inventory| {
             inventory.write_count += 1;

@@ -17,6 +17,7 @@ use crate::NodeError;
 pub(crate) struct FileSummary {
     pub schema_digest: Digest,
     pub row_count: usize,
+    pub feature_count: usize,
 }
 
 /// A question of the consensus thread.
@@ -36,7 +37,10 @@ impl BenchmarkStore {
         }
         let store = Arc::clone(self);
         self.supervisor.spawn_workers("benchmark-lookup", 1, move |lookup| match lookup {
-            Lookup::Schedule => store.update_summaries(),
+            Lookup::Schedule => {
+                store.update_summaries();
+                store.remove_unused_compressed_files();
+            }
             Lookup::Release(id, digest) => store.send_verdict(id, digest),
         })
     }

@@ -1,6 +1,7 @@
 //! The benchmarks that this validator holds durably, and their verifiers.
 
 mod cache;
+mod compressed;
 mod error;
 mod exchange;
 mod import;
@@ -30,12 +31,14 @@ use zkpot_proof::{ProofVersion, Verifier};
 use zkpot_storage::is_transient;
 
 use self::cache::VerifierCache;
+use self::compressed::CompressedFiles;
 pub(crate) use self::error::ImportError;
 pub(crate) use self::exchange::{BenchmarkDelivery, exchange_benchmarks};
 pub(crate) use self::inventory::Answers;
 use self::inventory::Inventory;
 use self::lookup::FileSummary;
 pub(crate) use self::lookup::Lookup;
+pub(crate) use self::reading::CheckedReader;
 pub(crate) use self::schemas::check_schema_benchmark;
 use crate::intake::inbox::{Inbox, Input};
 use crate::process::supervisor::Supervisor;
@@ -49,6 +52,7 @@ pub(crate) struct BenchmarkStore {
     cache: Mutex<VerifierCache<Verifier>>,
     /// Those of the scheduled benchmarks, as far as their files have been read.
     summaries: Mutex<BTreeMap<BenchmarkDigest, FileSummary>>,
+    compressed_files: CompressedFiles,
     /// Keeps concurrent jobs from loading one file several times.
     load_lock: Mutex<()>,
     /// The same for each benchmark's tables, which take too long for one shared lock.
@@ -77,6 +81,7 @@ impl BenchmarkStore {
             inventory: watch::Sender::new(inventory),
             cache: Mutex::new(VerifierCache::new()),
             summaries: Mutex::default(),
+            compressed_files: CompressedFiles::default(),
             load_lock: Mutex::default(),
             table_locks: Mutex::default(),
             open_proof_versions: Mutex::default(),

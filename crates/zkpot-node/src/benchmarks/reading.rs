@@ -1,9 +1,10 @@
 //! Reads benchmark files without holding their bytes in memory. See `journal/verifier-cache.md`.
 
 use std::fs::File;
-use std::io::{self, BufReader, Read, Seek};
+use std::io::{self, BufReader, Read};
 
 use borsh::BorshDeserialize;
+use zkpot_api::open_original;
 use zkpot_files::{CHECKSUM_LENGTH, ChecksumStream, FileErrorKind, FileFormat};
 use zkpot_ledger::BenchmarkDigest;
 use zkpot_model::Benchmark;
@@ -11,48 +12,71 @@ use zkpot_model::Benchmark;
 const BUFFER_LENGTH: usize = 1 << 16;
 const WRONG_FORMAT: FileErrorKind = FileErrorKind::WrongFormat { expected: Benchmark::NAME };
 
-/// Returns the length of `file`, if its checksum is right.
-pub(super) fn verify_checksum(mut file: &File) -> io::Result<u64> {
-    file.rewind()?;
-    let length = file.metadata()?.len();
-    let (mut checksum, mut buffer) = (ChecksumStream::new(length), vec![0; BUFFER_LENGTH]);
-    loop {
-        let read_length = file.read(&mut buffer)?;
-        checksum.add_bytes(&buffer[..read_length])?;
-        if read_length == 0 {
-            return Ok(length);
-        }
+/// A file whose last read fails if its checksum does not match.
+pub(crate) struct CheckedReader<R>(R, ChecksumStream);
+
+impl<R> CheckedReader<R> {
+    pub fn new(file: R, length: u64) -> Self {
+        Self(file, ChecksumStream::new(length))
     }
 }
 
-/// Accepts the same files as [`FileFormat::decode_file`], in half the memory.
+impl<R: Read> Read for CheckedReader<R> {
+    fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
+        let length = self.0.read(buffer)?;
+        self.1.add_bytes(&buffer[..length]).map(|()| length)
+    }
+}
+
+/// Returns the length of `file`, if its checksum is right.
+pub(super) fn verify_checksum(file: &File) -> io::Result<u64> {
+    let reader = CheckedReader::new(file, file.metadata()?.len());
+    io::copy(&mut BufReader::with_capacity(BUFFER_LENGTH, reader), &mut io::sink())
+}
+
+/// Returns the length and the bytes of the benchmark file that `file` is, or is the compressed file of.
+pub(super) fn open_received(file: &File) -> io::Result<(u64, impl Read)> {
+    open_original(file, Benchmark::MAX_LENGTH)
+}
+
+/// Accepts the same files as [`FileFormat::decode_file`], in half the memory, and their compressed files.
 pub(super) fn decode_benchmark(file: &File) -> Result<Benchmark, FileErrorKind> {
-    let (version, mut content) = open_content(file)?;
-    let benchmark: Benchmark = borsh::from_reader(&mut content)?;
+    let (version, benchmark) =
+        read_content(file, |mut content| borsh::from_reader::<_, Benchmark>(&mut content))?;
     (benchmark.get_version() == version).then_some(benchmark).ok_or(WRONG_FORMAT)
 }
 
 /// Returns the digest that the benchmark in `file` has if it is valid, in constant memory.
 pub(super) fn compute_file_digest(file: &File) -> Result<BenchmarkDigest, FileErrorKind> {
-    Ok(Benchmark::compute_encoded_digest(&mut open_content(file)?.1)?.into())
+    Ok(read_content(file, |mut content| Benchmark::compute_encoded_digest(&mut content))?.1.into())
 }
 
-/// Checks the header and the checksum of `file`, and returns its format version and its content.
-fn open_content(mut file: &File) -> Result<(u32, impl Read), FileErrorKind> {
-    file.rewind()?;
-    let Ok((Benchmark::MAGIC, version)) = <([u8; 8], u32)>::deserialize_reader(&mut file) else {
+/// Returns the format version of `file` and the result of `read` on its content, if its header and its
+/// checksum are right. It reads the file once.
+fn read_content<T>(
+    file: &File,
+    read: impl FnOnce(&mut dyn Read) -> io::Result<T>,
+) -> Result<(u32, T), FileErrorKind> {
+    const HEADER_LENGTH: usize = size_of::<([u8; 8], u32)>();
+    let convert_error = |error: io::Error| error.downcast().unwrap_or_else(FileErrorKind::from);
+    let (length, mut original) = open_received(file)?;
+    let mut header = Vec::new();
+    (&mut original).take(HEADER_LENGTH as u64).read_to_end(&mut header)?;
+    let Ok((Benchmark::MAGIC, version)) = <([u8; 8], u32)>::try_from_slice(&header) else {
         return Err(WRONG_FORMAT);
     };
     if !(1..=Benchmark::VERSION).contains(&version) {
         let supported = Benchmark::VERSION;
         return Err(FileErrorKind::UnsupportedVersion { actual: version, supported });
     }
-    let content_offset = file.stream_position()?;
-    let length = verify_checksum(file)
-        .map_err(|error| error.downcast().unwrap_or_else(FileErrorKind::from))?;
-    file.seek(io::SeekFrom::Start(content_offset))?;
-    let content = file.take(length.saturating_sub(content_offset + CHECKSUM_LENGTH as u64));
-    Ok((version, BufReader::with_capacity(BUFFER_LENGTH, content)))
+    let mut reader = CheckedReader::new(original, length);
+    reader.1.add_bytes(&header).map_err(convert_error)?;
+    let content_length = length.saturating_sub((HEADER_LENGTH + CHECKSUM_LENGTH) as u64);
+    let content = (&mut reader).take(content_length);
+    let result = read(&mut BufReader::with_capacity(BUFFER_LENGTH, content));
+    // Damage explains any other error. The last read of this copy fails unless the checksum matches.
+    io::copy(&mut reader, &mut io::sink()).map_err(convert_error)?;
+    Ok((version, result?))
 }
 
 #[cfg(test)]

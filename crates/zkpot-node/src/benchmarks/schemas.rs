@@ -70,8 +70,9 @@ pub(super) fn read_preamble(path: &Path) -> io::Result<Preamble> {
     let mut file = io::BufReader::new(fs::File::open(path)?);
     let (_magic, _version, schema, salt, value_count): ([u8; 8], u32, FeatureSchema, _, u32) =
         BorshDeserialize::deserialize_reader(&mut file)?;
-    let row_count = value_count as usize / schema.get_feature_count();
-    let summary = FileSummary { schema_digest: Digest(schema.get_digest()), row_count };
+    let (schema_digest, feature_count) = (Digest(schema.get_digest()), schema.get_feature_count());
+    let row_count = value_count as usize / feature_count;
+    let summary = FileSummary { schema_digest, row_count, feature_count };
     Ok(Preamble { salt, summary })
 }
 

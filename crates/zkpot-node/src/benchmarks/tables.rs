@@ -9,14 +9,15 @@ use std::time::Instant;
 use std::{fs, io};
 
 use parking_lot::Mutex;
-use rayon::ThreadPoolBuilder;
 use zkpot_files::{Access, IfExists, create_directory, read_bounded, write_atomically};
 use zkpot_ledger::BenchmarkDigest;
 use zkpot_model::Benchmark;
 use zkpot_proof::{BenchmarkTable, ProofVersion, TableKind, Verifier};
 
 use super::BenchmarkStore;
+use crate::process::threads::run_at_current_priority;
 
+const THREAD_NAME: &str = "verifier-tables";
 /// Has one subdirectory per benchmark, with one file per kind.
 const TABLE_DIRECTORY: &str = "tables";
 
@@ -96,8 +97,10 @@ impl BenchmarkStore {
         if let Some(tables) = self.read_tables(benchmark, &kinds) {
             return tables;
         }
-        let tables = run_at_current_priority(|| BenchmarkTable::compute_many(benchmark, &kinds))
-            .expect("the schema admits the kinds");
+        let tables = run_at_current_priority(THREAD_NAME, || {
+            BenchmarkTable::compute_many(benchmark, &kinds)
+        })
+        .expect("the schema admits the kinds");
         let duration_ms = start_time.elapsed().as_millis();
         tracing::info!(%digest, duration_ms, "computed a benchmark's tables");
         if let Err(error) = self.write_tables(digest, &tables) {
@@ -117,7 +120,7 @@ impl BenchmarkStore {
         let files: Vec<_> = kinds.iter().map(read_file).collect::<Option<_>>()?;
         let encodings: Vec<_> =
             kinds.iter().copied().zip(files.iter().map(Vec::as_slice)).collect();
-        run_at_current_priority(|| BenchmarkTable::decode_many(benchmark, &encodings))
+        run_at_current_priority(THREAD_NAME, || BenchmarkTable::decode_many(benchmark, &encodings))
             .inspect_err(|error| tracing::warn!(%digest, %error, "a stored table is damaged"))
             .ok()
     }
@@ -135,14 +138,5 @@ impl BenchmarkStore {
             write_atomically(&path, &table.encode(), Access::OwnerOnly, IfExists::Replace)
                 .map_err(io::Error::other)
         })
-    }
-}
-
-/// Runs `operation` on a new rayon pool, whose threads inherit the caller's nice value. In a shared
-/// pool, a thread that holds a table's lock could steal a job that waits for the same lock.
-fn run_at_current_priority<T: Send>(operation: impl FnOnce() -> T + Send) -> T {
-    match ThreadPoolBuilder::new().thread_name(|_| "verifier-tables".into()).build() {
-        Ok(pool) => pool.install(operation),
-        Err(_) => operation(),
     }
 }

@@ -14,14 +14,17 @@ use tempfile::TempPath;
 use tokio::fs::File;
 use tokio::io::{AsyncReadExt, AsyncSeekExt};
 use tokio_util::io::ReaderStream;
-use zkpot_api::{ApiError, BORSH_MEDIA_TYPE, BenchmarkRelease, ErrorCode, Manifest, paths};
+use zkpot_api::{
+    ApiError, BORSH_MEDIA_TYPE, BenchmarkRelease, DownloadQuery, DownloadSize, ErrorCode, Manifest,
+    paths,
+};
 use zkpot_files::ChecksumStream;
 use zkpot_ledger::{
     BenchmarkDigest, Configuration, Digest, Ed25519, Evaluation, ScheduledBenchmark,
     SignatureScheme,
 };
 use zkpot_model::Benchmark;
-use zkpot_proof::TableKind;
+use zkpot_proof::{BenchmarkTable, TableKind};
 use zkpot_storage::is_transient;
 use zkpot_transport::budget::Reservation;
 
@@ -32,7 +35,7 @@ use super::response::{ApiResult, Failure, Responder};
 use super::upload::{receive_upload, refuse_write, reserve_file};
 use super::{Api, ApiState, check_recovered};
 use crate::StorageError;
-use crate::benchmarks::{BenchmarkStore, ImportError, check_schema_benchmark};
+use crate::benchmarks::{BenchmarkStore, CheckedReader, ImportError, check_schema_benchmark};
 
 /// Each has about 1 KB.
 const CACHED_MANIFEST_COUNT: usize = 256;
@@ -93,6 +96,25 @@ impl Api {
         self.check_read(open.await.map_err(StorageError::Io))
     }
 
+    /// Returns the compressed file of a benchmark with the reservation of its descriptor, and its part
+    /// that replaces what `headers` select of the original, if there is one.
+    async fn open_compressed_part(
+        &self,
+        client: &Client,
+        digest: BenchmarkDigest,
+        headers: &HeaderMap,
+    ) -> ApiResult<Option<((File, Reservation), Part)>> {
+        self.get_reported_round()?;
+        let open = async {
+            let compressed = self.benchmarks.wait_for_compressed_file(digest).await?;
+            let part = Part::from_headers(headers, compressed.index.get_original_length()).ok()?;
+            let part = part.find_compressed(&compressed.index)?;
+            let reservation = self.open_files.acquire_reservation(&client.holder, 1);
+            Some(((File::open(&compressed.path).await.ok()?, reservation), part))
+        };
+        Ok(open.await)
+    }
+
     async fn restore_holdout(
         self: &Arc<Self>,
         client: &Client,
@@ -112,7 +134,7 @@ impl Api {
 #[utoipa::path(
     get,
     path = paths::BENCHMARK,
-    params(("digest" = BenchmarkDigest, Path)),
+    params(("digest" = BenchmarkDigest, Path), DownloadQuery),
     responses(
         (status = 200, content_type = "application/octet-stream"),
         (status = 206, content_type = "application/octet-stream"),
@@ -123,10 +145,45 @@ pub(super) async fn get_benchmark(
     State(api): ApiState,
     client: Client,
     PathParameters(digest): PathParameters<BenchmarkDigest>,
+    QueryParameters(query): QueryParameters<DownloadQuery>,
     headers: HeaderMap,
 ) -> ApiResult<Response> {
+    if query.accept_zstd
+        && let Some((file, part)) = api.open_compressed_part(&client, digest, &headers).await?
+    {
+        return send_part(api, &client, part, file, None).await;
+    }
     let file = api.open_benchmark(&client, digest).await?;
     send_file(api, &client, &headers, file, Some(digest)).await
+}
+
+/// Returns how many bytes one bank downloads for a benchmark.
+#[utoipa::path(
+    get,
+    path = paths::BENCHMARK_SIZE,
+    params(("digest" = BenchmarkDigest, Path)),
+    responses((status = 200, body = DownloadSize), (status = "default", body = ApiError))
+)]
+pub(super) async fn get_benchmark_size(
+    State(api): ApiState,
+    client: Client,
+    PathParameters(digest): PathParameters<BenchmarkDigest>,
+    responder: Responder,
+) -> ApiResult<Response> {
+    let compressed = api.benchmarks.wait_for_compressed_file(digest).await;
+    let compressed_length = compressed.map(|file| file.index.get_compressed_length());
+    let read_size = move |api: &Arc<Api>| {
+        let summary = api.benchmarks.get_summary(digest)?;
+        let read_length = || Some(api.benchmarks.find_path(digest)?.metadata().ok()?.len());
+        let table_length =
+            BenchmarkTable::compute_codes_length(summary.row_count, summary.feature_count) as u64;
+        Some(DownloadSize { file_length: compressed_length.or_else(read_length)?, table_length })
+    };
+    let size = api.run_read(&client, move |api| Ok(read_size(api))).await?.ok_or_else(|| {
+        let message = format!("this validator holds no scheduled benchmark {digest}");
+        Failure::new(ErrorCode::BenchmarkUnavailable, message)
+    })?;
+    Ok(responder.build_response(&size))
 }
 
 /// Returns the commitments to a benchmark that proofs of version 3 open. The client must check them
@@ -173,20 +230,29 @@ async fn send_file(
     api: Arc<Api>,
     client: &Client,
     headers: &HeaderMap,
-    (mut file, file_length, file_reservation): (File, u64, Reservation),
+    (file, file_length, reservation): (File, u64, Reservation),
     benchmark: Option<BenchmarkDigest>,
 ) -> ApiResult<Response> {
-    let part = match Part::from_headers(headers, file_length) {
-        Ok(part) => part,
-        Err(error) => return Ok(error.into_response()),
-    };
+    match Part::from_headers(headers, file_length) {
+        Ok(part) => send_part(api, client, part, (file, reservation), benchmark).await,
+        Err(error) => Ok(error.into_response()),
+    }
+}
+
+async fn send_part(
+    api: Arc<Api>,
+    client: &Client,
+    part: Part,
+    (mut file, file_reservation): (File, Reservation),
+    benchmark: Option<BenchmarkDigest>,
+) -> ApiResult<Response> {
     let length = part.range.end - part.range.start;
     api.check_read(file.seek(SeekFrom::Start(part.range.start)).await.map_err(StorageError::Io))?;
     client.quota.charge_read(Duration::from_nanos(length * DOWNLOAD_NANOSECONDS_PER_BYTE));
     // The file and the stream each buffer one frame.
     let reservation = api.response_bytes.acquire_reservation(&client.holder, 2 * FRAME_LENGTH);
     let mut checksum =
-        benchmark.filter(|_| length == file_length).map(|_| ChecksumStream::new(length));
+        benchmark.filter(|_| length == part.file_length).map(|_| ChecksumStream::new(length));
     let pacer = api.download_pacer.clone();
     // The error replaces the last frame, so no client receives a whole damaged file.
     let frames = ReaderStream::with_capacity(file.take(length), FRAME_LENGTH).map(move |frame| {
@@ -226,7 +292,7 @@ pub(super) async fn get_benchmark_manifest(
         }
         let ((file, length, _reservation), entry) =
             (api.open_benchmark(&client, digest).await?, Arc::clone(&entry));
-        let file = CheckedFile(file.into_std().await, ChecksumStream::new(length));
+        let file = CheckedReader::new(file.into_std().await, length);
         // Only a running read locks the entry, so that no client waits in the queue of another.
         api.run_read(&client, move |api| {
             if let Ok(manifest @ None) = entry.try_lock().as_deref_mut() {
@@ -237,16 +303,6 @@ pub(super) async fn get_benchmark_manifest(
             Ok(())
         })
         .await?;
-    }
-}
-
-/// A file whose last read fails if its checksum does not match.
-struct CheckedFile(std::fs::File, ChecksumStream);
-
-impl io::Read for CheckedFile {
-    fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
-        let length = self.0.read(buffer)?;
-        self.1.add_bytes(&buffer[..length]).map(|()| length)
     }
 }
 
@@ -361,6 +417,25 @@ pub(super) async fn put_benchmark(
     }
     api.benchmarks.notify_replica(digest).await;
     Ok(StatusCode::NO_CONTENT)
+}
+
+/// Equals the upload of a benchmark file, with its compressed file as the body. Release 0.4 answers
+/// `not_found` here, and accepts no compressed file.
+#[utoipa::path(
+    put,
+    path = paths::COMPRESSED_BENCHMARK,
+    params(("digest" = BenchmarkDigest, Path), BenchmarkRelease),
+    request_body(description = "The compressed file", content_type = "application/octet-stream"),
+    responses((status = 204), (status = "default", body = ApiError))
+)]
+pub(super) async fn put_compressed_benchmark(
+    api: ApiState,
+    client: Client,
+    digest: PathParameters<BenchmarkDigest>,
+    release: QueryParameters<BenchmarkRelease>,
+    body: Body,
+) -> ApiResult<StatusCode> {
+    put_benchmark(api, client, digest, release, body).await
 }
 
 /// Checks that the benchmark is scheduled and, if it is a holdout, that it may be published now.

@@ -14,7 +14,7 @@ use axum::response::{IntoResponse, Response};
 use futures::{StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep_until};
-use zkpot_api::ErrorCode;
+use zkpot_api::{CompressedIndex, ErrorCode};
 
 use super::response::Failure;
 use crate::intake::quota::Quota;
@@ -94,7 +94,7 @@ async fn wait_until(time: Instant) {
 /// The bytes of a file that a response carries.
 pub(super) struct Part {
     pub range: Range<u64>,
-    file_length: u64,
+    pub file_length: u64,
     /// Whether a `Range` header selected them.
     is_requested: bool,
 }
@@ -116,6 +116,17 @@ impl Part {
             }
             _ => Err(UnsatisfiableRange(file_length)),
         }
+    }
+
+    /// Returns the bytes of the compressed file of `index` that encode this part of the original, if they
+    /// are shorter.
+    pub fn find_compressed(&self, index: &CompressedIndex) -> Option<Self> {
+        let file_length = index.get_compressed_length();
+        let range = match self.is_requested {
+            true => index.find_sequence(self.range.clone())?,
+            false => Some(0..file_length).filter(|_| file_length < self.file_length)?,
+        };
+        Some(Self { range, file_length, is_requested: false })
     }
 }
 

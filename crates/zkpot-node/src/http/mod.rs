@@ -184,6 +184,8 @@ fn build_router(api: &Arc<Api>) -> Router {
         .routes(routes!(ledger::get_adjacent_entries))
         .routes(routes!(ledger::get_record_manifest))
         .routes(routes!(benchmarks::get_benchmark_manifest))
+        .routes(routes!(benchmarks::get_benchmark_size))
+        .routes(routes!(benchmarks::put_compressed_benchmark))
         .routes(routes!(benchmarks::get_benchmark_table))
         .routes(routes!(benchmarks::get_schema_benchmark))
         .routes(routes!(transactions::get_transaction))

@@ -209,6 +209,7 @@ impl Assembly<'_> {
             transport.clone(),
             Arc::clone(view),
             self.environment.message_decorator.clone(),
+            config.get_uplink_mbit_s(),
             benchmark_deliveries,
         );
         node.supervisor.spawn_task(

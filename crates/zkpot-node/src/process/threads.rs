@@ -3,6 +3,7 @@
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 
+use rayon::ThreadPoolBuilder;
 use rustix::time::{ClockId, clock_gettime};
 
 /// A background thread has a third of the default weight of a verifier.
@@ -14,6 +15,18 @@ pub(crate) fn lower_thread_priority(niceness: u8) {
         && let Err(error) = rustix::process::nice(niceness.into())
     {
         tracing::debug!(%error, niceness, "cannot lower the thread priority");
+    }
+}
+
+/// Runs `operation` on a new rayon pool, whose threads inherit the caller's nice value. In a shared
+/// pool, a thread that holds a lock could steal a job that waits for the same lock.
+pub(crate) fn run_at_current_priority<T: Send>(
+    thread_name: &'static str,
+    operation: impl FnOnce() -> T + Send,
+) -> T {
+    match ThreadPoolBuilder::new().thread_name(move |_| thread_name.into()).build() {
+        Ok(pool) => pool.install(operation),
+        Err(_) => operation(),
     }
 }
 

@@ -72,6 +72,12 @@ impl BenchmarkTable {
     /// The most bytes that [`encode`](Self::encode) returns for any table: about 4 MiB.
     pub const MAX_ENCODED_LENGTH: usize = HEADER_LENGTH + (ELEMENT_LENGTH << 17);
 
+    /// Returns the length of the encoding of [`TableKind::Codes`] for a benchmark of these dimensions.
+    pub fn compute_codes_length(row_count: usize, feature_count: usize) -> usize {
+        let layout = TableLayout::new(TableKind::Codes, row_count, feature_count);
+        HEADER_LENGTH + ELEMENT_LENGTH * layout.count_rows()
+    }
+
     /// Computes the table of `kind`, on the current rayon pool.
     pub fn compute(benchmark: &Benchmark, kind: TableKind) -> Result<Self, TableError> {
         Ok(Self::compute_many(benchmark, &[kind])?.remove(0))

@@ -13,7 +13,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use zkpot_ledger::PublicKey;
-use zkpot_transport::BlockManifest;
+use zkpot_transport::{BlockManifest, FileEncoding};
 
 use super::CHUNK_LENGTH;
 use super::copy::FileCopy;
@@ -33,7 +33,7 @@ const TRIAL_BACKOFF: Duration = Duration::from_secs(600);
 pub(super) enum Request {
     /// Asks the peers that are no source whether they have the file.
     Query,
-    Blocks(PublicKey, Vec<u32>),
+    Blocks(PublicKey, FileEncoding, Vec<u32>),
     Chunk(PublicKey, u32),
 }
 
@@ -51,10 +51,15 @@ struct ScheduledCopy {
 
 pub(super) struct Download {
     own_key: PublicKey,
+    /// Only scheduled benchmarks have compressed files.
+    is_compression_accepted: bool,
     /// By first source.
     copies: BTreeMap<PublicKey, ScheduledCopy>,
     /// The peers that have offered the file since the last query. Each gets one turn per query.
     offers: BTreeSet<PublicKey>,
+    /// The peers that have supplied a wrong copy. A short compressed file can take a second to refute, so
+    /// they must now send the original.
+    refuted_peers: BTreeSet<PublicKey>,
     query_time: Duration,
     query_interval: Duration,
     /// When the copies were last compared.
@@ -68,14 +73,21 @@ impl Download {
     pub fn new(own_key: PublicKey, now: Duration) -> Self {
         Self {
             own_key,
+            is_compression_accepted: false,
             copies: BTreeMap::new(),
             offers: BTreeSet::new(),
+            refuted_peers: BTreeSet::new(),
             query_time: now,
             query_interval: MIN_QUERY_INTERVAL,
             trial_start: now,
             next_trial_time: now,
             due_time: now,
         }
+    }
+
+    /// Lets the peers send compressed files.
+    pub fn accept_compression(&mut self) {
+        self.is_compression_accepted = true;
     }
 
     /// Returns when [`Self::poll_requests`] may have something to do.
@@ -92,9 +104,18 @@ impl Download {
         !self.offers.contains(peer)
     }
 
+    /// Returns the encoding that `peer` may use instead of the original.
+    pub fn get_accepted_encoding(&self, peer: &PublicKey) -> FileEncoding {
+        match self.is_compression_accepted && !self.refuted_peers.contains(peer) {
+            true => FileEncoding::Compressed,
+            false => FileEncoding::Original,
+        }
+    }
+
     /// Makes `peer` a source, of the copy with `manifest` or else of its own.
     pub fn add_offer(&mut self, peer: PublicKey, manifest: Option<BlockManifest>, now: Duration) {
-        if !self.offers.insert(peer) {
+        let encoding = manifest.as_ref().map_or(FileEncoding::Original, |each| each.encoding);
+        if encoding > self.get_accepted_encoding(&peer) || !self.offers.insert(peer) {
             return;
         }
         self.due_time = now;
@@ -136,6 +157,13 @@ impl Download {
         self.due_time = Duration::ZERO;
     }
 
+    /// Discards the copy that `peer` supplies, which is not the benchmark.
+    pub fn refute_copy(&mut self, peer: &PublicKey) {
+        let sources = self.find_copy(peer).map(|copy| copy.sources.clone());
+        self.refuted_peers.extend(sources.into_iter().flatten());
+        self.discard_copy(peer);
+    }
+
     /// `is_receiving` returns whether a message of a peer, which may be its reply, has partly arrived.
     pub fn poll_requests(
         &mut self,
@@ -172,8 +200,8 @@ impl Download {
         self.due_time = self.query_time.min(now + TRIAL_DURATION / 5);
         for ScheduledCopy { copy, .. } in self.copies.values_mut().filter(|each| each.is_running) {
             for (peer, indexes) in copy.poll_requests(now, round_trip, &is_receiving) {
-                requests.push(match copy.manifest {
-                    Some(_) => Request::Blocks(peer, indexes),
+                requests.push(match &copy.manifest {
+                    Some(manifest) => Request::Blocks(peer, manifest.encoding, indexes),
                     None => Request::Chunk(peer, indexes[0]),
                 });
             }

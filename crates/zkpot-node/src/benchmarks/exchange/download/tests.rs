@@ -37,12 +37,13 @@ fn simulate_download(peers: &[Peer], chunk_count: usize, shared_chunk_ms: u64) -
         };
         for request in download.poll_requests(now, Duration::ZERO, is_receiving) {
             let (key, indexes, part_length) = match request {
-                Request::Blocks(key, indexes) => (key, indexes, BlockManifest::BLOCK_LENGTH),
+                Request::Blocks(key, _, indexes) => (key, indexes, BlockManifest::BLOCK_LENGTH),
                 Request::Chunk(key, index) => (key, vec![index], CHUNK_LENGTH),
                 Request::Query => {
                     for (index, peer) in peers.iter().enumerate() {
                         let block_count = length.div_ceil(BlockManifest::BLOCK_LENGTH);
                         let create_manifest = |byte| BlockManifest {
+                            encoding: FileEncoding::Original,
                             block_hashes: vec![Digest([byte; 32]); block_count],
                         };
                         download.add_offer(
