@@ -57,7 +57,10 @@ impl Provers {
             Entry::Occupied(entry) => entry.into_mut(),
             Entry::Vacant(entry) => {
                 let prover = Prover::new(Arc::clone(benchmark));
-                prover.insert_table(Arc::new(BenchmarkTable::compute(benchmark, kind)?))?;
+                // A bank downloads a holdout and its table during the run.
+                if !benchmark.is_salted() {
+                    prover.insert_table(Arc::new(BenchmarkTable::compute(benchmark, kind)?))?;
+                }
                 entry.insert(prover)
             }
         };
@@ -68,6 +71,10 @@ impl Provers {
 }
 
 impl ProvingJob {
+    pub fn set_prover(&mut self, prover: Prover) {
+        self.prover = prover;
+    }
+
     pub async fn prove(self) -> anyhow::Result<ProvenStatement> {
         let (pool, permits) = &*POOL;
         let _permit = permits.acquire().await?;

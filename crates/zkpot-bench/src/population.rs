@@ -12,20 +12,46 @@ use zkpot_train::{
 
 use crate::model_kind::ModelKind;
 use crate::scenario::create_rng;
+use crate::sparse_rows::SparsePopulation;
 use crate::workload::{DataFiles, Workload};
 
 /// A bank trains on one in this many rows of each class of the training file.
 const SAMPLING_DIVISOR: usize = 10;
+/// The generated rows that stand for that file if the rows are sparse.
+const SPARSE_TRAINING_ROW_COUNT: usize = 50_000;
 
 /// The source of the benchmarks and of the banks' private rows.
+#[allow(clippy::large_enum_variant, reason = "a scenario has one")]
 pub enum Population {
-    Synthetic { population: SyntheticPopulation, row_count: usize },
-    Files { benchmark: Box<Benchmark>, training_rows: QuantizedDataset, seed: u64, name: String },
+    Synthetic {
+        population: SyntheticPopulation,
+        row_count: usize,
+    },
+    Files {
+        benchmark: Box<Benchmark>,
+        training_rows: QuantizedDataset,
+        seed: u64,
+        name: String,
+    },
+    Sparse {
+        population: SparsePopulation,
+        row_count: usize,
+        training_rows: QuantizedDataset,
+        seed: u64,
+    },
 }
 
 impl Population {
     pub fn new(workload: &Workload) -> anyhow::Result<Self> {
         let &Workload { seed, benchmark_rows: row_count, feature_count, .. } = workload;
+        if workload.has_sparse_rows {
+            ensure!(workload.data.is_none(), "[data] replaces sparse_rows");
+            let (population, rng) =
+                (SparsePopulation::new(seed, feature_count)?, &mut create_rng(seed, "sparse", 0));
+            let training_rows =
+                population.generate_training_rows(SPARSE_TRAINING_ROW_COUNT, rng)?;
+            return Ok(Self::Sparse { population, row_count, training_rows, seed });
+        }
         let Some(DataFiles { benchmark: path, training, label_column }) = &workload.data else {
             let population = SyntheticPopulation::new(seed, feature_count)?;
             return Ok(Self::Synthetic { population, row_count });
@@ -56,6 +82,9 @@ impl Population {
                 format!("synthetic-{}", population.get_schema().get_feature_count())
             }
             Self::Files { name, .. } => name.clone(),
+            Self::Sparse { training_rows, .. } => {
+                format!("sparse-{}", training_rows.schema.get_feature_count())
+            }
         }
     }
 
@@ -65,19 +94,31 @@ impl Population {
                 Ok(population.generate_benchmark(0, *row_count, Benchmark::PUBLIC_SALT)?)
             }
             Self::Files { benchmark, .. } => Ok(Benchmark::clone(benchmark)),
+            Self::Sparse { population, row_count, seed, .. } => {
+                let rng = &mut create_rng(*seed, "sparse", 1);
+                population.generate_benchmark(0, *row_count, Benchmark::PUBLIC_SALT, rng)
+            }
         }
     }
 
     /// Returns newly generated rows, or rows of the benchmark file drawn with replacement.
-    pub fn create_holdout(&self, index: u32, mut rng: impl Rng) -> anyhow::Result<Benchmark> {
+    pub fn create_holdout(
+        &self,
+        index: u32,
+        row_count: usize,
+        mut rng: impl Rng,
+    ) -> anyhow::Result<Benchmark> {
         let salt = rng.random();
         Ok(match self {
-            Self::Synthetic { population, row_count } => {
-                population.generate_benchmark(index + 1, *row_count, salt)?
+            Self::Synthetic { population, .. } => {
+                population.generate_benchmark(index + 1, row_count, salt)?
+            }
+            Self::Sparse { population, .. } => {
+                population.generate_benchmark(index + 1, row_count, salt, &mut rng)?
             }
             Self::Files { benchmark, .. } => {
                 let rows = Vec::from_iter(benchmark.iter_rows().zip(benchmark.get_labels()));
-                let draws = (0..rows.len()).map(|_| rows[rng.random_range(0..rows.len())]);
+                let draws = (0..row_count).map(|_| rows[rng.random_range(0..rows.len())]);
                 let (features, labels): (Vec<_>, Vec<bool>) = draws.unzip();
                 Benchmark::new(benchmark.get_schema().clone(), salt, features.concat(), labels)?
             }
@@ -100,10 +141,10 @@ impl Population {
                     population.train_bank_forest(bank, size, forest_weight)?
                 }
             }),
-            Self::Files { benchmark, training_rows, seed, .. } => {
+            Self::Files { training_rows, seed, .. } | Self::Sparse { training_rows, seed, .. } => {
                 let mut rng = create_rng(*seed, "training rows", bank.into());
                 let rows = training_rows.sample_rows(SAMPLING_DIVISOR, &mut rng);
-                let schema = benchmark.get_schema();
+                let schema = &training_rows.schema;
                 let hidden_widths = match kind {
                     ModelKind::Network(widths) => widths.clone(),
                     &ModelKind::Forest(size) => {

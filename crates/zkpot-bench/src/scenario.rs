@@ -104,7 +104,8 @@ impl Scenario {
             let last_round = if is_rolling { workload.last_round } else { first_round };
             for (index, round) in (0..).zip(first_round..=last_round) {
                 let rng = create_rng(seed, "salt", index.into());
-                holdouts.insert(round, Arc::new(population.create_holdout(index, rng)?));
+                let row_count = holdout.row_count.unwrap_or(workload.benchmark_rows);
+                holdouts.insert(round, Arc::new(population.create_holdout(index, row_count, rng)?));
             }
             if is_rolling {
                 consortium.appoint_curator();

@@ -86,14 +86,18 @@ pub fn build_schedule(scenario: &Scenario) -> Vec<ScheduledRequest> {
     let mut requests = Vec::new();
     for round in 1..=workload.last_round {
         let honest_requests = draw_honest_requests(scenario, round);
-        if workload.holdout.is_some_and(|holdout| holdout.get_cutoff_round() == round) {
+        if let Some(holdout) = workload.holdout.filter(|each| each.get_cutoff_round() == round) {
             // Halfway between the round's opening and the submission, so that none is late.
             let opening_us = workload.get_offset_us(round - 1, 0.0);
+            let lead_us = holdout.lead_seconds.map(|lead| workload.get_offset_us(round, -lead));
             requests.extend(honest_requests.iter().map(|request| ScheduledRequest {
                 purpose: Purpose::Registration,
-                offset_us: opening_us.midpoint(request.offset_us),
+                offset_us: lead_us.unwrap_or(opening_us.midpoint(request.offset_us)),
                 ..*request
             }));
+        }
+        if workload.holdout.is_some_and(|holdout| !holdout.has_submissions(round)) {
+            continue;
         }
         let mut generator =
             TrafficGenerator { scenario, round, honest_requests, variant_counts: BTreeMap::new() };

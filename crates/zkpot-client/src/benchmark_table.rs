@@ -21,6 +21,11 @@ const DOWNLOAD_TIMEOUT_PER_CELL: Duration = Duration::from_nanos(100);
 /// The silence after which another validator is asked.
 const HEDGE_DELAY: Duration = Duration::from_secs(1);
 
+/// Returns whether [`obtain_table`] asks the validators for the tables of `benchmark`.
+pub fn is_table_downloaded(benchmark: &Benchmark) -> bool {
+    benchmark.get_features().len() >= MIN_DOWNLOAD_CELL_COUNT
+}
+
 /// Returns the table of `kind`: from a validator of `reader` if that is faster, and otherwise computed.
 /// It fails only if the benchmark's schema has no such table.
 pub async fn obtain_table(
@@ -29,7 +34,7 @@ pub async fn obtain_table(
     kind: TableKind,
 ) -> Result<BenchmarkTable, TableError> {
     let cell_count = benchmark.get_features().len();
-    if cell_count >= MIN_DOWNLOAD_CELL_COUNT {
+    if is_table_downloaded(benchmark) {
         let duration = HEDGE_DELAY + DOWNLOAD_TIMEOUT_PER_CELL.mul_f64(cell_count as f64);
         if let Ok(Ok(table)) = timeout(duration, download_table(reader, benchmark, kind)).await {
             return Ok(table);

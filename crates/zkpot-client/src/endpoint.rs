@@ -391,7 +391,8 @@ impl Endpoint {
         &self,
         digest: BenchmarkDigest,
     ) -> Result<DownloadSize, RequestError> {
-        self.fetch_value(self.build_get(paths::BENCHMARK_SIZE, &[&digest]), SMALL_RESPONSE).await
+        let request = self.build_get(paths::BENCHMARK_SIZE, &[&digest]);
+        self.fetch_value(request, SMALL_RESPONSE).await
     }
 
     /// Returns the encoding of a benchmark's table, which must be checked against the rows.

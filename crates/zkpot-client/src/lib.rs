@@ -39,7 +39,7 @@ pub mod tasks;
 mod transaction_pages;
 
 pub use bank_directories::{BankDirectories, BankIds, MODEL_DIRECTORY};
-pub use benchmark_table::{download_table, obtain_table};
+pub use benchmark_table::{download_table, is_table_downloaded, obtain_table};
 pub use clock::{format_time, get_time_ms};
 pub use config::ClientConfig;
 pub use configurations::{can_retired_keys_sign, follow_change};

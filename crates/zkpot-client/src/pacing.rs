@@ -57,8 +57,10 @@ pub async fn wait_for_download_time(
         Ok(Ok(size)) => compute_download_window(&configuration, size),
         _ => max_window,
     };
-    reader.get_connections().close_idle_connections();
-    sleep_until(get_time(window)).await;
+    if get_time(window) > Instant::now() {
+        reader.get_connections().close_idle_connections();
+        sleep_until(get_time(window)).await;
+    }
     Ok(Some(benchmark.digest))
 }
 

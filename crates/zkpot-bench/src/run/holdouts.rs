@@ -1,6 +1,6 @@
 //! What the curator does during a run.
 
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use futures::future::try_join_all;
 use tokio::time::{sleep, timeout};
@@ -45,17 +45,19 @@ async fn release_holdout(
     let cutoff_round = first_round - settings.get_cutoff_distance();
     let release_round = cutoff_round + ACTIVATION_DELAY;
     if is_rolling {
-        session.sleep_until(cutoff_round, release_at).await;
+        let earliest = settings.lead_seconds.map_or(release_at, |seconds| -seconds);
+        session.sleep_until(cutoff_round, release_at.max(earliest)).await;
         let schema_digest = session.genesis.schema_digest;
         let body = Body::Announcement(Announcement { digest, schema_digest, sequence_number: 0 });
         session.send_governance(key, cutoff_round, "announcement", body).await?;
     }
-    session.sleep_until(cutoff_round, -session.scenario.workload.round_seconds / 2.0).await;
+    let round_seconds = session.scenario.workload.round_seconds;
+    session.sleep_until(cutoff_round, -settings.lead_seconds.unwrap_or(round_seconds) / 2.0).await;
     release_too_early(session, benchmark).await;
 
     session.sleep_until(release_round, release_at).await;
     let client = session.create_client(None, key);
-    let curator = key.get_public_key();
+    let (curator, start_time) = (key.get_public_key(), Instant::now());
     let holdout =
         AnnouncedHoldout { digest, curator, cutoff_round, first_round: Some(first_round) };
     while client.get_reader().wait_for_round(cutoff_round).await.is_err()
@@ -65,6 +67,8 @@ async fn release_holdout(
     {
         sleep(RETRY_DELAY).await;
     }
+    let seconds = start_time.elapsed().as_secs_f64();
+    eprintln!("a quorum stored the holdout of round {first_round} after {seconds:.1} s");
     if is_rolling {
         let body = Body::Release(Release { digest });
         session.send_governance(key, release_round, "release", body).await?;

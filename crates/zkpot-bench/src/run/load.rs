@@ -14,6 +14,7 @@ use zkpot_ledger::Transaction;
 
 use super::agent::spawn_agents;
 use super::direct_requests::VoteRequester;
+use super::downloads::{self, Download};
 use super::flood;
 use super::senders::Senders;
 use super::session::{ReadScope, Session, StopCondition, SubmitResult};
@@ -66,7 +67,7 @@ impl Measurement {
 #[derive(Serialize, Deserialize)]
 pub struct LoadRecord {
     pub measurements: Vec<Measurement>,
-    pub downloads: Vec<Transfer>,
+    pub downloads: Vec<Download>,
     pub flood_connection_count: usize,
     pub generators: Vec<GeneratorObservations>,
     /// The limits of a load generator that make the run invalid.
@@ -94,7 +95,7 @@ pub async fn generate_load(
     let (stalls, _agents) = (StallLog::default(), spawn_agents(session));
     let load = try_join3(
         send_requests(session, requests),
-        transfers::download_holdouts(session),
+        downloads::download_holdouts(session),
         flood::send_flood(session),
     );
     let (measurements, downloads, flood_connection_count) = tokio::select! {
@@ -154,6 +155,12 @@ async fn send_request(
             client.open_connections(scheduled.round);
         }
         tokio::time::sleep(get_duration_until(scheduled_us)).await;
+    }
+    if let Some(job) = &mut request.proving_job
+        && let Some(prover) =
+            downloads::wait_for_prover(&session, scheduled.bank, scheduled.round).await
+    {
+        job.set_prover(prover);
     }
     request.run_proving_job(&session.scenario).await?;
     let start_us = get_time_us();

@@ -4,6 +4,7 @@ mod agent;
 mod backfill;
 mod collector;
 mod direct_requests;
+mod downloads;
 mod flood;
 mod governance;
 mod holdouts;
@@ -80,11 +81,15 @@ pub fn get_start_offset_us(workload: &Workload) -> i64 {
 
 fn get_first_event_offset_us(workload: &Workload) -> i64 {
     let flood = workload.connection_flood.map(|flood| (1, flood.from));
-    let arrivals = workload.arrivals.iter().map(|arrival| (1, arrival.from));
-    let traffic = workload.traffic.iter().map(|traffic| (1, traffic.from));
+    let first_round = workload.holdout.filter(|holdout| !holdout.has_submissions(1));
+    let first_round = first_round.map_or(1, |holdout| holdout.first_round);
+    let arrivals = workload.arrivals.iter().map(|arrival| (first_round, arrival.from));
+    let traffic = workload.traffic.iter().map(|traffic| (first_round, traffic.from));
     let faults = workload.faults.iter().map(|fault| (fault.round, fault.at));
     let changes = workload.changes.iter().map(|change| (change.round, change.at));
-    let registrations = workload.holdout.map(|holdout| (holdout.get_cutoff_round() - 1, 0.0));
+    let registrations = workload.holdout.map(|holdout| {
+        (holdout.get_cutoff_round(), -holdout.lead_seconds.unwrap_or(workload.round_seconds))
+    });
     let times =
         arrivals.chain(traffic).chain(faults).chain(changes).chain(registrations).chain(flood);
     times.map(|(round, seconds)| workload.get_offset_us(round, seconds)).min().unwrap_or(0)

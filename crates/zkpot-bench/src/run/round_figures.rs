@@ -1,11 +1,13 @@
 //! The figures of a bank's whole round: the download, the last receipt and the result.
 
-use std::fmt;
+use std::{fmt, io};
 
 use serde::Serialize;
+use zkpot_api::{compress_file, is_compressible};
 use zkpot_files::FileFormat;
 use zkpot_history::{History, TimeRange};
-use zkpot_ledger::Round;
+use zkpot_ledger::{ACTIVATION_DELAY, Round};
+use zkpot_model::Benchmark;
 
 use super::transfers::Transfer;
 use super::{Measurement, RunRecord};
@@ -25,7 +27,12 @@ pub struct RoundFigures {
     validator_cpu_ms_per_receipt: Percentiles,
     client_cpu_ms_per_receipt: Percentiles,
     holdout_ready_ms: Option<Percentiles>,
+    /// The same, from the deadline of the round whose record releases the holdout.
+    holdout_after_release_ms: Option<Percentiles>,
+    table_after_release_ms: Option<Percentiles>,
     holdout_downloads: TransferCounts,
+    table_downloads: TransferCounts,
+    holdout_compression_ratio: Option<f64>,
     holdout_traffic_ratio: Option<f64>,
 }
 
@@ -56,13 +63,19 @@ impl RoundFigures {
         let receipt_times = receipts.iter().map(|Measurement { request, end_us, .. }| {
             compute_interval_ms(history.get_deadline_us(request.round - 1), *end_us)
         });
-        let (results, downloads) =
-            (Vec::from_iter(receipts.iter().filter_map(|entry| entry.result)), &load.downloads);
+        let results = Vec::from_iter(receipts.iter().filter_map(|entry| entry.result));
+        let downloads = &Vec::from_iter(load.downloads.iter().map(|download| download.rows));
+        let tables = Vec::from_iter(load.downloads.iter().map(|download| download.table));
+        let is_rolling = scenario.workload.holdout.is_some_and(|holdout| holdout.is_rolling);
+        let measure_from_release =
+            |transfers| is_rolling.then(|| compute_end_times(history, transfers, ACTIVATION_DELAY));
         let result_ms = compute_end_times(history, &results, 0);
-        let payload_lengths = scenario.holdouts.values().map(|rows| rows.encode_file().len());
+        let lengths = scenario.holdouts.values().map(|rows| measure_file(rows));
+        let (original_length, transfer_length) =
+            lengths.fold((0, 0), |sums, each| (sums.0 + each.0, sums.1 + each.1));
         let agent_count =
             scenario.topology.iterate_agent_banks(scenario.workload.bank_count).count();
-        let payload_length = payload_lengths.sum::<usize>() * agent_count;
+        let payload_length = transfer_length * agent_count;
         let independent_results = receipts.iter().filter_map(|entry| {
             let site = scenario.topology.get_site(Some(entry.request.bank));
             entry.result.filter(|_| site.processor.is_none())
@@ -85,6 +98,11 @@ impl RoundFigures {
                 .filter_map(|burst| burst.compute_client_cpu_ms(record))
                 .collect(),
             holdout_ready_ms: has_holdout.then(|| compute_end_times(history, downloads, 1)),
+            holdout_after_release_ms: measure_from_release(downloads),
+            table_after_release_ms: measure_from_release(&tables),
+            holdout_compression_ratio: has_holdout
+                .then(|| original_length as f64 / transfer_length as f64),
+            table_downloads: TransferCounts::new(&tables),
             holdout_downloads: TransferCounts::new(downloads),
             holdout_traffic_ratio: has_holdout
                 .then(|| received_length as f64 / payload_length as f64),
@@ -93,8 +111,17 @@ impl RoundFigures {
 
     /// Returns whether every bank got its holdouts and results.
     pub fn is_complete(&self) -> bool {
-        self.result_reads.missing + self.holdout_downloads.missing == 0
+        self.result_reads.missing + self.holdout_downloads.missing + self.table_downloads.missing
+            == 0
     }
+}
+
+/// Returns the length of the file of `benchmark`, and that of its download.
+fn measure_file(benchmark: &Benchmark) -> (usize, usize) {
+    let file = benchmark.encode_file();
+    let compress = || compress_file(&file[..], file.len() as u64, io::sink()).ok();
+    let index = is_compressible(io::Cursor::new(&file)).unwrap_or(false).then(compress).flatten();
+    (file.len(), index.map_or(file.len(), |index| index.get_compressed_length() as usize))
 }
 
 /// Returns the ends of `transfers`, from the deadline that is `round_count` rounds before their own.
@@ -154,6 +181,15 @@ impl fmt::Display for RoundFigures {
         if let (Some(ready_ms), Some(ratio)) = (self.holdout_ready_ms, self.holdout_traffic_ratio) {
             write_row("holdout_downloads", &self.holdout_downloads)?;
             write_row("holdout_ready_ms", &ready_ms)?;
+            if let (Some(rows_ms), Some(table_ms)) =
+                (self.holdout_after_release_ms, self.table_after_release_ms)
+            {
+                write_row("holdout_after_release_ms", &rows_ms)?;
+                write_row("table_after_release_ms", &table_ms)?;
+            }
+            write_row("table_downloads", &self.table_downloads)?;
+            let compression_ratio = self.holdout_compression_ratio.unwrap_or(1.0);
+            write_row("holdout_compression_ratio", &format_args!("{compression_ratio:.2}"))?;
             write_row("holdout_traffic_ratio", &format_args!("{ratio:.2}"))?;
         }
         write_row("last_receipt_ms", &format_value(self.last_receipt_ms))?;

@@ -22,6 +22,7 @@ use zkpot_ledger::{
 
 use super::Shard;
 use super::agent::Agent;
+use super::downloads::DownloadedProvers;
 use crate::breakdown::ReceiptPhases;
 use crate::clock::{convert_instant, get_duration_until, get_time_us};
 use crate::network::{ByteCounter, ClientLinks, Switch, WriteTimes};
@@ -67,6 +68,7 @@ pub struct Session {
     pub auditor: LedgerReader,
     /// The highest round that each validator has shown.
     pub shown_rounds: watch::Sender<Vec<Round>>,
+    pub downloaded_provers: DownloadedProvers,
     history: Mutex<History>,
     /// By bank and key generation.
     agents: Mutex<BTreeMap<(usize, usize), Agent>>,
@@ -97,6 +99,7 @@ impl Session {
                 ConnectionSet::new(Some(&scenario.consortium.auditor_key)),
             ),
             shown_rounds: watch::Sender::new(vec![0; validators.len()]),
+            downloaded_provers: DownloadedProvers::default(),
             history: Mutex::new(history),
             agents: Mutex::default(),
             cutoff_record_hashes: scenario

@@ -1,17 +1,12 @@
-//! The two ends of a bank's round: it downloads the holdout, and reads its result.
+//! The measurement of a bank's large reads, and the read of its result.
 
-use std::sync::Arc;
-
-use futures::future::try_join_all;
 use serde::{Deserialize, Serialize};
 use tokio::time::timeout;
-use zkpot_client::wait_for_download_time;
-use zkpot_ledger::{BenchmarkDigest, Header, Round};
+use zkpot_ledger::{Header, Round};
 
 use super::{Session, agent, get_heal_offset_us};
 use crate::clock::{SECOND_US, get_duration_until, get_time_us};
 use crate::network::ByteCounter;
-use crate::scenario::Scenario;
 
 /// How long after the end of all faults a bank tries to read its result.
 const RESULT_TIMEOUT_US: u64 = 120 * SECOND_US;
@@ -28,7 +23,7 @@ pub struct Transfer {
 }
 
 /// Repeats `step` until it succeeds or `timeout_us` has passed.
-async fn measure_transfer<F: Future<Output = anyhow::Result<()>>>(
+pub async fn measure_transfer<F: Future<Output = anyhow::Result<()>>>(
     round: Round,
     timeout_us: u64,
     counter: &ByteCounter,
@@ -55,37 +50,4 @@ pub async fn read_result(session: &Session, bank: usize, header: &Header) -> Tra
     };
     let counter = session.get_agent(bank, round).counter;
     measure_transfer(round, get_result_timeout_us(session), &counter, read).await
-}
-
-/// Has each agent of this load generator download each holdout, until its first round's deadline.
-pub async fn download_holdouts(session: &Arc<Session>) -> anyhow::Result<Vec<Transfer>> {
-    let mut tasks = Vec::new();
-    for (&round, benchmark) in &session.scenario.holdouts {
-        let digest = BenchmarkDigest(benchmark.get_digest());
-        let Scenario { topology, workload, .. } = &*session.scenario;
-        tasks.extend(session.shard.iterate_agent_banks(topology, workload.bank_count).map(
-            |bank| {
-                let session = Arc::clone(session);
-                tokio::spawn(async move {
-                    let counter = ByteCounter::default();
-                    let download = || async {
-                        session.sleep_until(round - 2, 0.0).await;
-                        let client = session.get_agent(bank, round - 1).client;
-                        wait_for_download_time(client.get_reader(), round).await?;
-                        client.get_reader().get_connections().close_idle_connections();
-                        // A download opens its own connections, so another client can count its bytes.
-                        session
-                            .create_bank_client(bank, &counter)
-                            .get_reader()
-                            .fetch_benchmark(digest)
-                            .await?;
-                        Ok(())
-                    };
-                    let deadline_us = session.get_round_time_us(round, 0.0);
-                    measure_transfer(round, deadline_us, &counter, download).await
-                })
-            },
-        ));
-    }
-    Ok(try_join_all(tasks).await?)
 }

@@ -32,6 +32,9 @@ pub struct Workload {
     pub round_seconds: f64,
     pub benchmark_rows: usize,
     pub feature_count: usize,
+    /// Whether the generated rows compress like a real table of hundreds of columns.
+    #[serde(default, rename = "sparse_rows")]
+    pub has_sparse_rows: bool,
     pub data: Option<DataFiles>,
     #[serde(default)]
     pub gateway_zipf: f64,
@@ -286,12 +289,22 @@ pub struct Holdout {
     /// Whether a curator supplies other rows for each round from `first_round` on.
     #[serde(default, rename = "rolling")]
     pub is_rolling: bool,
+    /// By default `benchmark_rows`.
+    #[serde(rename = "rows")]
+    pub row_count: Option<usize>,
+    /// Makes the run start this long before the first cut-off, with no submission before `first_round`.
+    pub lead_seconds: Option<f64>,
 }
 
 impl Holdout {
     /// Returns the number of rounds from a holdout's cut-off round to its first round.
     pub fn get_cutoff_distance(&self) -> Round {
         ACTIVATION_DELAY * if self.is_rolling { 2 } else { 1 }
+    }
+
+    /// Returns whether banks submit in `round`.
+    pub fn has_submissions(&self, round: Round) -> bool {
+        self.lead_seconds.is_none() || round >= self.first_round
     }
 
     /// Returns the first cut-off round, in which banks register.

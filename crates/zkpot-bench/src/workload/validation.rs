@@ -58,11 +58,15 @@ impl Workload {
         check_entries("arrivals", &self.arrivals, |entry| check_window(entry.from, entry.to))?;
         check_entries("traffic", &self.traffic, |traffic| self.validate_traffic(traffic))?;
         check_entries("faults", &self.faults, |fault| self.validate_fault(fault))?;
-        if let Some(holdout @ Holdout { first_round, release_at, is_rolling }) = self.holdout {
+        if let Some(holdout @ Holdout { first_round, release_at, is_rolling, .. }) = self.holdout {
             let first_rounds = holdout.get_cutoff_distance() + 1..=self.last_round;
             check_range("holdout.first_round", first_round, first_rounds)?;
             let earliest = -self.round_seconds * if is_rolling { 1.0 } else { 2.0 };
             check_range("holdout.release_at", release_at, earliest..0.0)?;
+            check_range("holdout.rows", holdout.row_count.unwrap_or(1), 1..=MAX_ROW_COUNT)?;
+            if let Some(seconds) = holdout.lead_seconds {
+                check_range("holdout.lead_seconds", seconds, 1.0..=self.round_seconds)?;
+            }
         }
         let mut first_round = 1;
         check_entries("changes", &self.changes, |change| {
