@@ -14,7 +14,7 @@ cp ../crates/zkpot-import/tests/fixtures/*.onnx corpus/model_inputs
 cp ../crates/zkpot-import/tests/fixtures/trees/*.{txt,json,onnx} corpus/tree_models
 head -n 20 ../crates/zkpot-import/tests/fixtures/rows.csv >corpus/model_inputs/rows.csv
 
-# The decoders contain no unsafe code, so the stable compiler without a sanitizer is enough.
+# Our decoders contain no unsafe code, so the stable compiler without a sanitizer is enough.
 cargo fuzz build --sanitizer none
 cargo fuzz list | xargs --max-procs 4 -I TARGET \
   cargo fuzz run --sanitizer none TARGET -- -max_total_time="$seconds" -max_len=32768 -malloc_limit_mb=256 \

@@ -3,6 +3,8 @@
 use std::time::{Duration, Instant};
 
 use zkpot_client::upload_benchmark;
+use zkpot_files::FileFormat;
+use zkpot_model::{Benchmark, FeatureColumn, FeatureSchema};
 use zkpot_train::SyntheticPopulation;
 
 use crate::mock::{Behaviour, MockCluster};
@@ -66,4 +68,43 @@ async fn stalling_validators_do_not_delay_a_release() {
         measure_upload(&[Behaviour::Swallowing; 5], true).await;
         assert!(start_time.elapsed() < Duration::from_secs(2), "the release waited for a timeout");
     }
+}
+
+/// Uploads a compressible file of 3.3 MB `release_count` times from one client. Returns the number of
+/// uploads, and their bytes over the file's.
+async fn measure_large_uploads(behaviours: &[Behaviour], release_count: usize) -> (usize, f64) {
+    let cluster = MockCluster::start(1).await;
+    cluster.set_behaviours(behaviours);
+    cluster.lock_ledger().has_peer_exchange = true;
+    let columns = (0..16).map(|index| FeatureColumn::new_linear(index.to_string(), 0.0, 1.0));
+    let schema = FeatureSchema::new(columns.collect(), "label".into()).unwrap();
+    let benchmark =
+        Benchmark::new(schema, [7; 32], vec![0; 1_600_000], vec![true; 100_000]).unwrap();
+    let (reader, key) =
+        (cluster.create_reader(), zkpot_ledger::testing::derive_key(1, "curator", 0));
+    for _ in 0..release_count {
+        cluster.lock_ledger().upload_receivers.clear();
+        upload_benchmark(&reader, &key, &benchmark, cluster.genesis.schedule[0]).await.unwrap();
+    }
+    let ledger = cluster.lock_ledger();
+    (ledger.upload_count, ledger.upload_length as f64 / benchmark.encode_file().len() as f64)
+}
+
+#[tokio::test]
+async fn sends_one_compressed_copy_of_a_large_file_beside_silent_validators() {
+    let (upload_count, ratio) = measure_large_uploads(&[Behaviour::Paused; 2], 1).await;
+    assert!(upload_count == 1 && ratio < 0.01, "{upload_count} and {ratio}");
+}
+
+#[tokio::test]
+async fn sends_the_original_only_if_no_validator_takes_the_compressed_file() {
+    assert!(measure_large_uploads(&[Behaviour::Uncompressed; 2], 5).await.1 < 0.05);
+    assert_eq!(measure_large_uploads(&[Behaviour::Uncompressed; 7], 1).await, (1, 1.0));
+}
+
+/// A random choice for each release would take about 13 further uploads.
+#[tokio::test]
+async fn validators_that_discard_uploads_cost_copies_only_until_a_correct_one_is_found() {
+    let (upload_count, _) = measure_large_uploads(&[Behaviour::Discarding; 2], 40).await;
+    assert!(upload_count <= 44, "{upload_count}");
 }

@@ -1,5 +1,7 @@
 //! How a holdout benchmark reaches the validators.
 
+mod compression;
+
 use std::io::{Read, Write};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
@@ -37,8 +39,16 @@ struct HoldoutCluster {
 
 impl HoldoutCluster {
     fn new(validator_count: usize, row_count: usize) -> Self {
+        Self::with_distribution(validator_count, row_count, ValueDistribution::Uniform)
+    }
+
+    fn with_distribution(
+        validator_count: usize,
+        row_count: usize,
+        distribution: ValueDistribution,
+    ) -> Self {
         let mut cluster = TestCluster::new(validator_count, ApiAccess::Members);
-        let rows = generate_benchmark(row_count, 4, ValueDistribution::Uniform, 2);
+        let rows = generate_benchmark(row_count, 4, distribution, 2);
         let (features, labels) = (rows.get_features().to_vec(), rows.get_labels().to_vec());
         let holdout = Benchmark::new(rows.get_schema().clone(), [9; 32], features, labels).unwrap();
         let (digest, curator) = (holdout.get_digest().into(), derive_key(0, "curator", 0));

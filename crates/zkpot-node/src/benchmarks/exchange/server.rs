@@ -178,3 +178,22 @@ fn read_part(mut file: &File, index: u32, length: usize) -> io::Result<Vec<u8>> 
     file.take(length as u64).read_to_end(&mut part)?;
     Ok(part)
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn admits_peers_at_the_rate_of_the_uplink_however_often_one_of_them_asks() {
+        let mut admission = PeerAdmission::default();
+        let mut count_admitted = |peers: &[u8], seconds| {
+            let [copy_duration, now] = [4, seconds].map(Duration::from_secs);
+            let is_admitted =
+                |peer: &&u8| admission.admit_peer(PublicKey([**peer; 32]), copy_duration, now);
+            peers.iter().filter(is_admitted).count()
+        };
+        assert_eq!(count_admitted(&[0; 100], 0), 100);
+        let peers = Vec::from_iter(0..100);
+        assert_eq!([0, 3, 4, 24].map(|seconds| count_admitted(&peers, seconds)), [8, 8, 9, 14]);
+    }
+}

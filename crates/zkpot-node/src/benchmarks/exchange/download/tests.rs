@@ -179,3 +179,21 @@ fn equally_slow_old_peers_send_at_most_three_copies() {
         assert!(count <= 300.0, "{count} for {chunk_ms} ms");
     }
 }
+
+#[test]
+fn a_peer_whose_compressed_copy_was_wrong_must_then_offer_the_original() {
+    let (peer, now) = (PublicKey([1; 32]), Duration::ZERO);
+    let mut download = Download::new(PublicKey([0; 32]), now);
+    let is_offer_used = |download: &mut Download, encoding| {
+        download.poll_requests(download.query_time, now, |_| false);
+        let block_hashes = vec![zkpot_ledger::Digest([0; 32])];
+        download.add_offer(peer, Some(BlockManifest { encoding, block_hashes }), now);
+        download.has_source()
+    };
+    assert!(!is_offer_used(&mut download, FileEncoding::Compressed));
+    download.accept_compression();
+    assert!(is_offer_used(&mut download, FileEncoding::Compressed));
+    download.refute_copy(&peer);
+    assert!(!is_offer_used(&mut download, FileEncoding::Compressed));
+    assert!(is_offer_used(&mut download, FileEncoding::Original));
+}
