@@ -12,7 +12,7 @@ const DENSE_COLUMN_COUNT: usize = 16;
 const GROUP_LENGTH: usize = 32;
 const MISSING_GROUP_SHARE: f64 = 0.4;
 /// It is chosen so that 433 columns compress a little under 12 times.
-const NONZERO_SHARE: f64 = 0.02;
+const NONZERO_SHARE: f64 = 0.061;
 const MAX_COUNT: i16 = 3;
 
 pub struct SparsePopulation {

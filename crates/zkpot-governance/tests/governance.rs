@@ -213,7 +213,7 @@ fn creates_a_genesis_with_only_a_curator_and_a_change_to_another_schema() {
     let curator = "[[curators]]\nname = 'Fraud desk'\npublic_key = 'KEY0'";
     let text = format!("schema_digest = 'KEY4'{}", GENESIS.replace("[[benchmarks]]", curator));
     let genesis = read_genesis(&text).unwrap();
-    assert_eq!((genesis.has_curators(), genesis.get_max_benchmark_age_seconds()), (true, 86_400));
+    assert_eq!((genesis.has_curators(), genesis.get_max_benchmark_age_seconds()), (true, 129_600));
 
     let (directory, path) = write_description("");
     let benchmark = Benchmark::read_file(&directory.path().join("public.zkb")).unwrap();

@@ -17,7 +17,10 @@ use crate::{
     ScheduledBenchmark, ScheduledSchema, Timing,
 };
 
-const DEFAULT_MAX_BENCHMARK_AGE_SECONDS: u32 = 24 * 60 * 60;
+/// A daily holdout may be half a day late.
+const DEFAULT_MAX_BENCHMARK_AGE_SECONDS: u32 = 36 * 60 * 60;
+/// The default of the rules before version 4.
+const VERSION_3_MAX_BENCHMARK_AGE_SECONDS: u32 = 24 * 60 * 60;
 const DEFAULT_SETTLEMENT_INTERVAL_SECONDS: u32 = 60;
 const DEFAULT_SUBMITTER_TIMEOUT_SECONDS: u32 = 10;
 /// Precedes the encoded `settlement_interval_seconds`, where the next field cannot start with it.
@@ -166,7 +169,10 @@ impl Settings {
 
     /// Returns `max_benchmark_age_seconds`, or its default.
     pub fn get_max_benchmark_age_seconds(&self) -> u32 {
-        self.max_benchmark_age_seconds.unwrap_or(DEFAULT_MAX_BENCHMARK_AGE_SECONDS)
+        self.max_benchmark_age_seconds.unwrap_or(match self.has_version_4_rules() {
+            true => DEFAULT_MAX_BENCHMARK_AGE_SECONDS,
+            false => VERSION_3_MAX_BENCHMARK_AGE_SECONDS,
+        })
     }
 
     /// Returns S: `settlement_interval_seconds` or its default, but at most half a round.

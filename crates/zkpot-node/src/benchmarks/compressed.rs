@@ -84,6 +84,11 @@ impl BenchmarkStore {
         self.follow_compression(digest);
     }
 
+    /// Blocks until the compression that runs, if any, has ended.
+    pub(super) fn wait_for_running_compression(&self) {
+        drop(self.compressed_files.compression_lock.lock());
+    }
+
     /// Deletes the compressed files that nobody needs, and forgets the deleted and the failed ones, so that
     /// they are made again. It blocks.
     pub(super) fn remove_unused_compressed_files(&self) {

@@ -56,6 +56,8 @@ impl BenchmarkStore {
             if is_needed() {
                 self.lock_tables(digest, || {
                     let benchmark = is_needed().then(|| self.read_or_fetch(digest)).flatten();
+                    // Peers and banks wait for the compression, which is far shorter.
+                    self.wait_for_running_compression();
                     benchmark.map(|benchmark| self.load_tables(&benchmark))
                 });
             }
