@@ -13,7 +13,8 @@ const MAX_LENGTH: u64 = 1 << 20;
 
 /// An original of two chunks, its manifest and its compressed file.
 static FIXTURE: LazyLock<(Vec<u8>, Manifest, Vec<u8>)> = LazyLock::new(|| {
-    let original = Vec::from_iter((0..40_000_u32).map(|offset| (offset * offset / 4_099 % 7) as u8));
+    let original =
+        Vec::from_iter((0..40_000_u32).map(|offset| (offset * offset / 4_099 % 7) as u8));
     let (length, mut compressed) = (original.len() as u64, Vec::new());
     compress_file(&original[..], length, &mut compressed).unwrap();
     let manifest = Manifest::from_reader(&original[..], length).unwrap();

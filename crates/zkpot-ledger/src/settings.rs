@@ -125,7 +125,7 @@ pub struct Settings {
     /// The curators of rolling holdouts.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub curators: Vec<Participant>,
-    /// How long rounds use one rolling holdout; a day if absent.
+    /// How long rounds use one rolling holdout; if absent 36 hours, or 24 before rules version 4.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub max_benchmark_age_seconds: Option<u32>,
     /// The later feature schemas, in ascending order of first round.

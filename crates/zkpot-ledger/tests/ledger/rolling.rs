@@ -250,3 +250,12 @@ proptest! {
         }
     }
 }
+
+#[test]
+fn the_default_age_outlasts_a_day_only_from_rules_version_4() {
+    let mut settings = zkpot_ledger::testing::TestConsortium::new(1, 4, 2).settings;
+    for (rules_version, expected_hours) in [(3, 24), (4, 36)] {
+        settings.rules_version = rules_version;
+        assert_eq!(settings.get_max_benchmark_age_seconds(), expected_hours * 3_600);
+    }
+}
