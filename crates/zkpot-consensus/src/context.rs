@@ -42,8 +42,10 @@ pub(crate) struct Context {
     pub max_signing_round: Round,
     /// The arrival time of the oldest client request that the host has yet to pass.
     pub request_backlog: Option<Timestamp>,
-    /// Whether clients wait for the host, a stall of the process or a jump of the clock (rule S8).
-    pub is_input_delayed: bool,
+    /// How long clients have recently waited for the host. It is at least
+    /// [`MAX_CLIENT_WAIT`](crate::MAX_CLIENT_WAIT) after a stall of the process, and while they wait for a
+    /// jump of the clock (rule S8).
+    pub input_wait: Duration,
     pub is_proof_length_valid: Box<ProofLengthCheck>,
 }
 
@@ -64,7 +66,7 @@ impl Context {
             phase: ReplicaPhase::Recovering,
             max_signing_round: 0,
             request_backlog: None,
-            is_input_delayed: false,
+            input_wait: Duration::ZERO,
             is_proof_length_valid: Box::new(|_, _, _| true),
             identity,
             parameters,

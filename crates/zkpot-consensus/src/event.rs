@@ -85,7 +85,7 @@ impl Event {
             Self::Request { .. }
             | Self::Message(_, Message::Transactions(..) | Message::Records(_)) => true,
             Self::Message(_, Message::Round(_, message)) => {
-                !matches!(message, RoundMessage::Reopened | RoundMessage::Behind)
+                !matches!(message, RoundMessage::Reopened | RoundMessage::Behind(_))
             }
             _ => false,
         }

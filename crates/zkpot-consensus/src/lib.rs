@@ -70,7 +70,7 @@ pub use message::{
     RecoveryAnswer, RecoveryRequest, RoundMessage, RoundSummary, SignedBallot, StateQuery,
     TrafficClass, WIRE_VERSION, get_transaction_limits,
 };
-pub use parameters::{InvalidParameters, MAX_CLIENT_WAIT, Parameters};
+pub use parameters::{InvalidParameters, MAX_CLIENT_WAIT, MIN_CLIENT_WAIT, Parameters};
 pub use reads::{HistoryPage, Read, ReadResult, find_committee_change};
 pub use refusal::Refusal;
 pub use replica::Replica;

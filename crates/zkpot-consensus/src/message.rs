@@ -111,7 +111,7 @@ impl Message {
     /// Returns the first wire version that has this message. The host drops it on an older link.
     pub fn get_wire_version(&self) -> u32 {
         match self {
-            Self::Round(_, RoundMessage::Behind | RoundMessage::BatchAdmissions(_)) => 6,
+            Self::Round(_, RoundMessage::Behind(_) | RoundMessage::BatchAdmissions(_)) => 6,
             Self::CompactAnswer(_)
             | Self::Round(
                 _,
@@ -224,8 +224,9 @@ pub enum RoundMessage {
     Difference(IdSetDifference) = 52,
     /// What the sender has admitted. It precedes `Closed`.
     Announcement(ClosingAnnouncement) = 23,
-    /// The sender has kept clients waiting since the deadline, or since its last such message.
-    Behind = 30,
+    /// The sender has kept a client waiting for this many milliseconds, since the deadline or its last such
+    /// message. From [`MAX_CLIENT_WAIT`](crate::MAX_CLIENT_WAIT) on, it has been behind (rule S8).
+    Behind(u16) = 30,
     /// Any other requested admissions, with each certificate once. It needs rules version 4.
     BatchAdmissions(Vec<BatchAdmission>) = 40,
 }

@@ -9,6 +9,8 @@ use zkpot_model::MAX_PROOF_LENGTH;
 
 /// A validator that keeps a client waiting for this long is behind (rule S8).
 pub const MAX_CLIENT_WAIT: Duration = Duration::from_secs(1);
+/// A shorter wait of a client moves no cutoff (rule S8).
+pub const MIN_CLIENT_WAIT: Duration = Duration::from_millis(100);
 
 /// The timeouts and limits of a replica. Those that wait for the network are lower bounds, to
 /// which the replica adds a multiple of the measured round trip and write latency.

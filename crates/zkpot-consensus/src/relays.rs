@@ -12,7 +12,7 @@ use zkpot_ledger::{RELAY_TIMEOUT, RelayId, Round, SignedHeader, Transaction, Tra
 use crate::context::Context;
 use crate::storage::RelayCharges;
 use crate::timer::Timer;
-use crate::{Effect, Priority};
+use crate::{Effect, MAX_CLIENT_WAIT, Priority};
 
 /// How long after its start a relay is abandoned, even while this validator is behind.
 const MAX_RELAY_DURATION: Duration = Duration::from_secs(10);
@@ -133,8 +133,8 @@ impl Context {
 
     /// Returns the next timeout of a relay that is due, or sets the timer.
     pub fn poll_relay_timeout(&mut self) -> Option<RelayTimeout> {
-        let Self { relays, clock, effects, parameters, is_input_delayed, .. } = self;
-        if *is_input_delayed {
+        let Self { relays, clock, effects, parameters, input_wait, .. } = self;
+        if *input_wait >= MAX_CLIENT_WAIT {
             relays.last_behind_at = clock.get_time();
         }
         if let Some(&(started_at, relay_id)) = relays.overdue.keys().next() {

@@ -67,7 +67,7 @@ pub struct Replica {
     deferred_requests: Vec<DeferredRequest>,
     /// The arrival time of the oldest client request that the host has yet to pass.
     host_backlog: Option<Timestamp>,
-    is_host_behind: bool,
+    host_wait: Duration,
     conflicting_header: Option<Arc<FinalHeader>>,
 }
 
@@ -102,7 +102,7 @@ impl Replica {
             timeline_recorder: TimelineRecorder::new(now),
             deferred_requests: Vec::new(),
             host_backlog: None,
-            is_host_behind: false,
+            host_wait: Duration::ZERO,
             conflicting_header: None,
             context,
             ledger,
@@ -169,11 +169,12 @@ impl Replica {
         self.host_backlog = oldest_arrival;
     }
 
-    /// Sets whether clients' input has waited for the host for [`MAX_CLIENT_WAIT`], or was discarded
-    /// for load within that time (rule S8). Waiting for a client's bytes does not count. Unless a
-    /// validator is behind, a round waits for the request backlog only until its submitter timeout.
-    pub fn set_host_behind(&mut self, is_behind: bool) {
-        self.is_host_behind = is_behind;
+    /// Sets the longest that clients' input or a relay has waited for the host within the last
+    /// [`MAX_CLIENT_WAIT`], or that constant if input was discarded for load (rule S8). Waiting for a
+    /// client's bytes does not count. Beyond what these waits add, a round waits for the request backlog
+    /// only until its submitter timeout.
+    pub fn set_host_wait(&mut self, wait: Duration) {
+        self.host_wait = wait;
     }
 
     /// Notes that the host holds the benchmark `digest` durably. The active rounds that use it can then
@@ -302,9 +303,9 @@ impl Replica {
         self.update_signing_limit();
         self.context.peers.discount_own_stall(elapsed);
         self.context.clock.set_jump_timer();
-        self.context.is_input_delayed = self.is_host_behind
-            || elapsed > self.context.peers.get_heartbeat_interval() + MAX_CLIENT_WAIT
+        let is_stalled = elapsed > self.context.peers.get_heartbeat_interval() + MAX_CLIENT_WAIT
             || !self.deferred_requests.is_empty();
+        self.context.input_wait = if is_stalled { MAX_CLIENT_WAIT } else { self.host_wait };
         self.route_deferred_requests();
     }
 

@@ -208,9 +208,8 @@ impl Driver {
         let Services { requests, watermark, metrics, .. } = &mut self.services;
         watermark.clamp_to_clock();
         self.replica.set_request_backlog(Some(requests.get_oldest_arrival(watermark.get_time())));
-        let is_behind = watermark.get_lag().is_behind();
-        self.replica.set_host_behind(is_behind);
-        metrics.behind.set(is_behind.into());
+        self.replica.set_host_wait(watermark.get_lag().get_recent_wait());
+        metrics.behind.set(watermark.get_lag().is_behind().into());
         self.has_new_watermark = false;
     }
 

@@ -5,7 +5,7 @@ use std::time::Duration;
 use enumset::EnumSet;
 use zkpot_ledger::Round;
 
-use crate::{HostIndex, HostSet, LinkRule, Membership, MessageKind};
+use crate::{Encoding, HostIndex, HostSet, LinkRule, Membership, MessageKind};
 
 /// A fault, a repair or a client's request. Durations are in milliseconds.
 #[derive(Clone, Debug)]
@@ -44,6 +44,9 @@ pub enum Action {
     /// The hosts answer one handshake or request at a time, each after this long. A healthy
     /// host may be that slow.
     SlowApis(HostSet, u64),
+    /// The hosts check or decode one piece or relay at a time, each for this long. A healthy host may be
+    /// that slow.
+    SlowRelays(HostSet, u64),
     /// Whether half of the hosts' verifications end without a verdict.
     FailVerifiers(HostSet, bool),
     /// The wall clocks of the hosts jump to this offset from the true time.
@@ -119,6 +122,8 @@ pub struct Submission {
     pub kind: TransactionKind,
     /// How it connects to the validators.
     pub transport: Transport,
+    /// How it encodes its proof, if it relays that. Before rules version 4 it uploads directly.
+    pub relay: Option<Encoding>,
     /// How long after its notice a transaction has been transmitted.
     pub upload_delay_ms: u64,
     /// The validators that the process can connect to.
@@ -143,6 +148,7 @@ impl Submission {
             round,
             kind,
             transport: Transport::LastingStream,
+            relay: None,
             upload_delay_ms: 0,
             reachable: HostSet::ALL,
             retry_timeout: None,

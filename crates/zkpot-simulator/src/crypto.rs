@@ -34,8 +34,11 @@ impl SignatureScheme for PlainScheme {
     }
 }
 
+/// The length of every proof, valid or not.
+pub(crate) const PROOF_LENGTH: usize = 32;
+
 /// Returns the only valid proof of `statement`: a hash of every public input.
 pub(crate) fn compute_proof(statement: &Statement) -> Bytes {
-    let hash: [u8; 32] = compute_hash(Domain::Proof, statement);
+    let hash: [u8; PROOF_LENGTH] = compute_hash(Domain::Proof, statement);
     Bytes::copy_from_slice(&hash)
 }

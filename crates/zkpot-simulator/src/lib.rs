@@ -24,6 +24,7 @@ mod message_kind;
 mod monitor;
 mod network;
 mod queue;
+mod relaying;
 mod scenario;
 mod violation;
 mod watchdog;
@@ -40,6 +41,7 @@ pub use crypto::PlainScheme;
 pub use host_set::{HostIndex, HostSet};
 pub use message_kind::MessageKind;
 pub use network::{LinkFault, LinkRule};
+pub use relaying::Encoding;
 pub use scenario::Scenario;
 pub use violation::Violation;
 

@@ -27,9 +27,13 @@ pub enum MessageKind {
     State,
     /// The requests and replies for the records before an adopted state.
     History,
+    /// The pieces of relays, which pass between the hosts.
+    Piece,
 }
 
 impl MessageKind {
+    /// The messages of the replicas.
+    pub const CONSENSUS: EnumSet<Self> = enumset::enum_set_complement!(Self::Piece);
     /// The messages of the agreement.
     pub const AGREEMENT: EnumSet<Self> = enum_set!(
         Self::Proposal
@@ -63,7 +67,7 @@ impl MessageKind {
     fn classify_round_message(message: &RoundMessage) -> Self {
         match message {
             RoundMessage::Reopened
-            | RoundMessage::Behind
+            | RoundMessage::Behind(_)
             | RoundMessage::Announcement(_)
             | RoundMessage::Closed(_) => Self::Closed,
             RoundMessage::ClosedCertificate(_) => Self::ClosedCertificate,

@@ -101,7 +101,7 @@ pub(crate) struct Recipient {
     /// The members that it has voted for, and therefore stores.
     pub stored: MemberSet,
     pub verified: MemberSet,
-    /// The members for which it has answered `missing_proof` after a relay, and has not voted since.
+    /// The members for which it has answered `missing_proof`, and has not voted since.
     pub missing: MemberSet,
     /// The relayed members whose proofs it gets directly.
     pub repaired: MemberSet,
@@ -326,18 +326,18 @@ impl Recipient {
                 self.set_phase(members & self.late & context.witnessed, Excluded);
                 self.late |= members;
             }
-            // The relay has failed, or it has lost its disk since its vote.
+            // The relay has failed or was for another committee, or it has lost its disk since its vote.
             Some(ErrorCode::MissingProof) => {
                 self.stored -= members;
-                let missing =
-                    if is_vote { self.select_relayed(members, context) } else { MemberSet::EMPTY };
+                let missing = if is_vote { members } else { MemberSet::EMPTY };
                 if self.select_open_members().is_empty() {
                     self.renewal_time = context.now + RENEWAL_INTERVAL;
                 }
                 self.missing |= missing;
                 self.arrived |= missing;
-                self.set_phase(missing, Missing);
-                self.record_failure(members - missing, context);
+                let relayed = self.select_relayed(missing, context);
+                self.set_phase(relayed, Missing);
+                self.record_failure(members - relayed, context);
             }
             Some(code) if !is_transient(code) => self.set_phase(members, Excluded),
             _ => self.record_failure(members, context),

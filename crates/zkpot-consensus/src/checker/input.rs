@@ -2,6 +2,7 @@
 
 use std::ops::Deref;
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
 use zkpot_ledger::claims::{Closed, Finalize, Manifest, Notarize, Nullify, View};
@@ -137,7 +138,8 @@ pub(crate) enum StoreInput {
 #[derive(Debug)]
 pub(crate) enum SealingInput {
     Reopened,
-    Behind,
+    /// How long the peer has kept a client waiting.
+    Behind(Duration),
     Announcement(ClosingAnnouncement),
     Closed(Verified<Signed<Closed>>),
     ClosedCertificate(Verified<Certificate<Closed>>),

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
+use std::time::Duration;
 
 use parking_lot::Mutex;
 use zkpot_ledger::{
@@ -95,7 +96,9 @@ impl RoundChecker {
             RoundMessage::Inventory(ids) => Store(StoreInput::Inventory(ids)),
             RoundMessage::InventoryHash(hash) => Store(StoreInput::InventoryHash(hash)),
             RoundMessage::Reopened => Sealing(SealingInput::Reopened),
-            RoundMessage::Behind => Sealing(SealingInput::Behind),
+            RoundMessage::Behind(wait_ms) => {
+                Sealing(SealingInput::Behind(Duration::from_millis(wait_ms.into())))
+            }
             RoundMessage::Announcement(inner) => Sealing(SealingInput::Announcement(inner)),
             RoundMessage::Closed(closed) => {
                 Sealing(SealingInput::Closed(self.check_signed(peer, closed)?))

@@ -214,8 +214,8 @@ impl ActiveRound {
         let now = context.clock.get_time();
         self.admitter.handle_vote_sent(batch, members, now);
         // Rule S8: the waits for the verdict, for an earlier write and for the own one add up.
-        if now >= opened_at + MAX_CLIENT_WAIT && !self.sealer.is_admitting() {
-            self.sealer.submitter_timeout.record_own_delay(now);
+        if !self.sealer.is_admitting() {
+            self.sealer.submitter_timeout.record_own_wait(now - opened_at, now);
         }
     }
 
@@ -456,14 +456,16 @@ impl ActiveRound {
             return;
         }
         // It has opened the round late, and has refused its requests until now.
-        if sealer.is_admitting() && Duration::from_millis(elapsed_ms) >= MAX_CLIENT_WAIT {
-            sealer.submitter_timeout.record_own_delay(context.clock.get_time());
+        let elapsed = Duration::from_millis(elapsed_ms);
+        if sealer.is_admitting() && elapsed >= MAX_CLIENT_WAIT {
+            sealer.submitter_timeout.record_own_wait(elapsed, context.clock.get_time());
         }
         // The last two make it refuse requests, which their submitters repeat.
         let is_awaiting_verifier = admitter.get_pending_work().has_waiting_request
             || (!admitter.has_benchmark() && context.verifications.get_count() > 0)
             || context.is_near_proof_limit();
-        sealer.submitter_timeout.report_own_delay(is_awaiting_verifier, scope, context);
+        sealer.submitter_timeout.measure_own_wait(is_awaiting_verifier, scope, context);
+        sealer.submitter_timeout.announce_own_wait(elapsed, scope, context);
     }
 
     /// Sends what this validator holds of the round's sealing and agreement.

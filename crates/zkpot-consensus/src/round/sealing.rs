@@ -243,8 +243,8 @@ impl Sealer {
                     self.store_certificate(certificate, scope, context);
                 }
             }
-            SealingInput::Behind => {
-                self.submitter_timeout.record_peer_delay(context.clock.get_time())
+            SealingInput::Behind(wait) => {
+                self.submitter_timeout.record_wait(wait, context.clock.get_time())
             }
             SealingInput::Reopened => {
                 self.closed_validators.remove(&peer);

@@ -12,11 +12,22 @@ use super::sealing::PendingWork;
 use super::store::RoundStore;
 use crate::context::Context;
 use crate::message::RoundMessage;
-use crate::parameters::MAX_CLIENT_WAIT;
+use crate::parameters::{MAX_CLIENT_WAIT, MIN_CLIENT_WAIT};
 use crate::round_scope::RoundScope;
 
-/// The least time between two `Behind` messages. It is well below the shortest submitter timeout.
+/// The least time between two `Behind` messages, unless the wait has grown. It is well below the shortest
+/// submitter timeout.
 const ANNOUNCEMENT_INTERVAL: Duration = Duration::from_secs(1);
+/// How long after the deadline waits below [`MAX_CLIENT_WAIT`] are first announced. A round that no
+/// submitter delays has been sealed by then.
+const SHORT_WAIT_ANNOUNCEMENT_DELAY: Duration = Duration::from_secs(2);
+/// The most waits in validators that a certificate has had, one after another: the handshake, the request,
+/// the sending, reading and decoding of pieces, the vote, the request with witnesses, and then either its
+/// vote and the certificate, or the verdict and the two writes of a vote that has not left.
+const MAX_WAIT_COUNT: u32 = 10;
+/// How long lost pieces and liars can hold up a submitter: until a request within the default clock skew is
+/// answered `missing_proof`. From then on it uploads without any wait (rule B7).
+const MAX_REPAIR_DELAY: Duration = RELAY_TIMEOUT.saturating_add(Duration::from_secs(2));
 /// What a sender's first admission adds to the cutoff. Rule A8 already lets each bank occupy four cores
 /// for longer.
 const ADMISSION_CREDIT: Duration = Duration::from_millis(25);
@@ -33,9 +44,14 @@ struct SenderCounts {
 pub(super) struct SubmitterTimeout {
     /// When a validator of the committee was last known to be behind.
     last_behind_at: Duration,
+    /// The longest wait below [`MAX_CLIENT_WAIT`] at any of them since then, and when the last was known.
+    longest_short_wait: Duration,
+    last_short_wait_at: Duration,
     /// Since when this validator has had requests that wait for its verifier, without a break.
     verifier_wait_start: Option<Duration>,
-    has_unannounced_delay: bool,
+    /// Its longest wait since its last announcement, and the wait that it announced.
+    unannounced_wait: Duration,
+    announced_wait: Duration,
     next_announcement_at: Duration,
     /// The expiry of the last renewal that waits for suspected validators.
     renewal_expiry: Duration,
@@ -43,46 +59,62 @@ pub(super) struct SubmitterTimeout {
 }
 
 impl SubmitterTimeout {
-    /// Rule S8 [M]: notes whether this validator is behind, and tells the committee. It is called
-    /// after each input from the deadline until the seal, and so at least once per heartbeat.
-    pub fn report_own_delay(
+    /// Rule S8 [M]: notes how long this validator keeps clients waiting. It is called after each input from
+    /// the deadline until the seal, and so at least once per heartbeat.
+    pub fn measure_own_wait(
         &mut self,
         is_awaiting_verifier: bool,
         scope: &RoundScope,
-        context: &mut Context,
+        context: &Context,
     ) {
         let now = context.clock.get_time();
         self.verifier_wait_start =
             is_awaiting_verifier.then(|| self.verifier_wait_start.unwrap_or(now));
-        let mut wait_starts =
+        let wait_starts =
             self.verifier_wait_start.into_iter().chain(context.effects.get_write_start());
-        let is_behind = context.is_input_delayed
-            || wait_starts.any(|start| context.clock.is_past(start + MAX_CLIENT_WAIT))
-            || !context.phase.is_serving()
-            || !scope.can_sign(context)
-            || !scope.has_quorum(context);
-        if is_behind {
-            self.record_own_delay(now);
-        }
+        let wait = wait_starts.map(|start| now - start).fold(context.input_wait, Duration::max);
+        let is_serving =
+            context.phase.is_serving() && scope.can_sign(context) && scope.has_quorum(context);
+        self.record_own_wait(if is_serving { wait } else { MAX_CLIENT_WAIT }, now);
+    }
+
+    /// Rule S8 [M]: tells the committee of the own waits. `elapsed` is the time since the deadline.
+    pub fn announce_own_wait(
+        &mut self,
+        elapsed: Duration,
+        scope: &RoundScope,
+        context: &mut Context,
+    ) {
+        let wait = self.unannounced_wait;
+        let min_wait =
+            if elapsed < SHORT_WAIT_ANNOUNCEMENT_DELAY { MAX_CLIENT_WAIT } else { MIN_CLIENT_WAIT };
+        let is_due = context.clock.is_past(self.next_announcement_at)
+            || wait >= self.announced_wait + MIN_CLIENT_WAIT;
         // Its peers suspect a validator that cannot sign, and learn of the delay when that ends.
-        if self.has_unannounced_delay
-            && context.clock.is_past(self.next_announcement_at)
-            && scope.can_sign(context)
-            && !context.is_disk_stalled()
-        {
-            self.has_unannounced_delay = false;
-            self.next_announcement_at = now + ANNOUNCEMENT_INTERVAL;
-            scope.send_message(&scope.peers, RoundMessage::Behind, context);
+        if wait >= min_wait && is_due && scope.can_sign(context) && !context.is_disk_stalled() {
+            (self.unannounced_wait, self.announced_wait) = (Duration::ZERO, wait);
+            self.next_announcement_at = context.clock.get_time() + ANNOUNCEMENT_INTERVAL;
+            scope.send_message(
+                &scope.peers,
+                RoundMessage::Behind(wait.as_millis() as u16),
+                context,
+            );
         }
     }
 
-    pub fn record_own_delay(&mut self, now: Duration) {
-        (self.last_behind_at, self.has_unannounced_delay) = (now, true);
+    pub fn record_own_wait(&mut self, wait: Duration, now: Duration) {
+        self.unannounced_wait = self.unannounced_wait.max(wait.min(MAX_CLIENT_WAIT));
+        self.record_wait(wait, now);
     }
 
-    /// Rule S8 [M].
-    pub fn record_peer_delay(&mut self, now: Duration) {
-        self.last_behind_at = now;
+    /// Rule S8 [M]: notes that a validator of the committee has kept a client waiting.
+    pub fn record_wait(&mut self, wait: Duration, now: Duration) {
+        if wait >= MAX_CLIENT_WAIT {
+            (self.last_behind_at, self.longest_short_wait) = (now, Duration::ZERO);
+        } else if wait >= MIN_CLIENT_WAIT {
+            self.longest_short_wait = self.longest_short_wait.max(wait);
+            self.last_short_wait_at = now;
+        }
     }
 
     /// Rule S7 [M]: a paused validator cannot say that it is behind, so a renewal outlasts the cutoff if
@@ -120,8 +152,11 @@ impl SubmitterTimeout {
             return Duration::MAX;
         };
         let (start, timeout) = (since.max(self.last_behind_at), Duration::from_millis(timeout_ms));
-        // Validators can lose pieces, of which the submitter learns only after the relay's timeout.
-        let start = if work.has_relayed_request { start + RELAY_TIMEOUT } else { start };
+        // Short waits restart the timeout too, but only by as much as they can add up to, so that the next
+        // round's ordinary load does not keep this one open.
+        let start = (self.last_short_wait_at)
+            .clamp(start, start + self.longest_short_wait * MAX_WAIT_COUNT);
+        let start = if work.has_relayed_request { start + MAX_REPAIR_DELAY } else { start };
         if !context.clock.is_past(start + timeout / 2) {
             self.sender_counts = None;
             return (start + timeout).max(self.renewal_expiry);

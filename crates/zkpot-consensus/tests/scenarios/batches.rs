@@ -14,20 +14,20 @@ use zkpot_ledger::{
 use crate::bank::Bank;
 use crate::cluster::{Cluster, INVALID_PROOF, ROUND_DURATION, VALID_PROOF, milliseconds, seconds};
 
-fn build_batch(cluster: &Cluster, bank_indexes: impl IntoIterator<Item = usize>) -> TestBatch {
+pub fn build_batch(cluster: &Cluster, bank_indexes: impl IntoIterator<Item = usize>) -> TestBatch {
     let transactions = bank_indexes.into_iter().map(|index| cluster.sign_submission(index, 1));
     TestBatch::new(&cluster.consortium, 0, transactions)
 }
 
 #[track_caller]
-fn extract_answers(response: Response) -> BatchResponse {
+pub fn extract_answers(response: Response) -> BatchResponse {
     let Response::Batch(response) = response else { panic!("expected a batch's: {response:?}") };
     *response
 }
 
 /// Returns the final response of the validator `index`.
 #[track_caller]
-fn request_vote(cluster: &mut Cluster, index: usize, batch: &TestBatch) -> BatchResponse {
+pub fn request_vote(cluster: &mut Cluster, index: usize, batch: &TestBatch) -> BatchResponse {
     extract_answers(
         cluster.exchange_request(index, batch.build_vote_request(cluster.get_key(index))),
     )
@@ -38,13 +38,13 @@ fn collect_votes(cluster: &mut Cluster, batch: &TestBatch) -> Vec<BatchVote> {
 }
 
 /// Returns the admission of `members` by the votes of the first three validators.
-fn collect_admission(cluster: &mut Cluster, batch: &TestBatch, members: u64) -> BatchAdmission {
+pub fn collect_admission(cluster: &mut Cluster, batch: &TestBatch, members: u64) -> BatchAdmission {
     let votes = collect_votes(cluster, batch);
     batch.build_admission(&cluster.get_committee(1), MemberSet(members), votes).unwrap()
 }
 
 /// Delivers `admissions` to the first three validators, and returns the members with a valid receipt.
-fn collect_receipts(
+pub fn collect_receipts(
     cluster: &mut Cluster,
     batch: &TestBatch,
     admissions: &[BatchAdmission],
@@ -62,14 +62,14 @@ fn collect_receipts(
     batch.get_batch().get_members().filter(has_receipt).0
 }
 
-fn list_refusals(response: &BatchResponse) -> Vec<(usize, ErrorCode)> {
+pub fn list_refusals(response: &BatchResponse) -> Vec<(usize, ErrorCode)> {
     let refusals = response.refusals.iter();
     let refusals = refusals.flat_map(|r| r.members.iter().map(|index| (index, r.error.code)));
     std::collections::BTreeSet::from_iter(refusals).into_iter().collect()
 }
 
 /// Returns the stored and the verified members.
-fn get_vote(response: &BatchResponse) -> (u64, u64) {
+pub fn get_vote(response: &BatchResponse) -> (u64, u64) {
     response.vote.map_or((0, 0), |vote| (vote.stored.0, vote.verified.0))
 }
 
@@ -80,7 +80,7 @@ fn wait_for_recorded_members(cluster: &mut Cluster, batch: &TestBatch) -> u64 {
 }
 
 /// Sends `batch` to validator 0 on stream 1, and returns the responses within `duration`.
-fn stream_batch(
+pub fn stream_batch(
     cluster: &mut Cluster,
     batch: &TestBatch,
     duration: Duration,

@@ -216,10 +216,10 @@ fn an_unread_request_or_admission_delays_closing() {
         let (arrival, [(request_id, event)]) = cluster.check_requests(0, [request]);
         cluster.get_replica(0).set_request_backlog(Some(arrival));
         cluster.run_for(MAX_CLIENT_WAIT);
-        cluster.get_replica(0).set_host_behind(true);
+        cluster.get_replica(0).set_host_wait(MAX_CLIENT_WAIT);
         cluster.run_for(2 * VOTE_TIMEOUT - MAX_CLIENT_WAIT);
         cluster.get_replica(0).set_request_backlog(None);
-        cluster.get_replica(0).set_host_behind(false);
+        cluster.get_replica(0).set_host_wait(Duration::ZERO);
         cluster.deliver_checked(0, arrival, event);
         cluster.wait_for_response(request_id)
     };

@@ -12,7 +12,7 @@ use zkpot_ledger::{
 use super::{Adversary, Attack, Forgery};
 use crate::crypto::PlainSigner;
 use crate::monitor::Monitor;
-use crate::{Counter, HostIndex, HostSet, get_validator_signer};
+use crate::{Counter, Encoding, HostIndex, HostSet, get_validator_signer};
 
 const RENEWAL_INTERVAL_MS: u64 = 3_000;
 
@@ -24,11 +24,12 @@ impl Adversary {
         processor: Option<PublicKey>,
         transactions: Vec<Transaction>,
         reachable: HostSet,
+        relay: Option<Encoding>,
         monitor: &mut Monitor,
     ) {
         self.act_in_round(transactions[0].get_header().round, monitor, |attack| {
-            let (attempt, members) = attack.build_batch(processor, transactions);
-            attack.request_votes(&attempt, members, reachable & attack.attacker.correct);
+            let (attempt, members) = attack.build_batch(processor, transactions, relay.is_some());
+            attack.request_votes(&attempt, members, reachable & attack.attacker.correct, relay);
         });
     }
 
@@ -58,6 +59,7 @@ impl Attack<'_> {
         &mut self,
         processor: Option<PublicKey>,
         transactions: Vec<Transaction>,
+        is_relayed: bool,
     ) -> (BatchAttempt, Vec<BatchMember>) {
         let (random, header) = (&mut self.attacker.random, transactions[0].get_header());
         let (nonce, sender) = (Nonce(random.random()), header.sender);
@@ -70,7 +72,7 @@ impl Attack<'_> {
             BatchMember::new(index, transaction, authorization)
         });
         let members = members.collect();
-        let attempt = match processor {
+        let attempt = match processor.or(is_relayed.then_some(sender)) {
             Some(key) => BatchAttempt::new(key, nonce, ids).expect("the members are distinct"),
             None => Attempt { transaction_id: ids[0], sender, nonce }.into(),
         };
@@ -82,6 +84,7 @@ impl Attack<'_> {
         attempt: &BatchAttempt,
         mut members: Vec<BatchMember>,
         hosts: HostSet,
+        relay: Option<Encoding>,
     ) {
         let batch = attempt.get_batch();
         self.admission.own_members.insert(batch.get_id(), members.clone());
@@ -90,7 +93,10 @@ impl Attack<'_> {
         if self.attacker.random.random_bool(0.3) {
             members.truncate(1);
         }
-        for host in hosts.iter() {
+        if let Some(encoding) = relay {
+            self.request_relays(attempt, &members, hosts, encoding);
+        }
+        for host in hosts.iter().filter(|_| relay.is_none()) {
             let request = self.sign_request(attempt, members.clone(), host);
             if let Some(request) = self.alter_request(request.clone()) {
                 self.send_request(0, host, BatchRequest::Vote(request));
@@ -202,7 +208,7 @@ impl Attack<'_> {
         BatchVoteRequest::sign(&signer, round, attempt.clone(), key, members)
     }
 
-    fn send_request(&mut self, delay_ms: u64, host: HostIndex, request: BatchRequest) {
+    pub(super) fn send_request(&mut self, delay_ms: u64, host: HostIndex, request: BatchRequest) {
         self.attacker.forgeries.push((delay_ms, Forgery::Collusion(host, request.into())));
     }
 }

@@ -10,6 +10,7 @@ mod clients;
 mod collusion;
 mod garbage;
 mod pool;
+mod relays;
 mod tampering;
 
 use std::collections::BTreeMap;
@@ -72,9 +73,15 @@ pub enum Behavior {
     StallClients,
     /// They answer the banks' requests with false refusals, signatures and certificates.
     LieToClients,
+    /// They send most peers no piece of a relay.
+    WithholdPieces,
+    /// They send pieces with other bytes, lengths or paths.
+    CorruptPieces,
 }
 
 impl Behavior {
+    /// The behaviors that concern only relays.
+    pub const ATTACK_RELAYS: EnumSet<Self> = enum_set!(Self::WithholdPieces | Self::CorruptPieces);
     /// The behaviors under which a Byzantine proposer replaces its proposals.
     const FORGE_PROPOSALS: EnumSet<Self> =
         enum_set!(Self::Equivocate | Self::ProposeUnjustified | Self::Censor | Self::ListFakeIds);
@@ -238,7 +245,7 @@ impl Adversary {
     pub fn handle_tick(&mut self, monitor: &mut Monitor) {
         let attacker = &mut self.attacker;
         if attacker.draw_behavior(Behavior::Withhold, 0.1) {
-            let kinds = EnumSet::<MessageKind>::all().iter().filter(|_| attacker.random.random());
+            let kinds = MessageKind::CONSENSUS.iter().filter(|_| attacker.random.random());
             self.withheld = (kinds.collect(), attacker.draw_victims());
         }
         if attacker.draw_behavior(Behavior::Replay, 0.5)

@@ -1,8 +1,9 @@
 //! A machine's API: one worker of finite speed for handshakes and requests, behind the kernel's
 //! stamps (rule A1).
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::BTreeMap;
 use std::ops::Range;
+use std::time::Duration;
 
 use zkpot_consensus::{MAX_CLIENT_WAIT, RequestId, Timestamp};
 use zkpot_ledger::{BatchRequest, Round};
@@ -36,16 +37,21 @@ pub(super) struct ApiQueue {
     /// The notice of each connection, until its next request, its timeout or its end.
     pub notices: BTreeMap<Connection, Arrival>,
     pub unread_requests: BTreeMap<RequestId, Timestamp>,
-    /// From when until when each handshake and request waits for the worker, in order of arrival.
-    waits_ms: VecDeque<Range<u64>>,
+    /// From when until when each handshake and request waits for the worker, or a relay for its own.
+    waits_ms: Vec<Range<u64>>,
 }
 
 impl ApiQueue {
-    /// Rule S8.
-    pub fn is_behind(&mut self, now_ms: u64) -> bool {
-        while self.waits_ms.pop_front_if(|wait| wait.end < now_ms).is_some() {}
-        let max_wait_ms = MAX_CLIENT_WAIT.as_millis() as u64;
-        self.waits_ms.front().is_some_and(|wait| wait.start + max_wait_ms <= now_ms)
+    pub fn record_wait(&mut self, period_ms: Range<u64>) {
+        self.waits_ms.push(period_ms);
+    }
+
+    /// Returns the longest wait within the last [`MAX_CLIENT_WAIT`] (rule S8).
+    pub fn measure_recent_wait(&mut self, now_ms: u64) -> Duration {
+        let max_age_ms = MAX_CLIENT_WAIT.as_millis() as u64;
+        self.waits_ms.retain(|wait| wait.end + max_age_ms >= now_ms);
+        let waits_ms = self.waits_ms.iter().map(|wait| wait.end.min(now_ms) - wait.start);
+        Duration::from_millis(waits_ms.max().unwrap_or(0))
     }
 
     pub fn list_stamps(&self) -> impl Iterator<Item = Timestamp> {
@@ -119,7 +125,7 @@ impl Cluster {
         host.api_busy_until_ms = host.api_busy_until_ms.max(now_ms) + host.api_cost_ms;
         let delay_ms = host.api_busy_until_ms - now_ms;
         if let Some(process) = &mut host.process {
-            process.api_queue.waits_ms.push_back(now_ms..host.api_busy_until_ms);
+            process.api_queue.record_wait(now_ms..host.api_busy_until_ms);
         }
         self.schedule_input(delay_ms, index, input);
         Ok(())

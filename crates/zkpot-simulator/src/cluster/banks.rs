@@ -97,17 +97,29 @@ impl Cluster {
     fn start_submitter(
         &mut self,
         key: PublicKey,
-        members: Vec<(Submission, Transaction)>,
+        mut members: Vec<(Submission, Transaction)>,
         is_hosted: bool,
     ) -> Result<(), Violation> {
-        let (submission, now_ms) = (members[0].0.clone(), self.get_time_ms());
-        let (committee, is_stale) = self.find_known_committee(&submission);
+        let (committee, is_stale) = self.find_known_committee(&members[0].0);
+        let (validator_count, now_ms) = (committee.get_validator_count(), self.get_time_ms());
+        if !committee.get_configuration().has_version_4_rules()
+            || members.iter().all(|(_, transaction)| transaction.proof.is_empty())
+        {
+            members.iter_mut().for_each(|(submission, _)| submission.relay = None);
+        }
+        let submission = members[0].0.clone();
         let options = SubmitOptions { retry_timeout: submission.retry_timeout, timeout: None };
         let (wall_ms, seed) = (START_TIME_MS + now_ms, self.random.random());
         let transactions: Vec<_> = members.iter().map(|(_, each)| each.clone()).collect();
-        let machine = if submission.fault == BankFault::Collude {
+        let mut machine = if submission.fault == BankFault::Collude {
             let (submitter, hosts) = (is_hosted.then_some(key), submission.reachable);
-            self.adversary.start_collusion(submitter, transactions, hosts, &mut self.monitor);
+            self.adversary.start_collusion(
+                submitter,
+                transactions,
+                hosts,
+                submission.relay,
+                &mut self.monitor,
+            );
             None
         } else if is_hosted {
             let authorized = transactions.into_iter().map(|transaction| {
@@ -122,8 +134,20 @@ impl Cluster {
             Some(machine.expect("the members are distinct, and at most MAX_MEMBER_COUNT"))
         } else {
             let transaction = members[0].1.clone();
-            Some(SubmissionMachine::new(transaction, committee, &options, wall_ms, seed))
+            let create_machine = match submission.relay {
+                Some(_) => SubmissionMachine::for_lone_batch,
+                None => SubmissionMachine::new,
+            };
+            Some(create_machine(transaction, committee, &options, wall_ms, seed))
         };
+        if let (Some(machine), Some(encoding)) = (&mut machine, submission.relay) {
+            let (batch_id, proofs) =
+                (machine.get_attempt().get_batch().get_id(), machine.iterate_proofs());
+            let encoded =
+                encoding.encode_proofs(batch_id, proofs, validator_count, &mut self.random);
+            let (plan, pieces) = encoded.expect("a member has a proof");
+            machine.set_relay(plan, pieces);
+        }
 
         let (submitter_index, first_index) = (self.submitters.len(), self.banks.len());
         let reaches_ready_quorum = !is_stale

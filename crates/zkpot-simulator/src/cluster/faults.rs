@@ -67,6 +67,9 @@ impl Cluster {
             Action::SlowApis(hosts, cost_ms) => {
                 list_hosts(hosts).for_each(|i| self.hosts[i].api_cost_ms = cost_ms);
             }
+            Action::SlowRelays(hosts, cost_ms) => {
+                list_hosts(hosts).for_each(|i| self.hosts[i].relay_cost_ms = cost_ms);
+            }
             Action::FailVerifiers(hosts, is_failing) => {
                 list_hosts(hosts).for_each(|i| self.hosts[i].is_verifier_failing = is_failing);
             }

@@ -1,10 +1,10 @@
 //! What a healthy quorum owes a round: every transaction of a live bank that it accepted, and a
 //! prompt seal and record.
 
-use zkpot_consensus::MAX_CLIENT_WAIT;
-use zkpot_ledger::{BatchRequest, Intent, Record, Round, Threshold};
+use zkpot_consensus::{MAX_CLIENT_WAIT, MIN_CLIENT_WAIT};
+use zkpot_ledger::{BatchRequest, Intent, RELAY_TIMEOUT, Record, Round, Threshold};
 
-use super::obligations::VOTE_TIMEOUT_MS;
+use super::obligations::{MAX_REPAIR_WAIT_MS, VOTE_TIMEOUT_MS};
 use super::requests::RequestLog;
 use super::{Cluster, TICK_MS};
 use crate::{BankFault, Counter, HostIndex, HostSet, Violation};
@@ -17,6 +17,8 @@ const MAX_SEALING_STEP_COUNT: u64 = 5;
 const MAX_AGREEMENT_STEP_COUNT: u64 = 12;
 /// What each bank's first admission can add to the cutoff (rule S7).
 const ADMISSION_CREDIT_MS: u64 = 25;
+/// How many times the longest wait in a validator the cutoff can move (rule S8).
+const MAX_WAIT_COUNT: u64 = 10;
 
 impl Cluster {
     /// Checks that no quorum of manifests lacks a transaction that the guarantee of admission covers.
@@ -144,11 +146,22 @@ impl Cluster {
     /// waiting for banks (rule S7). A slow verdict makes a validator behind, which rules out the bound.
     fn compute_max_cutoff_ms(&self, round: Round) -> u64 {
         let verdict_ms = self.setup.max_verification_delay_ms;
+        let wait_ms = verdict_ms + 2 * self.setup.max_disk_delay_ms;
+        let wait_count =
+            u64::from(u128::from(wait_ms) >= MIN_CLIENT_WAIT.as_millis()) * MAX_WAIT_COUNT;
+        let has_relay =
+            |log: &RequestLog| log.request.get_round() == round && log.get_plan().is_some();
+        let relay_ms = u64::from(self.requests.iter().any(has_relay)) * MAX_REPAIR_WAIT_MS;
         let log = self.monitor.get_round(round);
         let log = log.filter(|_| u128::from(verdict_ms) < MAX_CLIENT_WAIT.as_millis());
         let credit_ms = ADMISSION_CREDIT_MS * self.setup.bank_count as u64;
         log.map_or(u64::MAX, |log| {
-            self.get_clock_error_ms() + log.get_submitter_timeout_ms() + credit_ms + verdict_ms
+            self.get_clock_error_ms()
+                + log.get_submitter_timeout_ms()
+                + credit_ms
+                + verdict_ms
+                + wait_count * wait_ms
+                + relay_ms
         })
     }
 
@@ -170,8 +183,13 @@ impl Cluster {
             periods.map(|period| period.end).fold(time_ms, u64::max)
         };
         let banks = self.banks.iter().filter(|bank| bank.submission.round == round);
-        let receipt_ms =
-            banks.map(|bank| self.compute_max_receipt_ms(&bank.submission, true)).max();
+        let receipt_ms = banks
+            .map(|bank| {
+                let repair_ms = self.compute_max_repair_ms(&bank.submission);
+                self.compute_max_receipt_ms(&bank.submission, true)
+                    + u64::from(self.may_need_repair(bank)) * repair_ms
+            })
+            .max();
         // Only the vote of a bank that fails, or misses a validator, may last until its timeout.
         let is_from_faulty_bank = |log: &&RequestLog| {
             log.origin.get_connection().is_none_or(|connection| {
@@ -183,7 +201,12 @@ impl Cluster {
         let logs = self.requests.iter().filter(|log| log.request.get_round() == round);
         let vote_times_ms = logs.filter(is_from_faulty_bank).filter_map(|log| match &log.request {
             BatchRequest::Intent(signed) if signed.intent == Intent::Renew => log.passed_at_ms,
-            _ => log.members.iter().filter_map(|member| member.voted_at_ms).max(),
+            _ => {
+                let times_ms = log.members.iter().flat_map(|m| [m.voted_at_ms, m.missed_at_ms]);
+                let overdue_at_ms = log.get_plan().and(log.passed_at_ms);
+                let overdue_at_ms = overdue_at_ms.map(|ms| ms + RELAY_TIMEOUT.as_millis() as u64);
+                times_ms.chain([overdue_at_ms]).flatten().max()
+            }
         });
         let expiries_ms = vote_times_ms.map(|time_ms| time_ms + VOTE_TIMEOUT_MS);
         add_notice_wait(expiries_ms.fold(last_deadline_ms, u64::max)) + receipt_ms.unwrap_or(0)

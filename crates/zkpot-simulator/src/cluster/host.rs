@@ -15,10 +15,11 @@ use zkpot_ledger::{BootId, Configuration, Round, Signer};
 
 use super::adopted_clock::AdoptedClock;
 use super::api_queue::ApiQueue;
+use super::relays::RelayService;
 use super::verifier::VerifierQueue;
 use super::{Cluster, Input, Setup, Task};
 use crate::consortium::{START_TIME_MS, find_validator};
-use crate::crypto::PlainScheme;
+use crate::crypto::{PROOF_LENGTH, PlainScheme};
 use crate::{Counter, Crash, CrashTrigger, HostIndex, HostSet, Violation, get_validator_signer};
 
 /// The most entries that a replica may buffer, per validator and squared. The workloads of the
@@ -56,6 +57,9 @@ pub(super) struct Host {
     /// How long one handshake or request occupies the API.
     pub api_cost_ms: u64,
     pub api_busy_until_ms: u64,
+    /// How long one task occupies the relay service.
+    pub relay_cost_ms: u64,
+    pub relay_busy_until_ms: u64,
     /// When it last stored each record.
     pub record_times_ms: BTreeMap<Round, u64>,
     /// Its latest timeline of each round.
@@ -84,6 +88,7 @@ pub(super) struct Process {
     pub outstanding_batch: Option<Vec<Write>>,
     pub verifier: VerifierQueue,
     pub api_queue: ApiQueue,
+    pub relays: RelayService,
     /// The requests that are stamped and checked, and that other inputs overtake meanwhile.
     requests: VecDeque<(Timestamp, RequestId, CheckedEvent)>,
     timer_at_ms: u64,
@@ -121,6 +126,8 @@ impl Host {
             is_verifier_failing: false,
             api_cost_ms: 0,
             api_busy_until_ms: 0,
+            relay_cost_ms: 0,
+            relay_busy_until_ms: 0,
             record_times_ms: BTreeMap::from([(0, 0)]),
             timelines: BTreeMap::new(),
             clock_offset_ms: 0,
@@ -165,14 +172,19 @@ impl Cluster {
         host.boot_count += 1;
         let boot_id = BootId(self.random.random());
         let signer = Arc::new(get_validator_signer(host.validator));
+        let relays = RelayService::new(signer.get_public_key(), &self.setup.parameters);
         let identity = Identity { signer, scheme: &PlainScheme, boot_id };
         let now = host.read_clocks(now_ms);
         let parameters = self.setup.parameters.clone();
         let mut state = DurableState { origin: host.disk_origin, ..host.disk.load_state() };
         state.max_reported_round = state.max_reported_round.max(host.confirmed_round);
+        let adopted_clock = AdoptedClock::new(now, &parameters);
+        let mut replica = Replica::new(identity, parameters, state, now);
+        replica.set_proof_length_check(|_, _, length| length == PROOF_LENGTH);
         host.process = Some(Process {
-            adopted_clock: AdoptedClock::new(now, &parameters),
-            replica: Replica::new(identity, parameters, state, now),
+            adopted_clock,
+            replica,
+            relays,
             started_at_ms: now_ms,
             stamped_at_ms: now_ms,
             recovered_at_ms: None,
@@ -230,6 +242,10 @@ impl Cluster {
                 self.finish_verification(index, &job);
                 return Ok(());
             }
+            Input::Piece(sender, relay_id, piece) => {
+                return self.receive_piece(index, sender, relay_id, piece);
+            }
+            Input::RelayTaskFinished => return self.finish_relay_task(index),
             Input::Request(request_id, event) => {
                 self.queue_request(index, request_id, *event);
                 return Ok(());
@@ -264,7 +280,10 @@ impl Cluster {
             process.recovering_at_ms = now_ms;
         }
         process.report_request_backlog();
-        process.replica.set_host_behind(process.api_queue.is_behind(now_ms));
+        let relay_wait = process.relays.assembler.measure_backlog(now.monotonic);
+        process
+            .replica
+            .set_host_wait(process.api_queue.measure_recent_wait(now_ms).max(relay_wait));
         match event {
             Some(event) => {
                 process.stamped_at_ms = now_ms;
@@ -428,7 +447,11 @@ impl Cluster {
                     self.handle_response(id, response)?;
                 }
                 Effect::Report(round) => self.handle_report(index, round)?,
-                Effect::StartRelay(_) | Effect::EndRelay(..) => {}
+                Effect::StartRelay(job) => self.start_relay(index, job)?,
+                Effect::EndRelay(_, relay_id) => {
+                    process.relays.assembler.end_relay(relay_id);
+                    self.monitor.coverage.increment(Counter::RelayEndedByReplica);
+                }
                 Effect::SetPeers(validators) => {
                     let peers = validators.iter().filter_map(|v| find_validator(&v.public_key));
                     process.peers = HostSet::of(peers);

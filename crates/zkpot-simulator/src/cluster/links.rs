@@ -211,17 +211,33 @@ impl Cluster {
             return;
         }
         let (kind, class) = (MessageKind::from_message(&message), message.get_class());
+        let build_input = || Input::Message(sender, Rc::clone(&message));
+        self.transmit_input(Transmission { sender, recipient, kind, class }, build_input);
+    }
+
+    /// Returns the hosts with `keys` that `sender` has a connection to.
+    pub(super) fn list_connected_hosts(&self, sender: HostIndex, keys: &[PublicKey]) -> HostSet {
+        self.links.list_instances(keys.iter().filter_map(find_validator))
+            & self.links.connections[sender]
+    }
+
+    pub(super) fn transmit_input(
+        &mut self,
+        transmission: Transmission,
+        build_input: impl Fn() -> Input,
+    ) {
+        let Transmission { sender, recipient, .. } = transmission;
         let delivery = self.network.plan_delivery(
-            Transmission { sender, recipient, kind, class },
+            transmission,
             self.queue.get_time_ms(),
             &mut self.random,
             &mut self.monitor.coverage,
         );
         if let Some(delay_ms) = delivery.duplicate {
-            self.schedule_input(delay_ms, recipient, Input::Message(sender, Rc::clone(&message)));
+            self.schedule_input(delay_ms, recipient, build_input());
         }
         if let Some(delay_ms) = delivery.arrival {
-            self.schedule_input(delay_ms, recipient, Input::Message(sender, message));
+            self.schedule_input(delay_ms, recipient, build_input());
         }
         if let Some(delay_ms) = delivery.reconnect
             && self.links.lossy_links[sender].insert(recipient)
@@ -248,7 +264,7 @@ impl Cluster {
             && is_twin(peer) == expects_twin
     }
 
-    fn get_key(&self, host: HostIndex) -> PublicKey {
+    pub(super) fn get_key(&self, host: HostIndex) -> PublicKey {
         get_validator_signer(self.hosts[host].validator).get_public_key()
     }
 }

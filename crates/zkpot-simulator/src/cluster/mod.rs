@@ -11,6 +11,8 @@ mod links;
 mod obligations;
 mod outcomes;
 mod progress;
+mod relay_quota;
+mod relays;
 mod requests;
 mod submitters;
 mod verifier;
@@ -26,12 +28,15 @@ use zkpot_api::RoundTimeline;
 use zkpot_consensus::{
     Event, HistoryReader, Message, Parameters, Read, Replica, RequestId, Status, VerificationJob,
 };
-use zkpot_ledger::{Committee, Configuration, FinalRecord, NEWEST_RULES_VERSION, Round};
+use zkpot_ledger::{
+    Committee, Configuration, FinalRecord, NEWEST_RULES_VERSION, Piece, RelayId, Round,
+};
 
 pub use self::banks::BankProcess;
 use self::connections::Connection;
 use self::host::Host;
 use self::links::Links;
+use self::relay_quota::RelayLog;
 use self::requests::RequestLog;
 use self::submitters::{BankTask, SubmitterProcess};
 use crate::adversary::{Adversary, Forgery};
@@ -136,6 +141,7 @@ impl Setup {
 /// Something that reaches one process.
 enum Input {
     Message(HostIndex, Rc<Message>),
+    Piece(HostIndex, RelayId, Piece),
     Event(Box<Event>),
     /// The API answers a bank's handshake.
     Handshake(Connection),
@@ -150,6 +156,7 @@ enum Input {
     RequestDue,
     Read(Box<Read>),
     JobFinished(Box<VerificationJob>),
+    RelayTaskFinished,
     WriteCompleted,
     Timer,
 }
@@ -176,6 +183,7 @@ pub struct Cluster {
     monitor: Monitor,
     adversary: Adversary,
     requests: Vec<RequestLog>,
+    relays: Vec<RelayLog>,
     stream_count: u64,
     banks: Vec<BankProcess>,
     submitters: Vec<SubmitterProcess>,
@@ -207,6 +215,7 @@ impl Cluster {
             monitor: Monitor::new(Arc::clone(&genesis), hosts.len(), setup.byzantine, skew_ms),
             adversary: Adversary::new(&setup, genesis.chain_id, Random::from_rng(&mut random)),
             requests: Vec::new(),
+            relays: Vec::new(),
             stream_count: 0,
             banks: Vec::new(),
             submitters: Vec::new(),

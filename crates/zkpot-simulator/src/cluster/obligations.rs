@@ -2,12 +2,12 @@
 
 use zkpot_api::{ApiError, ErrorCode};
 use zkpot_consensus::{MAX_CLIENT_WAIT, Refusal};
-use zkpot_ledger::{Header, Round, Threshold, TransactionId, VOTE_TIMEOUT};
+use zkpot_ledger::{Header, RELAY_TIMEOUT, Round, Threshold, TransactionId, VOTE_TIMEOUT};
 
 use super::requests::{Origin, RequestLog};
 use super::{BankProcess, Cluster};
 use crate::consortium::HOLDOUT_DIGEST;
-use crate::{HostIndex, HostSet, Submission, Transport, Violation};
+use crate::{BankFault, Encoding, HostIndex, HostSet, Submission, Transport, Violation};
 
 /// How long after a fault or a recovery a validator may still be suspected or slow.
 const SETTLING_TIME_MS: u64 = 2_000;
@@ -20,6 +20,8 @@ const ADMISSION_MARGIN_MS: u64 = 1_000;
 const ON_TIME_MARGIN_MS: u64 = 400;
 const ON_TIME_ROUND_TRIP_COUNT: u64 = 4;
 pub(super) const VOTE_TIMEOUT_MS: u64 = VOTE_TIMEOUT.as_millis() as u64;
+/// How long after the deadline, or after its start, a submitter may still wait to repair a relay.
+pub(super) const MAX_REPAIR_WAIT_MS: u64 = 4_000;
 
 /// Why a bank that reaches a ready quorum must get its receipt.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -119,7 +121,9 @@ impl Cluster {
     }
 
     fn compute_max_vote_ms(&self, submission: &Submission) -> u64 {
+        let relay_ms = u64::from(submission.relay.is_some()) * self.setup.latency_ms.end();
         submission.upload_delay_ms
+            + relay_ms
             + self.compute_max_request_ms()
             + self.setup.max_verification_delay_ms
     }
@@ -210,14 +214,17 @@ impl Cluster {
         error: &ApiError,
     ) -> Result<(), Violation> {
         let (submission, header) = (&bank.submission, bank.transaction.get_header());
+        let relay_ms = u64::from(self.may_need_repair(bank)) * RELAY_TIMEOUT.as_millis() as u64;
         let verdict_at_ms = sent_at_ms
             + self.compute_max_vote_ms(submission)
+            + relay_ms
             + 2 * self.setup.bank_latency_ms.end();
         let is_excused = (verdict_at_ms >= self.compute_earliest_cutoff_ms(header.round)
             || !self.has_enough_witnesses(header))
             && *error == Refusal::Sealed { round: header.round }.into()
-            || self.is_overloaded(header.round, sent_at_ms, ADMISSION_MARGIN_MS)
-            || self.is_over_limit(header);
+            || self.is_overloaded(header.round, sent_at_ms, ADMISSION_MARGIN_MS + relay_ms)
+            || self.is_over_limit(header)
+            || error.code == ErrorCode::MissingProof && self.may_need_repair(bank);
         if !is_excused || error.code == ErrorCode::Late {
             return Err(Violation::ReceiptDenied { host, id: bank.id, error: error.clone() });
         }
@@ -258,11 +265,38 @@ impl Cluster {
             self.compute_earliest_cutoff_ms(submission.round),
             self.compute_earliest_settlement_ms(submission.round),
         );
-        // Rule S8: a wait below `MAX_CLIENT_WAIT` at the handshake or at a request moves no cutoff.
+        // Rule S8: waits in validators move the cutoff, except for the time to announce them.
         let has_backlog = self.get_backlog_end_ms() > started_at_ms && cutoff_ms < settlement_ms;
-        let wait_count = u64::from(has_backlog) * (3 + u64::from(needs_witnesses));
-        receipt_at_ms + wait_count * MAX_CLIENT_WAIT.as_millis() as u64 >= cutoff_ms
-            || self.is_overloaded(submission.round, started_at_ms, ADMISSION_MARGIN_MS + witness_ms)
+        let repair_ms =
+            if self.may_need_repair(bank) { self.compute_max_repair_ms(submission) } else { 0 };
+        let upload_ms = u64::from(repair_ms > 0) * self.compute_max_vote_ms(submission);
+        receipt_at_ms + upload_ms + u64::from(has_backlog) * MAX_CLIENT_WAIT.as_millis() as u64
+            >= cutoff_ms
+            || receipt_at_ms + repair_ms >= settlement_ms
+            || self.is_overloaded(
+                submission.round,
+                started_at_ms,
+                ADMISSION_MARGIN_MS + witness_ms + repair_ms,
+            )
+    }
+
+    /// Returns whether `bank` may have to upload its relayed proof although a healthy quorum has relayed or
+    /// will relay what it gets.
+    pub(super) fn may_need_repair(&self, bank: &BankProcess) -> bool {
+        let Submission { relay, round, knows_only_genesis, .. } = bank.submission;
+        relay.is_some_and(|encoding| {
+            encoding != Encoding::Correct
+                || bank.submission.fault != BankFault::None
+                || knows_only_genesis
+                || !self.is_path_clear(bank)
+                || !self.is_only_sender(bank)
+                || self.may_lack_relay_quota(bank.transaction.get_header().sender, round)
+        })
+    }
+
+    /// Bounds the time that a failed relay adds to a receipt (rules A10 and B7).
+    pub(super) fn compute_max_repair_ms(&self, submission: &Submission) -> u64 {
+        MAX_REPAIR_WAIT_MS + 2 * self.compute_max_vote_ms(submission)
     }
 
     /// Returns whether a backlog lasted beyond `sent_at_ms`, and its last verdict left less than
@@ -290,10 +324,17 @@ impl Cluster {
         })
     }
 
-    /// Returns until when any healthy verifier or API has been busy.
+    /// Returns until when any healthy verifier, API or relay service has been busy.
     pub(super) fn get_backlog_end_ms(&self) -> u64 {
         let hosts = self.list_healthy_hosts().iter();
         let hosts = hosts.map(|index| &self.hosts[index]);
-        hosts.map(|host| host.verifier_busy_until_ms.max(host.api_busy_until_ms)).max().unwrap_or(0)
+        hosts
+            .map(|host| {
+                host.verifier_busy_until_ms
+                    .max(host.api_busy_until_ms)
+                    .max(host.relay_busy_until_ms)
+            })
+            .max()
+            .unwrap_or(0)
     }
 }

@@ -44,6 +44,16 @@ impl Cluster {
         };
         let is_receipt = proof.is_some_and(|proof| !matches!(proof, AdmissionProof::Inclusion(_)));
         self.monitor.coverage.increment_if(Counter::MemberSaved, is_receipt && bank.is_hosted);
+        let repair_count = self.get_machine(bank).and_then(|m| m.count_repairs(bank.member_index));
+        if let Some(count) = repair_count.filter(|_| is_receipt) {
+            let counter =
+                if count == 0 { Counter::RelayedProofSaved } else { Counter::RepairedProofSaved };
+            self.monitor.coverage.increment(counter);
+        }
+        let latency_counter = match repair_count {
+            Some(_) => Counter::RelayLatencyChecked,
+            None => Counter::BankLatencyChecked,
+        };
         // Another process can have started a verification that fails for lack of the holdout.
         let may_repeat_verification =
             self.setup.holdout_round == Some(header.round) && !self.is_only_sender(bank);
@@ -58,7 +68,13 @@ impl Cluster {
             ),
             ((is_owed, Counter::BankOwedReceipt), proof.is_none(), "it reached a healthy quorum"),
             (
-                (is_owed && is_receipt && self.is_path_clear(bank), Counter::BankLatencyChecked),
+                (
+                    is_owed
+                        && is_receipt
+                        && self.is_path_clear(bank)
+                        && !self.may_need_repair(bank),
+                    latency_counter,
+                ),
                 self.get_time_ms() - bank.started_at_ms
                     > self.compute_max_receipt_ms(&bank.submission, false)
                         + repetition_ms
@@ -159,7 +175,7 @@ impl Cluster {
     }
 
     /// Returns whether `bank` collects the votes of a healthy quorum that has no backlog.
-    fn is_path_clear(&self, bank: &BankProcess) -> bool {
+    pub(super) fn is_path_clear(&self, bank: &BankProcess) -> bool {
         let Submission { reachable, knows_only_genesis, .. } = bank.submission;
         !knows_only_genesis
             && !bank.is_displaced
@@ -193,7 +209,7 @@ impl Cluster {
             && !bank.is_cancelled
     }
 
-    fn is_only_sender(&self, bank: &BankProcess) -> bool {
+    pub(super) fn is_only_sender(&self, bank: &BankProcess) -> bool {
         self.banks.iter().filter(|other| other.id == bank.id).count() == 1
     }
 }

@@ -37,6 +37,7 @@ impl Cluster {
             Action::SlowReads(HostSet::ALL, 0),
             Action::SlowVerifiers(HostSet::ALL, 0),
             Action::SlowApis(HostSet::ALL, 0),
+            Action::SlowRelays(HostSet::ALL, 0),
             Action::FailVerifiers(HostSet::ALL, false),
             Action::Resume(HostSet::ALL),
             Action::Restart(HostSet::ALL),

@@ -3,8 +3,8 @@
 use zkpot_api::ErrorCode;
 use zkpot_consensus::{Event, Refusal, RequestId, Response, Timestamp};
 use zkpot_ledger::{
-    BatchMember, BatchRequest, BatchVoteRequest, DirectRequest, Domain, Intent, MemberSet, Signer,
-    TransactionId, compute_hash,
+    BatchMember, BatchRequest, BatchVoteRequest, DirectRequest, Domain, Intent, MemberSet,
+    RelayPlan, Signer, TransactionId, compute_hash,
 };
 use zkpot_submission::RequestKind;
 
@@ -58,17 +58,24 @@ pub(super) struct RequestLog {
 
 /// A member of a vote request, which its sender has authorized.
 pub(super) struct MemberLog {
-    index: usize,
-    id: TransactionId,
+    pub index: usize,
+    pub id: TransactionId,
     /// Whether its request has left the host's queue, and the host's `Closed` must wait for it.
     pub is_accepted: bool,
     /// When it last got a vote.
     pub voted_at_ms: Option<u64>,
+    /// When it was last answered `missing_proof`.
+    pub missed_at_ms: Option<u64>,
 }
 
 impl RequestLog {
     pub fn find_member(&self, id: TransactionId) -> Option<&MemberLog> {
         self.members.iter().find(|member| member.id == id)
+    }
+
+    pub fn get_plan(&self) -> Option<&RelayPlan> {
+        let BatchRequest::Vote(request) = &self.request else { return None };
+        request.relay.as_ref().map(|relay| &relay.plan)
     }
 
     pub fn is_from_submitter(&self, submitter_index: usize) -> bool {
@@ -104,7 +111,13 @@ fn find_authorized(request: &BatchVoteRequest, member: &BatchMember) -> Option<M
     };
     let is_authorized = request.attempt.get_batch().get_member_ids().get(index) == Some(&id)
         && (submitter == header.sender || member.authorization == Some(sign_authorization()));
-    is_authorized.then_some(MemberLog { index, id, is_accepted: false, voted_at_ms: None })
+    is_authorized.then_some(MemberLog {
+        index,
+        id,
+        is_accepted: false,
+        voted_at_ms: None,
+        missed_at_ms: None,
+    })
 }
 
 impl Cluster {
@@ -269,14 +282,21 @@ impl Cluster {
             let bank_index = self.get_bank_index(connection, member_index);
             self.banks[bank_index].is_displaced |= self.is_displaced(log, log.members[position].id);
         }
+        // The round also waits for the upload of a missing proof.
+        let is_missing = answer.has_code(ErrorCode::MissingProof);
         // An open round owes its record even a request that found it sealed after the host's queue.
         let is_refused = matches!(answer, Answer::Refused(_))
-            && !answer.is_refusal(Refusal::Sealed { round: log.request.get_round() });
+            && !answer.is_refusal(Refusal::Sealed { round: log.request.get_round() })
+            && !is_missing;
         let is_accepted = !self.is_answer_immediate(log)
             || *answer == Answer::Vote
             || log.arrival.was_round_open && !is_refused;
         let member = &mut self.requests[index].members[position];
         member.is_accepted &= is_accepted;
+        let is_late_vote = *answer == Answer::Vote && member.missed_at_ms.is_some();
+        self.monitor.coverage.increment_if(Counter::VoteAfterMissingProof, is_late_vote);
+        self.monitor.coverage.increment_if(Counter::RefusedMissingProof, is_missing);
+        member.missed_at_ms = is_missing.then_some(now_ms).or(member.missed_at_ms);
         member.voted_at_ms = (*answer == Answer::Vote).then_some(now_ms).or(member.voted_at_ms);
     }
 
@@ -290,8 +310,9 @@ impl Cluster {
     fn check_response_order(&self, index: usize, response: &Response) -> Result<(), Violation> {
         let log = &self.requests[index];
         let reject = |cause| Err(Violation::InvalidEffect { host: log.host, cause });
-        // Each response but the last adds an unverified vote or a final answer for a member.
-        if log.is_answered || log.response_count >= 2 * log.get_requested().len().max(1) {
+        // Each response but the last adds `missing_proof`, an unverified vote or a final answer for a member.
+        let max_count = if self.relays.is_empty() { 2 } else { 3 };
+        if log.is_answered || log.response_count >= max_count * log.get_requested().len().max(1) {
             return reject("it answered a request twice");
         }
         let needs_stream = !response.is_final() || *response == Response::Superseded;
@@ -333,7 +354,8 @@ impl Cluster {
         let log = &self.requests[index];
         let host = log.host;
         let reject = |cause| Err(Violation::InvalidEffect { host, cause });
-        let Some(&MemberLog { id, .. }) = log.members.iter().find(|m| m.index == member_index)
+        let Some(&MemberLog { id, missed_at_ms, .. }) =
+            log.members.iter().find(|m| m.index == member_index)
         else {
             if *answer == Answer::Vote {
                 return reject("it gave a vote that the sender had not requested from it");
@@ -356,6 +378,8 @@ impl Cluster {
         }
         if let (Origin::Bank(connection), Answer::Refused(error)) = (log.origin, answer)
             && log.arrival.is_host_obliged
+            // The host then owes its vote to the request that has the proof.
+            && missed_at_ms.is_none()
             && !(answer.is_refusal(Refusal::Overloaded) && self.is_displaced(log, id))
             && self.monitor.is_admissible(id)
         {

@@ -236,7 +236,7 @@ impl Generator {
                     Action::DisturbLinks(self.draw_link_rule(targets), duration_ms)
                 }
                 FaultKind::SelectiveFault => {
-                    let kinds = self.draw_kinds(EnumSet::all());
+                    let kinds = self.draw_kinds(MessageKind::CONSENSUS);
                     Action::DisturbLinks(
                         self.draw_link_rule(targets).with_kinds(kinds),
                         duration_ms,
@@ -280,7 +280,7 @@ impl Generator {
     }
 
     /// Draws a rule for links that have at least one end in `targets`.
-    fn draw_link_rule(&mut self, targets: HostSet) -> LinkRule {
+    pub(super) fn draw_link_rule(&mut self, targets: HostSet) -> LinkRule {
         let near_ends = self.draw_targets(targets);
         let subset = self.scenario.setup.list_validators().draw_subset(&mut self.random);
         let far_ends = draw_one(&mut self.random, &[subset, HostSet::ALL]);
@@ -297,7 +297,7 @@ impl Generator {
     }
 
     fn draw_crash(&mut self, targets: HostSet, disk_fault: DiskFault) -> Action {
-        let kinds = self.draw_kinds(EnumSet::all() - MessageKind::Heartbeat);
+        let kinds = self.draw_kinds(MessageKind::CONSENSUS - MessageKind::Heartbeat);
         let trigger = match self.random.random_range(0..5) {
             0 => CrashTrigger::Immediate,
             1 => CrashTrigger::AfterSend(kinds),

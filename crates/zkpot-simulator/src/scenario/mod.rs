@@ -7,9 +7,9 @@ mod banks;
 mod faults;
 mod overload;
 mod processors;
+mod relays;
 mod workload;
 
-use enumset::EnumSet;
 use rand::seq::IndexedRandom;
 use rand::{RngExt, SeedableRng};
 use zkpot_ledger::{NEWEST_RULES_VERSION, Round, VOTE_TIMEOUT, get_fault_limit};
@@ -67,6 +67,9 @@ impl Scenario {
         generator.add_faults();
         generator.add_processors();
         generator.draw_submitter_timeout();
+        if seed % 11 > 5 {
+            generator.add_relays();
+        }
         let mut scenario = generator.scenario;
         scenario.actions.retain(|(time_ms, _)| *time_ms < scenario.end_time_ms);
         scenario
@@ -167,7 +170,7 @@ impl Generator {
         if count > 0 {
             let share = draw_one(random, &[0.2, 0.5, 0.8]);
             setup.behaviors =
-                EnumSet::<Behavior>::all().iter().filter(|_| random.random_bool(share)).collect();
+                (!Behavior::ATTACK_RELAYS).iter().filter(|_| random.random_bool(share)).collect();
             // Rounds pass during a correct validator's absence only if the Byzantine ones take part.
             if self.round_count > 4 && random.random_bool(0.4) {
                 setup.behaviors = Behavior::LieInCatchUp.into();

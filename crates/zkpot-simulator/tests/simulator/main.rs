@@ -14,6 +14,7 @@ mod outages;
 mod overload;
 mod recovery;
 mod recovery_model;
+mod relays;
 mod retired_keys;
 mod rollback;
 mod sealing;

@@ -2,8 +2,8 @@
 //! (rules S7 and S8).
 
 use zkpot_simulator::{
-    Action, BankFault, Behavior, Cluster, HostIndex, HostSet, Setup, Submission, Transport,
-    Violation,
+    Action, BankFault, Behavior, Cluster, Encoding, HostIndex, HostSet, Setup, Submission,
+    Transport, Violation,
 };
 
 use crate::support::{Steps, TRANSPORTS, TestResult, build_submission, select_host, start_cluster};
@@ -227,5 +227,41 @@ fn a_bank_that_has_long_lacked_a_quorum_delays_no_record_further_beside_a_crashe
     cluster.start_bank(Submission { reachable: HostSet::of(0..2), ..build_submission(0) })?;
     cluster.wait_until("the record", |cluster| cluster.read_record(0, 1).is_some())?;
     assert_delay(cluster.get_time_ms() - ROUND_MS, SUBMITTER_TIMEOUT_MS);
+    Ok(())
+}
+
+/// No wait makes a validator behind, but together they exceed the timeout.
+#[test]
+fn short_waits_in_validators_cost_no_submission_at_the_shortest_timeout() -> TestResult {
+    for (wait_ms, relay) in
+        [400, 700, 950].into_iter().flat_map(|ms| [(ms, None), (ms, Some(Encoding::Correct))])
+    {
+        let setup = Setup {
+            submitter_timeout_seconds: Some(5),
+            bank_latency_ms: 400..=400,
+            max_verification_delay_ms: 0,
+            ..build_setup()
+        };
+        let mut cluster = start_cluster(setup)?;
+        cluster.stop_hosts(select_host(FAULTY_HOST))?;
+        cluster.apply_action(Action::SetClocks(select_host(SLOW_HOST), 500))?;
+        for action in [Action::SlowApis, Action::SlowVerifiers, Action::SlowRelays] {
+            cluster.apply_action(action(HostSet::ALL, wait_ms))?;
+        }
+        cluster.run_until(ROUND_MS - 450)?;
+        let transport = Transport::NewStream;
+        let process = cluster.start_bank(Submission { transport, relay, ..build_submission(0) })?;
+        let latency_ms = cluster.expect_receipt(process)?;
+        assert_eq!(cluster.count_entries(1)?, 1, "waits of {wait_ms} ms, {latency_ms} ms in all");
+    }
+    Ok(())
+}
+
+#[test]
+fn lasting_short_waits_move_the_cutoff_by_ten_times_their_length() -> TestResult {
+    let mut cluster = start_cluster(build_setup())?;
+    cluster.apply_action(Action::SlowApis(select_host(SLOW_HOST), 200))?;
+    let delay_ms = repeat_until_recorded(&mut cluster, &build_stalling_submission())?;
+    assert_delay(delay_ms, SUBMITTER_TIMEOUT_MS + 10 * 200);
     Ok(())
 }

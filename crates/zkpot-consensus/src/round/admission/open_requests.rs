@@ -37,6 +37,8 @@ pub(super) struct OpenRequest {
     pub answers: MemberAnswers,
     /// The members whose votes will not keep the round open.
     withdrawn: MemberSet,
+    /// The members that it has refused with `missing_proof`.
+    pub missing: MemberSet,
     vote: VotedMembers,
     sent_vote: VotedMembers,
     /// When the next response is due, if the verdicts do not end the request before.
@@ -51,6 +53,7 @@ impl OpenRequest {
             pending: MemberSet::EMPTY,
             answers,
             withdrawn: MemberSet::EMPTY,
+            missing: MemberSet::EMPTY,
             vote: VotedMembers::default(),
             sent_vote: VotedMembers::default(),
             response_time: None,
@@ -63,6 +66,12 @@ impl OpenRequest {
 
     pub fn get_batch(&self) -> &Batch {
         &self.requester.batch
+    }
+
+    /// Returns whether a member can be refused in one response, and get a vote in a later one. A single
+    /// batch's refusal is that of its whole request.
+    pub fn can_outlast_refusal(&self) -> bool {
+        self.requester.stream_id.is_some() && !self.get_batch().is_single()
     }
 
     pub fn add_verified_vote(&mut self, index: usize) {
@@ -78,9 +87,10 @@ impl OpenRequest {
     /// Rule S2 [M]: the round stays open for the upload of the member at `index`, as it would for its vote.
     pub fn refuse_missing_proof(&mut self, index: usize, votes: &mut OpenVotes, context: &Context) {
         self.answers.add_refusal(index, Refusal::MissingProof);
-        if !self.withdrawn.contains(index) {
+        if !(self.withdrawn | self.missing).contains(index) {
             votes.insert_missing(self.get_batch().get_claim(index), context.clock.get_time());
         }
+        self.missing.insert(index);
     }
 
     /// Returns the pending members that have no vote.

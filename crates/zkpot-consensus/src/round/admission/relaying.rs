@@ -115,9 +115,8 @@ impl Admitter {
     ) {
         let claim = request.get_batch().get_claim(index);
         let state = round.context.relays.get_decoding_state(&claim.transaction_id);
-        // Only a stream can take `missing_proof` and a later vote.
-        let has_stream = request.requester.stream_id.is_some();
-        let state = state.filter(|state| has_stream || *state == DecodingState::Expected);
+        let state = state
+            .filter(|state| request.can_outlast_refusal() || *state == DecodingState::Expected);
         if state.is_some() {
             request.pending.insert(index);
             self.requests.mark_undecoded(claim.transaction_id);
@@ -144,11 +143,14 @@ impl Admitter {
     ) {
         self.open_votes.remove_undecoded(id);
         let waiters = self.requests.list_undecoded_waiters(&id);
+        is_final |=
+            waiters.iter().any(|(key, _)| !self.requests.get_request(key).can_outlast_refusal());
         for &(key, index) in &waiters {
             let request = self.requests.get_request(&key);
-            request.refuse_missing_proof(index, &mut self.open_votes, round.context);
-            is_final |= request.requester.stream_id.is_none();
-            self.requests.schedule_response(key, round.context.clock.get_time());
+            if is_final || !request.missing.contains(index) {
+                request.refuse_missing_proof(index, &mut self.open_votes, round.context);
+                self.requests.schedule_response(key, round.context.clock.get_time());
+            }
         }
         if is_final && !waiters.is_empty() {
             self.answer_waiters(&id, round, |_, _, _| {});

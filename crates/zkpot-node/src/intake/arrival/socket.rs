@@ -12,7 +12,7 @@ use parking_lot::{Mutex, MutexGuard};
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use tokio::time::timeout;
 use tokio_util::sync::CancellationToken;
-use zkpot_consensus::{MAX_CLIENT_WAIT, Timestamp};
+use zkpot_consensus::{MIN_CLIENT_WAIT, Timestamp};
 use zkpot_ledger::Notice;
 use zkpot_tls::read_tcp_info;
 
@@ -294,8 +294,8 @@ impl ClientSocket {
     fn record_wait(&self, input: &InputState, arrival: Timestamp) {
         let now = self.clock.get_timestamp().monotonic;
         let duration = now.saturating_sub(input.find_ready_time(arrival));
-        if duration > MAX_CLIENT_WAIT && !self.moved_to_background.is_cancelled() {
-            self.lag.record_overload();
+        if duration >= MIN_CLIENT_WAIT && !self.moved_to_background.is_cancelled() {
+            self.lag.record_wait(duration);
         }
     }
 
