@@ -17,7 +17,7 @@ from .transcript import Transcript
 def verify_forest(
     benchmark: Benchmark, statement: Statement, shape: ForestShape, proof: bytes
 ) -> None:
-    check_range("proof version", statement.proof_version, 2, 3)
+    check_range("proof version", statement.proof_version, 2 + shape.is_extended(), 3)
     check_equal("feature count", shape.feature_count, len(benchmark.schema.columns))
     transcript, row_count = Transcript(benchmark, statement, proof), len(benchmark.rows)
 

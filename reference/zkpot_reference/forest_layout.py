@@ -13,8 +13,8 @@ MARGIN_DIGIT_COUNT = 16
 VALUE_OFFSET = 2**28
 
 
-def choose_width(entry_count: int) -> int:
-    return min(max(compute_ceil_log2(entry_count) // 2 + 5, 12), 16)
+def choose_width(entry_count: int, maximum: int) -> int:
+    return min(max(compute_ceil_log2(entry_count) // 2 + 5, 12), maximum)
 
 
 def allocate_arrays(first_number: int, length: int, counts: list[int]) -> list[list[range]]:
@@ -51,10 +51,11 @@ class ForestLayout:
         )
         model_digit_count = self.levels[-1].stop  # M
 
-        self.model_row_length = 2 ** choose_width(model_digit_count)  # 2^m
+        model_width = choose_width(model_digit_count, 18 if shape.is_extended() else 16)  # m
+        self.model_row_length = 2**model_width
         self.column_variable_count = max(  # c
-            choose_width(model_digit_count),
-            choose_width(MARGIN_DIGIT_COUNT * row_count),
+            model_width,
+            choose_width(MARGIN_DIGIT_COUNT * row_count, 16),
             compute_ceil_log2(shape.depth * (2 * shape.slot_count + 64) + 1536),
         )
         if table_variable_count is not None:

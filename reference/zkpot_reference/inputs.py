@@ -21,6 +21,7 @@ class Benchmark:
     rows: list[tuple[int, ...]]
     fractions: list[tuple[int, ...]]
     labels: bytes
+    file_length: int
 
 
 @dataclass(frozen=True)
@@ -82,7 +83,7 @@ def decode_benchmark(contents: bytes) -> Benchmark:
 
     header = b"zkpot/benchmark/v1" + schema.digest + salt + struct.pack("<I", row_count)
     digest = hashlib.sha256(header + features + labels + fractions).digest()
-    return Benchmark(schema, digest, rows, fraction_rows, labels)
+    return Benchmark(schema, digest, rows, fraction_rows, labels, len(contents))
 
 
 def parse_digest(name: str, value: Any) -> bytes:

@@ -69,7 +69,7 @@ def read_schema(reader: Reader, format_version: int) -> Schema:
     if format_version == 2:
         check_equal("marker of format 2", reader.read_u32(), 0)
     feature_count = reader.read_u32()
-    check_range("feature count", feature_count, 1, 512)
+    check_range("feature count", feature_count, 1, 1024)
     names, columns = set(), []
     for _ in range(feature_count):
         names.add(reader.read_name())

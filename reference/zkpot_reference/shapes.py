@@ -53,6 +53,17 @@ class ForestShape:
     slot_count: int  # S
     depth: int  # D
 
+    def get_array_length(self) -> int:
+        return self.tree_count * max(self.leaf_count, self.slot_count)
+
+    def is_extended(self) -> bool:
+        return (
+            self.feature_count > 512
+            or self.tree_count > 8192
+            or self.depth > 64
+            or self.get_array_length() > 2**19
+        )
+
     def encode(self) -> bytes:
         return struct.pack("<5H", *astuple(self))
 
@@ -74,12 +85,11 @@ def parse_forest_shape(document: Any) -> ForestShape:
         return value
 
     shape = ForestShape(
-        feature_count=parse_integer("feature_count", document["feature_count"], 1, 512),
-        tree_count=parse_power_of_two("tree_count", 16, 8192),
+        feature_count=parse_integer("feature_count", document["feature_count"], 1, 1024),
+        tree_count=parse_power_of_two("tree_count", 16, 16384),
         leaf_count=parse_power_of_two("leaf_count", 16, 256),
         slot_count=parse_power_of_two("slot_count", 8, 256),
-        depth=parse_power_of_two("depth", 8, 64),
+        depth=parse_power_of_two("depth", 8, 256),
     )
-    array_length = shape.tree_count * max(shape.leaf_count, shape.slot_count)
-    check_range("array length", array_length, 1, 2**19)
+    check_range("array length", shape.get_array_length(), 1, 2**21)
     return shape

@@ -2,7 +2,7 @@
 
 from pathlib import Path
 
-from .errors import check_equal
+from .errors import check_equal, check_range
 from .forest import verify_forest
 from .inputs import Benchmark, Statement, decode_benchmark, parse_statement
 from .network import verify_network
@@ -10,6 +10,9 @@ from .shapes import ForestShape
 
 
 def check_statement(benchmark: Benchmark, statement: Statement) -> None:
+    if statement.proof_version < 3:
+        check_range("feature count", len(benchmark.schema.columns), 1, 512)
+        check_range("file length", benchmark.file_length, 1, 640 * 2**20)
     positive_count = statement.true_positives + statement.false_negatives
     negative_count = statement.true_negatives + statement.false_positives
     check_equal("positive label count", positive_count, benchmark.labels.count(1))

@@ -12,7 +12,7 @@ use zkpot_ledger::{
     NEWEST_RULES_VERSION, Participant, PublicKey, RewardRule, Round, ScheduledBenchmark, Settings,
     Timing, Validator,
 };
-use zkpot_model::Benchmark;
+use zkpot_model::{Benchmark, ProofVersion};
 
 use crate::GovernanceError;
 use crate::members::check_new_members;
@@ -94,6 +94,7 @@ impl BenchmarkEntry {
         self,
         directory: &Path,
         schema_digest: &mut Option<Digest>,
+        proof_version: ProofVersion,
     ) -> Result<ScheduledBenchmark, GovernanceError> {
         let first_round = self.first_round;
         let reject = |cause| Err(GovernanceError::InvalidBenchmark { first_round, cause });
@@ -122,6 +123,7 @@ impl BenchmarkEntry {
             _ => return reject("expected either `file` or `digest`"),
         };
         let benchmark = Benchmark::read_file(&path)?;
+        benchmark.check_size(proof_version)?;
         match (self.evaluation, benchmark.is_salted()) {
             (EvaluationKind::Holdout, false) => {
                 return reject("a holdout must be salted; use `benchmark create --holdout`");
@@ -147,7 +149,7 @@ pub fn create_genesis(path: &Path) -> Result<Configuration, GovernanceError> {
     let file: GenesisFile = read_toml(path)?;
     let mut schema_digest = file.schema_digest;
     let mut schedule = (file.benchmarks.into_iter())
-        .map(|entry| entry.resolve_entry(get_directory(path), &mut schema_digest))
+        .map(|entry| entry.resolve_entry(get_directory(path), &mut schema_digest, ProofVersion::NEWEST))
         .collect::<Result<Vec<_>, _>>()?;
     if schedule.is_empty() && file.curators.is_empty() {
         return Err(GovernanceError::NoBenchmark);
@@ -204,15 +206,17 @@ pub fn create_change(
     let ChangeFile { mut edits, benchmarks, .. } = read_toml(path)?;
     let mut settings = Settings { activation_round, ..Settings::clone(parent) };
     for edit in &edits {
-        if let Edit::ScheduleSchema(schema) = edit {
-            settings.schedule_schema(*schema)?;
+        match *edit {
+            Edit::ScheduleSchema(schema) => settings.schedule_schema(schema)?,
+            Edit::SetRulesVersion(version) => settings.rules_version = version,
+            _ => {}
         }
     }
     for entry in benchmarks {
         let schema_digest =
             settings.get_schema_digest(entry.cutoff_round.unwrap_or(entry.first_round));
         edits.push(Edit::ScheduleBenchmark(
-            entry.resolve_entry(get_directory(path), &mut Some(schema_digest))?,
+            entry.resolve_entry(get_directory(path), &mut Some(schema_digest), settings.get_proof_version())?,
         ));
     }
     if edits.is_empty() {

@@ -38,6 +38,8 @@ pub enum GovernanceError {
     WrongSchema { first_round: Round, expected: Digest, actual: Digest },
     #[error("validator {name:?}: {field} is {value:?}, expected {expected}")]
     InvalidAddress { name: String, field: &'static str, value: String, expected: &'static str },
+    #[error(transparent)]
+    BenchmarkSize(#[from] zkpot_model::BenchmarkError),
     #[error("the file has no [[edits]] or [[benchmarks]] entry")]
     NoEdits,
     #[error("expected either `max_verification_cost` or `max_hidden_units`, found both")]

@@ -16,7 +16,7 @@ use crate::options::ImportOptions;
 use crate::{json, lightgbm, onnx};
 
 /// The limit on a model file, before and after decompression.
-const MAX_FILE_LENGTH: u64 = 128 << 20;
+const MAX_FILE_LENGTH: u64 = 256 << 20;
 const GZIP_MAGIC: &[u8] = &[0x1f, 0x8b];
 
 /// Reads `bytes` as a model over the columns of `schema`. They are LightGBM text, XGBoost JSON,

@@ -250,7 +250,7 @@ fn other_files_are_refused_with_the_way_to_save_the_model() {
         (&read_fixture("xgboost.json")[..900], "EOF while parsing"),
         (&compress_bytes(&read_fixture("xgboost.json"))[..900], "gzip"),
         (nested_tree.as_bytes(), "recursion limit"),
-        (&gzip_bomb, "exceeds the limit of 134217728 bytes"),
+        (&gzip_bomb, "exceeds the limit of 268435456 bytes"),
         (&empty_nodes, "above the limit"),
     ] {
         assert_refused(bytes, ROWS.0.get_schema(), expected);

@@ -138,6 +138,7 @@ impl From<HeaderError> for ApiError {
             HeaderError::WrongRound { .. } => ErrorCode::RoundNotOpen,
             HeaderError::TooLarge { .. }
             | HeaderError::ModelTooLarge { .. }
+            | HeaderError::ExtendedShapeNotAdmitted
             | HeaderError::ForestNotAdmitted => ErrorCode::TooLarge,
             HeaderError::UnknownBank(_) | HeaderError::UnknownParticipant(_) => {
                 ErrorCode::UnknownBank

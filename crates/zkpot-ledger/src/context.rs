@@ -57,6 +57,11 @@ pub enum HeaderError {
     )]
     ForestNotAdmitted,
     #[error(
+        "the round admits forests of at most 512 features, 8,192 trees, 64 levels and 524,288 leaves \
+         or slots; for larger ones, the operators must activate rules version 4"
+    )]
+    ExtendedShapeNotAdmitted,
+    #[error(
         "the proof has version {actual}, but the round admits version {expected}; prove again with \
          a release of zkpot that supports the round's rules"
     )]

@@ -190,8 +190,9 @@ impl Settings {
         self.has_version_4_rules().then_some(timeout_ms)
     }
 
-    /// Checks that `shape` is within `model_limit`.
+    /// Checks that `shape` is within `model_limit`, and within the limits of these rules.
     pub fn check_model_size(&self, shape: &ModelShape) -> Result<(), HeaderError> {
+        let version = self.get_proof_version();
         let (unit, actual, max) = match (self.model_limit, shape) {
             (ModelLimit::MaxHiddenUnits(max), ModelShape::Network(architecture)) => {
                 ("hidden units", architecture.get_hidden_unit_count() as u32, max)
@@ -199,8 +200,11 @@ impl Settings {
             (ModelLimit::MaxHiddenUnits(_), ModelShape::Forest(_)) => {
                 return Err(HeaderError::ForestNotAdmitted);
             }
+            _ if version < shape.get_min_proof_version() => {
+                return Err(HeaderError::ExtendedShapeNotAdmitted);
+            }
             (ModelLimit::MaxVerificationCost(max), _) => {
-                ("units of verification cost", shape.estimate_verification_cost(), max)
+                ("units of verification cost", shape.estimate_verification_cost(version), max)
             }
         };
         if actual > max {

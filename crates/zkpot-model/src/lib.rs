@@ -40,7 +40,9 @@ pub use verification_time::MAX_DEFAULT_VERIFICATION_TIME;
 /// The largest number of rows in a benchmark.
 pub const MAX_ROW_COUNT: usize = 1 << 20;
 /// The largest number of features.
-pub const MAX_FEATURE_COUNT: usize = 512;
+pub const MAX_FEATURE_COUNT: usize = 1024;
+/// The largest number of features under proof version 2.
+pub const MAX_VERSION_2_FEATURE_COUNT: usize = 512;
 /// The largest number of features in a schema of format 1, and under rules version 1.
 pub const MAX_FORMAT_1_FEATURE_COUNT: usize = 128;
 /// The largest number of inputs of a network.

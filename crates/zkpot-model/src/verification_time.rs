@@ -40,13 +40,16 @@ fn estimate_network_time(
     proof_time + if version.has_tables() { cell_count.isqrt() / 16 } else { cell_count / 2048 }
 }
 
-/// The matrix has at most 2^17 columns, so each row of the model and of the margins counts.
+/// The matrix has few columns, so each row of the model and of the margins counts. The wider rows of
+/// an extended shape need a longer key.
 fn estimate_forest_time(shape: &ForestShape, row_count: u64, version: ProofVersion) -> u64 {
     let cell_count = row_count * shape.get_feature_count() as u64;
+    let key_time = if shape.is_extended() { shape.estimate_digit_count().isqrt().min(4000) } else { 0 };
     let proof_time = 4500
+        + u64::from(key_time)
         + 100 * shape.get_depth() as u64
         + row_count / 512
-        + u64::from(shape.estimate_digit_count()) / 8192;
+        + u64::from(shape.estimate_row_cost()) / 8192;
     proof_time + if version.has_tables() { cell_count.isqrt() / 3 } else { cell_count / 384 }
 }
 
@@ -71,10 +74,10 @@ mod tests {
     /// Within a group of 16 units or inputs, the last one has the largest estimate and the same planes.
     #[test]
     fn every_shape_of_the_default_cost_limit_is_within_the_default_time() {
-        let forests = (0..1 << 16).filter_map(|index: usize| {
+        let forests = (0..2 << 16).filter_map(|index: usize| {
             let [trees, leaves, slots, depth] =
                 [0, 4, 8, 12].map(|shift| 1 << (index >> shift & 15));
-            ForestShape::new(MAX_FEATURE_COUNT, trees, leaves, slots, depth).ok()
+            ForestShape::new(MAX_FEATURE_COUNT >> (index >> 16), trees, leaves, slots, depth).ok()
         });
         let input_counts =
             (1..16).chain((16..=MAX_INPUT_COUNT).step_by(16).flat_map(|n| [n, n + 15]));
@@ -87,7 +90,7 @@ mod tests {
             })
         });
         let shapes = forests.map(ModelShape::Forest).chain(networks.map(ModelShape::Network));
-        let admitted_shapes = shapes.filter(|shape| shape.estimate_verification_cost() <= 256);
+        let admitted_shapes = shapes.filter(|shape| shape.estimate_verification_cost(ProofVersion::V3) <= 256);
         let max_time =
             admitted_shapes.map(|shape| estimate_time(&shape, MAX_ROW_COUNT)).max().unwrap();
         let limit = MAX_DEFAULT_VERIFICATION_TIME;

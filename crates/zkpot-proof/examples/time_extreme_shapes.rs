@@ -14,7 +14,7 @@ use zkpot_proof::testing::{build_well_formed_proof, generate_code_benchmark};
 use zkpot_proof::{PREFERRED_BATCH_SIZE, ProofVersion, Verifier, VerifyError};
 
 /// The trees, leaves, slots and depth.
-const FORESTS: [[usize; 4]; 10] = [
+const FORESTS: [[usize; 4]; 16] = [
     [16, 16, 8, 8],
     [128, 32, 32, 16],
     [1024, 64, 64, 16],
@@ -25,6 +25,12 @@ const FORESTS: [[usize; 4]; 10] = [
     [8192, 64, 64, 64],
     [2048, 256, 256, 32],
     [2048, 256, 256, 64],
+    [16, 256, 256, 256],
+    [16384, 16, 16, 8],
+    [4096, 256, 256, 32],
+    [4096, 256, 256, 64],
+    [4096, 256, 256, 256],
+    [8192, 256, 256, 64],
 ];
 const HIDDEN_WIDTHS: [&[usize]; 6] = [&[], &[16], &[64, 32], &[128], &[128, 96], &[128, 128, 128]];
 const PASS_COUNT: usize = 3;
@@ -42,8 +48,9 @@ fn main() -> Result<(), Box<dyn Error>> {
         verifier.compute_missing_tables(&verifier.list_missing_tables());
     }
     verifier.warm_up(version);
+    let is_supported = |shape: &ModelShape| shape.get_min_proof_version() <= version;
     println!("shape\tcost\tbytes\talone\tin a batch\testimate\tslower time / estimate");
-    for shape in list_shapes(benchmark.get_schema()) {
+    for shape in list_shapes(benchmark.get_schema()).into_iter().filter(is_supported) {
         let (statement, proof, _) = build_well_formed_proof(&benchmark, &shape, version, rng);
         let [alone, batched] = [1, PREFERRED_BATCH_SIZE].map(|batch_size| {
             let batch = vec![(&statement, &proof[..]); batch_size];
@@ -57,7 +64,7 @@ fn main() -> Result<(), Box<dyn Error>> {
         });
         let estimate = shape.estimate_verification_time(benchmark.get_row_count(), version);
         let (cost, ratio) =
-            (shape.estimate_verification_cost(), alone.max(batched) as f64 / f64::from(estimate));
+            (shape.estimate_verification_cost(version), alone.max(batched) as f64 / f64::from(estimate));
         println!("{shape}\t{cost}\t{}\t{alone}\t{batched}\t{estimate}\t{ratio:.2}", proof.len());
     }
     Ok(())

@@ -160,8 +160,8 @@ fn write_option_vectors(output_directory: &Path, version: ProofVersion) -> Resul
 }
 
 fn write_forest_vectors(output_directory: &Path, version: ProofVersion) -> Result<()> {
-    let extra_forests = (version == ProofVersion::V3).then_some(FOREST_WITH_TABLE_BLOCKS);
-    for (name, row_count, feature_count, dimensions) in FORESTS.into_iter().chain(extra_forests) {
+    let extra_forests = (version == ProofVersion::V3).then_some(VERSION_3_FORESTS);
+    for (name, row_count, feature_count, dimensions) in FORESTS.into_iter().chain(extra_forests.into_iter().flatten()) {
         let benchmark = Arc::new(generate_code_benchmark(row_count, feature_count, 1));
         let model = generate_forest(benchmark.get_schema(), dimensions.parse()?, 2);
         let (statement, proof) =

@@ -18,7 +18,7 @@ pub struct TableOptions {
     /// Whether a missing number becomes its column's centre. Otherwise it stays missing, or is an
     /// error under a schema of format 1.
     pub fills_missing_values: bool,
-    /// The most rows of up to 256 features that are accepted. Longer rows share as many cells.
+    /// The most rows of up to 512 features that are accepted. Longer rows share as many cells.
     pub max_row_count: usize,
 }
 

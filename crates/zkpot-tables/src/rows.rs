@@ -12,7 +12,7 @@ use crate::options::{TableOptions, TableSummary};
 use crate::spelling::is_marker;
 
 /// With more features than this, the row limit shrinks so that the number of cells does not grow.
-const FULL_ROW_LENGTH: usize = 256;
+const FULL_ROW_LENGTH: usize = 512;
 
 pub(super) struct Rows<T> {
     pub summary: TableSummary,

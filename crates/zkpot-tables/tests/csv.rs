@@ -213,8 +213,8 @@ fn limits_are_enforced() {
     let text = String::from_iter((0..512).map(|index| format!("f{index},"))) + "label\n";
     let options = TableOptions { max_row_count: 4, ..TableOptions::default() };
     assert_fails_with(text + &("0,".repeat(512) + "1\n").repeat(3), &options, &["limit of 2 rows"]);
-    let header: String = (0..513).map(|index| format!("f{index},")).collect();
-    assert_fails_with(header + "label\n", &TableOptions::default(), &["513 feature columns"]);
+    let header: String = (0..1025).map(|index| format!("f{index},")).collect();
+    assert_fails_with(header + "label\n", &TableOptions::default(), &["1025 feature columns"]);
 }
 
 #[test]

@@ -276,7 +276,7 @@ impl FileFormat for ModelFile {
     const NAME: &'static str = "model";
     const MAGIC: [u8; 8] = *b"ZKPOTMOD";
     const VERSION: u32 = 2;
-    const MAX_LENGTH: u64 = 1 << 28;
+    const MAX_LENGTH: u64 = 1 << 29;
     const ACCESS: Access = Access::OwnerOnly;
 
     fn decode_older_version(_version: u32, content: &[u8]) -> Result<Self, FileErrorKind> {

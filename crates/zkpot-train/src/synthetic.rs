@@ -43,7 +43,7 @@ pub struct SyntheticPopulation {
 }
 
 impl SyntheticPopulation {
-    /// Creates the population of `seed`, with 1 to 512 features.
+    /// Creates the population of `seed`, with 1 to 1,024 features.
     pub fn new(seed: u64, feature_count: usize) -> Result<Self, SchemaError> {
         if !(1..=MAX_FEATURE_COUNT).contains(&feature_count) {
             return Err(SchemaError::FeatureCount { actual: feature_count });

@@ -5,7 +5,7 @@ use std::fmt;
 
 use serde::Serialize;
 use zkpot_ledger::Metric;
-use zkpot_model::{ConfusionMatrix, ModelShape};
+use zkpot_model::{ConfusionMatrix, ModelShape, ProofVersion};
 use zkpot_train::{Evaluation, ModelFile};
 
 use super::TableReport;
@@ -60,7 +60,7 @@ impl ModelReport {
     pub fn new(model_file: &ModelFile, evaluation: &Evaluation, is_estimated: bool) -> Self {
         let shape = model_file.get_private_model().model.get_shape();
         Self {
-            verification_cost: shape.estimate_verification_cost(),
+            verification_cost: shape.estimate_verification_cost(ProofVersion::NEWEST),
             shape,
             integer: Score::new(evaluation.integer_score),
             precision: evaluation.integer_score.compute_precision(),

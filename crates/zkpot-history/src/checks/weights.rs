@@ -46,9 +46,17 @@ fn compute_forest_time_us(shape: &ForestShape, row_count: usize) -> usize {
     let (slot_count, depth) = (shape.get_slot_count(), shape.get_depth());
     let digit_count = shape.get_tree_count()
         * (shape.get_leaf_count() * (slot_count + depth + 15) + slot_count * (depth + 52));
+    let is_extended = shape.get_feature_count() > 512
+        || shape.get_tree_count() > 8192
+        || depth > 64
+        || shape.get_tree_count() * shape.get_leaf_count().max(slot_count) > 1 << 19;
+    let digit_time_us = match is_extended {
+        true => digit_count / 32768 + digit_count.isqrt().min(4000),
+        false => digit_count / 8192,
+    };
     4500 + 100 * depth
         + row_count / 512
-        + digit_count / 8192
+        + digit_time_us
         + (row_count * shape.get_feature_count()).isqrt() / 3
 }
 
@@ -67,7 +75,7 @@ mod tests {
                 assert_eq!(estimate_time(architecture.into()) as usize, expected, "{widths:?}");
             }
             for [features, trees, leaves, slots, depth] in
-                [[30, 100, 31, 30, 14], [512, 2048, 256, 255, 32]]
+                [[30, 100, 31, 30, 14], [512, 2048, 256, 255, 32], [513, 16, 16, 8, 8], [30, 3700, 256, 255, 100]]
             {
                 let shape = ForestShape::new(features, trees, leaves, slots, depth).unwrap();
                 let expected = compute_forest_time_us(&shape, row_count);

@@ -177,7 +177,7 @@ fn a_forest_needs_rules_version_2_and_a_limit_on_verification_cost() {
     assert!(check_forest(&ledger).is_err());
     activate_rules(&mut ledger, 2);
     assert_eq!(check_forest(&ledger), Err(HeaderError::ForestNotAdmitted));
-    let cost = shape.estimate_verification_cost();
+    let cost = shape.estimate_verification_cost(ProofVersion::V2);
     for (max, is_admitted) in [(cost - 1, false), (cost, true)] {
         ledger.settle_round(&[ledger.sign_edits(vec![Edit::SetMaxVerificationCost(max)])]);
         ledger.settle_round(&[]);
@@ -201,4 +201,24 @@ fn the_default_limit_admits_every_network_that_the_default_of_version_1_admitted
         let shape = Architecture::new(128, &Vec::from_iter(widths)).unwrap().into();
         assert_eq!(settings.check_model_size(&shape), Ok(()), "{shape}");
     }
+}
+
+#[test]
+fn only_version_4_admits_the_largest_forests_and_does_so_by_default() {
+    let mut settings = TestLedger::new(4, 0).consortium.settings;
+    let mut check_forest = |rules_version, [features, trees, leaves, slots, depth]: [usize; 5]| {
+        settings.rules_version = rules_version;
+        let shape = zkpot_model::ForestShape::new(features, trees, leaves, slots, depth).unwrap();
+        settings.check_model_size(&zkpot_model::ModelShape::Forest(shape))
+    };
+    for dimensions in
+        [[1024, 3700, 256, 255, 255], [513, 1, 2, 1, 1], [1, 8193, 2, 1, 1], [1, 1, 66, 65, 65]]
+    {
+        assert_eq!(check_forest(4, dimensions), Ok(()), "{dimensions:?}");
+        assert_eq!(check_forest(3, dimensions), Err(HeaderError::ExtendedShapeNotAdmitted));
+    }
+    let deep_forest = [433, 1387, 256, 255, 64];
+    assert_eq!(check_forest(4, deep_forest), Ok(()));
+    let result = check_forest(3, deep_forest);
+    assert!(matches!(result, Err(HeaderError::ModelTooLarge { actual: 306, .. })), "{result:?}");
 }

@@ -7,16 +7,21 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
 use super::Tree;
-use crate::{MAX_FEATURE_COUNT, to_decoding_error};
+use crate::{MAX_FEATURE_COUNT, MAX_VERSION_2_FEATURE_COUNT, ProofVersion, to_decoding_error};
 
 // A size class is a power of two in the range of its dimension.
-const TREE_COUNT_CLASSES: RangeInclusive<u16> = 16..=8192;
+const TREE_COUNT_CLASSES: RangeInclusive<u16> = 16..=16384;
 const LEAF_COUNT_CLASSES: RangeInclusive<u16> = 16..=256;
 const SLOT_COUNT_CLASSES: RangeInclusive<u16> = 8..=256;
-const DEPTH_CLASSES: RangeInclusive<u16> = 8..=64;
+const DEPTH_CLASSES: RangeInclusive<u16> = 8..=256;
 pub(super) const MAX_TREE_COUNT: usize = *TREE_COUNT_CLASSES.end() as usize;
 /// The most leaves, and the most slots, of all padded trees together.
-const MAX_TOTAL_COUNT: usize = 1 << 19;
+const MAX_TOTAL_COUNT: usize = 1 << 21;
+
+// A shape beyond one of these limits, or beyond `MAX_VERSION_2_FEATURE_COUNT`, is extended.
+const MAX_VERSION_2_TREE_COUNT: usize = 8192;
+const MAX_VERSION_2_DEPTH: usize = 64;
+const MAX_VERSION_2_TOTAL_COUNT: usize = 1 << 19;
 
 /// An invalid [`ForestShape`], or trees that fit none.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -48,6 +53,9 @@ pub struct ForestShape {
 }
 
 impl ForestShape {
+    /// The largest depth class. Every tree with the most leaves fits it.
+    pub const MAX_DEPTH: usize = *DEPTH_CLASSES.end() as usize;
+
     /// Returns the smallest shape with at least these dimensions.
     pub fn new(
         feature_count: usize,
@@ -63,8 +71,8 @@ impl ForestShape {
         let leaf_count = find_class(LEAF_COUNT_CLASSES, leaf_count, "leaves in a tree")?;
         let slot_count = find_class(SLOT_COUNT_CLASSES, slot_count, "slots in a tree")?;
         let (min_tree_count, max_tree_count) = TREE_COUNT_CLASSES.into_inner();
-        let tree_limit = (MAX_TOTAL_COUNT / usize::from(leaf_count.max(slot_count))) as u16;
-        let tree_classes = min_tree_count..=max_tree_count.min(tree_limit);
+        let tree_limit = MAX_TOTAL_COUNT / usize::from(leaf_count.max(slot_count));
+        let tree_classes = min_tree_count..=tree_limit.min(max_tree_count.into()) as u16;
         let tree_count = find_class(tree_classes, tree_count, "trees")?;
         Ok(Self { feature_count: feature_count as u16, tree_count, leaf_count, slot_count, depth })
     }
@@ -108,17 +116,37 @@ impl ForestShape {
         self.depth.into()
     }
 
-    /// Returns the cost in the units of
-    /// [`ModelShape::estimate_verification_cost`](crate::ModelShape::estimate_verification_cost).
-    pub fn estimate_verification_cost(&self) -> u32 {
-        // The margins and the sumchecks cost about as much as 16 units. A level's hidden polynomial
-        // costs about as much as 4,096 digits for each slot.
-        let level_cost = 4096 * u32::from(self.depth) * u32::from(self.slot_count);
-        16 + (self.estimate_digit_count() + level_cost).div_ceil(1 << 20)
+    /// Returns whether the shape exceeds the limits of proof version 2. The rows of its commitment
+    /// can then be four times as wide, so that a proof has fewer of them.
+    pub fn is_extended(&self) -> bool {
+        let total_count = self.get_tree_count() * self.get_leaf_count().max(self.get_slot_count());
+        self.get_feature_count() > MAX_VERSION_2_FEATURE_COUNT
+            || self.get_tree_count() > MAX_VERSION_2_TREE_COUNT
+            || self.get_depth() > MAX_VERSION_2_DEPTH
+            || total_count > MAX_VERSION_2_TOTAL_COUNT
     }
 
-    /// Returns the number of the model's committed digits if it has the most features.
-    pub(crate) fn estimate_digit_count(&self) -> u32 {
+    /// Returns the cost in the units of
+    /// [`ModelShape::estimate_verification_cost`](crate::ModelShape::estimate_verification_cost).
+    pub fn estimate_verification_cost(&self, version: ProofVersion) -> u32 {
+        // The margins and the sumchecks cost about as much as 16 units. In version 2, a level's hidden
+        // polynomial costs about as much as 4,096 digits for each slot.
+        let level_cost = match version {
+            ProofVersion::V1 | ProofVersion::V2 => {
+                4096 * u32::from(self.depth) * u32::from(self.slot_count)
+            }
+            ProofVersion::V3 => 0,
+        };
+        16 + (self.estimate_row_cost() + level_cost).div_ceil(1 << 20)
+    }
+
+    /// Returns about 2^16 times the number of the commitment's rows.
+    pub(crate) fn estimate_row_cost(&self) -> u32 {
+        self.estimate_digit_count() / if self.is_extended() { 4 } else { 1 }
+    }
+
+    /// Returns the number of the model's committed digits if it has 512 features.
+    pub fn estimate_digit_count(&self) -> u32 {
         let [trees, leaves, slots, depth] =
             [self.tree_count, self.leaf_count, self.slot_count, self.depth].map(u32::from);
         trees * (leaves * (slots + depth + 15) + slots * (depth + 52))
@@ -193,22 +221,46 @@ mod tests {
 
     #[test]
     fn decoding_accepts_only_size_classes_within_the_limits() {
-        assert!(decode_shape([1, 8192, 64, 64, 64]).is_ok());
-        assert!(decode_shape([1, 2048, 256, 256, 64]).is_ok());
+        assert!(decode_shape([1, 16384, 128, 128, 256]).is_ok());
+        assert!(decode_shape([1024, 8192, 256, 256, 256]).is_ok());
         for dimensions in [
             [0, 16, 16, 8, 8],
             [MAX_FEATURE_COUNT as u16 + 1, 16, 16, 8, 8],
             [1, 100, 16, 8, 8],
             [1, 8, 16, 8, 8],
-            [1, 16384, 16, 8, 8],
-            [1, 8192, 128, 8, 8],
-            [1, 8192, 16, 128, 8],
+            [1, 32768, 16, 8, 8],
+            [1, 16384, 256, 8, 8],
+            [1, 16384, 16, 256, 8],
             [1, 16, 512, 8, 8],
             [1, 16, 16, 512, 8],
             [1, 16, 16, 8, 0],
-            [1, 16, 16, 8, 128],
+            [1, 16, 16, 8, 512],
         ] {
             assert!(decode_shape(dimensions).is_err(), "{dimensions:?}");
         }
+    }
+
+    #[test]
+    fn shape_beyond_any_limit_of_version_2_is_extended() {
+        let is_extended = |dimensions| decode_shape(dimensions).unwrap().is_extended();
+        assert_eq!([[512, 8192, 64, 64, 64], [512, 2048, 256, 256, 64]].map(is_extended), [false; 2]);
+        let extended = [
+            [513, 16, 16, 8, 8],
+            [1, 16384, 16, 8, 8],
+            [1, 8192, 128, 8, 8],
+            [1, 4096, 16, 256, 8],
+            [1, 16, 256, 256, 128],
+        ];
+        assert_eq!(extended.map(is_extended), [true; 5]);
+    }
+
+    #[test]
+    fn costs_have_their_specified_values() {
+        let estimate_cost = |dimensions, version| {
+            decode_shape(dimensions).unwrap().estimate_verification_cost(version)
+        };
+        assert_eq!(estimate_cost([433, 2048, 256, 256, 64], ProofVersion::V2), 306);
+        assert_eq!(estimate_cost([433, 2048, 256, 256, 64], ProofVersion::V3), 242);
+        assert_eq!(estimate_cost([1024, 4096, 256, 256, 256], ProofVersion::V3), 225);
     }
 }

@@ -2,6 +2,7 @@
 
 use zkpot_files::FileErrorKind;
 use zkpot_ledger::{BenchmarkDigest, Digest};
+use zkpot_model::BenchmarkError;
 
 /// Why a benchmark was not stored.
 #[derive(Debug, thiserror::Error)]
@@ -12,6 +13,8 @@ pub(crate) enum ImportError {
     WrongDigest { expected: BenchmarkDigest, actual: BenchmarkDigest },
     #[error("the benchmark has feature schema {actual}, but the configuration has {expected}")]
     WrongSchema { expected: Digest, actual: Digest },
+    #[error(transparent)]
+    UnsupportedSize(BenchmarkError),
     #[error("the benchmark is a holdout that is not scheduled or announced")]
     UnscheduledHoldout,
     #[error("the validator cannot write to its data directory")]

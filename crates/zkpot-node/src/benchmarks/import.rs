@@ -93,6 +93,9 @@ impl BenchmarkStore {
             return Err(ImportError::WrongDigest { expected, actual });
         }
         self.check_schema(benchmark, schema_digest)?;
+        if let Some(&version) = self.list_open_proof_versions().last() {
+            benchmark.check_size(version).map_err(ImportError::UnsupportedSize)?;
+        }
         if self.contains_benchmark(expected) && self.load_verifier(expected).is_some() {
             return Ok(());
         }

@@ -395,6 +395,7 @@ pub(super) async fn put_benchmark(
         result.map_err(|error| {
             let code = match error {
                 ImportError::Malformed(_) => ErrorCode::MalformedRequest,
+                ImportError::UnsupportedSize(_) => ErrorCode::TooLarge,
                 ImportError::WrongDigest { .. }
                 | ImportError::WrongSchema { .. }
                 | ImportError::UnscheduledHoldout => ErrorCode::WrongBenchmark,

@@ -119,7 +119,8 @@ fn backends_derive_equal_equations_on_random_schemas() {
         let columns = columns.collect();
         let benchmark = Arc::new(build_benchmark(columns, row_count, rng.random_range(0..5), rng));
         let (verifier, schema) = (Verifier::new(benchmark.clone()), benchmark.get_schema());
-        let forests = list_forest_shapes(feature_count);
+        let mut forests = list_forest_shapes(feature_count);
+        forests.retain(|shape| !shape.is_extended());
         let mut shapes: Vec<_> = forests.sample(rng, 2).cloned().map(ModelShape::Forest).collect();
         for bits in [0, 7, rng.random_range(1..7)] {
             let widths: Vec<_> =
@@ -180,7 +181,7 @@ fn model_weights_do_not_depend_on_the_row_count() {
     let benchmarks = [1, 4097, 50_000, 1 << 20]
         .map(|count| generate_benchmark(count, 1, ValueDistribution::Zero, 1));
     let verifiers = benchmarks.clone().map(|benchmark| PackedBenchmark::new(benchmark.into()));
-    for shape in [1, 30, 512].into_iter().flat_map(list_forest_shapes) {
+    for shape in [1, 30, 512, 1024].into_iter().flat_map(list_forest_shapes) {
         let base = ForestLayout::new(&shape, 1);
         let mut challenges = Challenges {
             levels: sample_fields(base.depth, rng),

@@ -20,6 +20,8 @@ use crate::statement::{ProofVersion, Statement};
 impl Verifier {
     /// Builds all keys that [`verify`](Self::verify) needs for proofs of `version` about any shape,
     /// on the current rayon pool. It prepares the tables that the verifier holds, and computes none.
+    ///
+    /// On up to 16,384 rows, the first forest of an extended shape with wider rows builds the rest.
     pub fn warm_up(&self, version: ProofVersion) {
         if version.has_tables() {
             self.prepare_fastest_backend(
@@ -164,7 +166,7 @@ mod tests {
     #[test]
     fn warm_up_covers_the_columns_of_every_shape() {
         let format = ProofFormat::new(ProofVersion::V3);
-        let cases = [(1, 16), (4097, 17), (50_000, 19), (500_000, 20), (MAX_ROW_COUNT, 20)];
+        let cases = [(1, 16), (4097, 17), (16_385, 18), (50_000, 19), (500_000, 20), (MAX_ROW_COUNT, 20)];
         for (row_count, expected) in cases {
             let benchmark = generate_benchmark(row_count, 1, ValueDistribution::Zero, 1);
             let verifier = Verifier::new(benchmark.into());
@@ -178,7 +180,9 @@ mod tests {
                 let widths = Vec::from_iter(widths.into_iter().filter(|&width| width > 0));
                 Architecture::with_options(3, &widths, InputOptions::from_bits([0, 7][index / 729]))
             });
-            let forests = list_forest_shapes(1).into_iter().map(ModelShape::Forest);
+            let forests = list_forest_shapes(1).into_iter();
+            let forests = forests.filter(|shape| row_count > 16_384 || !shape.is_extended());
+            let forests = forests.map(ModelShape::Forest);
             for shape in forests.chain(networks.map(ModelShape::Network)) {
                 assert!(
                     verifier.get_column_bits(&shape, format) <= expected,

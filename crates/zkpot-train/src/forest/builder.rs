@@ -11,7 +11,7 @@ use super::{SourceForest, SourceSplit, SourceTest, SourceTree};
 use crate::category_binder::{CategoryBinder, MissingSupport};
 
 /// No provable forest has as many nodes and set members.
-const MAX_SIZE: usize = 1 << 22;
+const MAX_SIZE: usize = 1 << 23;
 const MAX_INPUT_COUNT: usize = 1 << 14;
 
 /// Collects the inputs and category ids of a [`SourceForest`], within the limits on its size.

@@ -230,7 +230,7 @@ fn iter_leaf_terms(
     level: usize,
     slot_count: usize,
 ) -> impl Iterator<Item = (usize, bool)> {
-    let constant = (leaf.left_levels >> level & 1 == 0).then_some((slot_count, false));
+    let constant = (!leaf.goes_left(level)).then_some((slot_count, false));
     leaf.path
         .iter()
         .map(move |&(slot, sign)| (slot_count - 1 - usize::from(slot), sign < 0))
