@@ -95,7 +95,8 @@ impl Scenario {
         for model in &workload.models {
             let shape = model.kind.to_shape(public_benchmark.get_feature_count())?;
             if consortium.settings.check_model_size(&shape).is_err() {
-                let cost = shape.estimate_verification_cost(consortium.settings.get_proof_version());
+                let cost =
+                    shape.estimate_verification_cost(consortium.settings.get_proof_version());
                 consortium.settings.model_limit = ModelLimit::MaxVerificationCost(cost);
             }
         }

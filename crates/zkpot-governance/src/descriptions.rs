@@ -149,7 +149,9 @@ pub fn create_genesis(path: &Path) -> Result<Configuration, GovernanceError> {
     let file: GenesisFile = read_toml(path)?;
     let mut schema_digest = file.schema_digest;
     let mut schedule = (file.benchmarks.into_iter())
-        .map(|entry| entry.resolve_entry(get_directory(path), &mut schema_digest, ProofVersion::NEWEST))
+        .map(|entry| {
+            entry.resolve_entry(get_directory(path), &mut schema_digest, ProofVersion::NEWEST)
+        })
         .collect::<Result<Vec<_>, _>>()?;
     if schedule.is_empty() && file.curators.is_empty() {
         return Err(GovernanceError::NoBenchmark);
@@ -215,9 +217,11 @@ pub fn create_change(
     for entry in benchmarks {
         let schema_digest =
             settings.get_schema_digest(entry.cutoff_round.unwrap_or(entry.first_round));
-        edits.push(Edit::ScheduleBenchmark(
-            entry.resolve_entry(get_directory(path), &mut Some(schema_digest), settings.get_proof_version())?,
-        ));
+        edits.push(Edit::ScheduleBenchmark(entry.resolve_entry(
+            get_directory(path),
+            &mut Some(schema_digest),
+            settings.get_proof_version(),
+        )?));
     }
     if edits.is_empty() {
         return Err(GovernanceError::NoEdits);

@@ -236,8 +236,8 @@ fn other_files_are_refused_with_the_way_to_save_the_model() {
     let nested_tree =
         format!(r#"{{"features_info": {{}}, "trees": [{}"#, r#"{"left": "#.repeat(100_000));
     let nested_tree = format!("{nested_tree}null{}]}}", "}".repeat(100_000));
-    // 200 gzip members of 1 MiB each, and a graph of 200,000 empty nodes.
-    let gzip_bomb = compress_bytes(&vec![b' '; 1 << 20]).repeat(200);
+    // 300 gzip members of 1 MiB each, and a graph of 200,000 empty nodes.
+    let gzip_bomb = compress_bytes(&vec![b' '; 1 << 20]).repeat(300);
     let empty_nodes = [&[0x3a, 0x80, 0xb5, 0x18], &[0x0a, 0].repeat(200_000)[..]].concat();
     for (bytes, expected) in [
         (&b""[..], "not a complete LightGBM text"),

@@ -44,7 +44,8 @@ fn estimate_network_time(
 /// an extended shape need a longer key.
 fn estimate_forest_time(shape: &ForestShape, row_count: u64, version: ProofVersion) -> u64 {
     let cell_count = row_count * shape.get_feature_count() as u64;
-    let key_time = if shape.is_extended() { shape.estimate_digit_count().isqrt().min(4000) } else { 0 };
+    let key_time =
+        if shape.is_extended() { shape.estimate_digit_count().isqrt().min(4000) } else { 0 };
     let proof_time = 4500
         + u64::from(key_time)
         + 100 * shape.get_depth() as u64
@@ -90,7 +91,8 @@ mod tests {
             })
         });
         let shapes = forests.map(ModelShape::Forest).chain(networks.map(ModelShape::Network));
-        let admitted_shapes = shapes.filter(|shape| shape.estimate_verification_cost(ProofVersion::V3) <= 256);
+        let admitted_shapes =
+            shapes.filter(|shape| shape.estimate_verification_cost(ProofVersion::V3) <= 256);
         let max_time =
             admitted_shapes.map(|shape| estimate_time(&shape, MAX_ROW_COUNT)).max().unwrap();
         let limit = MAX_DEFAULT_VERIFICATION_TIME;

@@ -63,8 +63,10 @@ fn main() -> Result<(), Box<dyn Error>> {
             (0..PASS_COUNT).map(time_batch).fold(i64::MAX, i64::min)
         });
         let estimate = shape.estimate_verification_time(benchmark.get_row_count(), version);
-        let (cost, ratio) =
-            (shape.estimate_verification_cost(version), alone.max(batched) as f64 / f64::from(estimate));
+        let (cost, ratio) = (
+            shape.estimate_verification_cost(version),
+            alone.max(batched) as f64 / f64::from(estimate),
+        );
         println!("{shape}\t{cost}\t{}\t{alone}\t{batched}\t{estimate}\t{ratio:.2}", proof.len());
     }
     Ok(())

@@ -55,8 +55,10 @@ const FORESTS: [(&str, usize, usize, &str); 6] = [
     ("most-features", 9, 512, "16x9d5"),
 ];
 
-/// In version 3, each series of this benchmark's table has two rows.
-const FOREST_WITH_TABLE_BLOCKS: (&str, usize, usize, &str) = ("table-blocks", 16_385, 3, "3x5d3");
+/// Each series of the first benchmark's table has two rows. The second shape is extended, and the rows
+/// of its model have 2^17 digits.
+const VERSION_3_FORESTS: [(&str, usize, usize, &str); 2] =
+    [("table-blocks", 16_385, 3, "3x5d3"), ("extended", 2, 513, "33x131d65")];
 
 #[derive(Clone)]
 struct Vector {
@@ -161,7 +163,9 @@ fn write_option_vectors(output_directory: &Path, version: ProofVersion) -> Resul
 
 fn write_forest_vectors(output_directory: &Path, version: ProofVersion) -> Result<()> {
     let extra_forests = (version == ProofVersion::V3).then_some(VERSION_3_FORESTS);
-    for (name, row_count, feature_count, dimensions) in FORESTS.into_iter().chain(extra_forests.into_iter().flatten()) {
+    for (name, row_count, feature_count, dimensions) in
+        FORESTS.into_iter().chain(extra_forests.into_iter().flatten())
+    {
         let benchmark = Arc::new(generate_code_benchmark(row_count, feature_count, 1));
         let model = generate_forest(benchmark.get_schema(), dimensions.parse()?, 2);
         let (statement, proof) =

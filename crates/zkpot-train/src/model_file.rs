@@ -14,7 +14,7 @@ use zkpot_tables::OriginalValues;
 
 use super::generate_secret;
 use crate::float_model::FloatModel;
-use crate::forest::SourceForest;
+use crate::forest::{SourceForest, reduce_depth};
 use crate::quantizer::quantize_with_logit_step;
 use crate::source_model::{QuantizationError, SourceModel};
 use crate::source_network::{SourceNetwork, decode_layers};
@@ -137,6 +137,15 @@ impl ModelFile {
         }
         self.private_model.blinding_seed = generate_secret();
         Ok(())
+    }
+
+    /// Cuts a forest's deepest trees, if that makes its proofs cheaper. No margin changes.
+    pub fn reduce_depth(&mut self) {
+        if let Model::Forest(forest) = &mut self.private_model.model
+            && let Some(reduced) = reduce_depth(forest)
+        {
+            *forest = reduced;
+        }
     }
 
     fn compute_integer_logits(&self, benchmark: &Benchmark) -> Result<Vec<i64>, SchemaMismatch> {

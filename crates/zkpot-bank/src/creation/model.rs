@@ -226,15 +226,15 @@ impl ModelInputs {
 
     fn quantize_model(&self, model: SourceModel) -> Result<Candidate, CreationError> {
         let mut model_file = ModelFile::from_source(model, self.get_schema())?;
-        let mut validation = None;
-        if let Some((rows, _)) = &self.validation {
-            if let Some(metric) = self.metric {
-                let order =
-                    create_threshold_order(metric, &rows.benchmark, &self.benchmark_rows.benchmark);
-                model_file.choose_threshold(&rows.benchmark, order)?;
-            }
-            validation = Some(rows.evaluate_model(&model_file)?);
+        let validation_rows = self.validation.as_ref().map(|(rows, _)| rows);
+        if let Some((rows, metric)) = validation_rows.zip(self.metric) {
+            let order =
+                create_threshold_order(metric, &rows.benchmark, &self.benchmark_rows.benchmark);
+            model_file.choose_threshold(&rows.benchmark, order)?;
         }
+        model_file.reduce_depth();
+        let validation =
+            validation_rows.map(|rows| rows.evaluate_model(&model_file)).transpose()?;
         let evaluation = self.benchmark_rows.evaluate_model(&model_file)?;
         Ok(Candidate { model_file, evaluation, validation })
     }

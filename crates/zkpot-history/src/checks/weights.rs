@@ -74,9 +74,12 @@ mod tests {
                 let expected = compute_network_time_us(&architecture, row_count);
                 assert_eq!(estimate_time(architecture.into()) as usize, expected, "{widths:?}");
             }
-            for [features, trees, leaves, slots, depth] in
-                [[30, 100, 31, 30, 14], [512, 2048, 256, 255, 32], [513, 16, 16, 8, 8], [30, 3700, 256, 255, 100]]
-            {
+            for [features, trees, leaves, slots, depth] in [
+                [30, 100, 31, 30, 14],
+                [512, 2048, 256, 255, 32],
+                [513, 16, 16, 8, 8],
+                [30, 3700, 256, 255, 100],
+            ] {
                 let shape = ForestShape::new(features, trees, leaves, slots, depth).unwrap();
                 let expected = compute_forest_time_us(&shape, row_count);
                 assert_eq!(

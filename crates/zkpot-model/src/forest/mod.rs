@@ -163,7 +163,7 @@ impl BorshSerialize for Forest {
 impl BorshDeserialize for Forest {
     fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
         let feature_count = u16::deserialize_reader(reader)?;
-        let trees = decode_bounded::<{ shape::MAX_TREE_COUNT }, _>(reader)?;
+        let trees = decode_bounded::<{ ForestShape::MAX_TREE_COUNT }, _>(reader)?;
         let bias = BorshDeserialize::deserialize_reader(reader)?;
         Self::new(feature_count.into(), trees, bias).map_err(to_decoding_error)
     }

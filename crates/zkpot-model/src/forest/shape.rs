@@ -14,7 +14,6 @@ const TREE_COUNT_CLASSES: RangeInclusive<u16> = 16..=16384;
 const LEAF_COUNT_CLASSES: RangeInclusive<u16> = 16..=256;
 const SLOT_COUNT_CLASSES: RangeInclusive<u16> = 8..=256;
 const DEPTH_CLASSES: RangeInclusive<u16> = 8..=256;
-pub(super) const MAX_TREE_COUNT: usize = *TREE_COUNT_CLASSES.end() as usize;
 /// The most leaves, and the most slots, of all padded trees together.
 const MAX_TOTAL_COUNT: usize = 1 << 21;
 
@@ -53,6 +52,12 @@ pub struct ForestShape {
 }
 
 impl ForestShape {
+    /// The largest class of the number of trees.
+    pub const MAX_TREE_COUNT: usize = *TREE_COUNT_CLASSES.end() as usize;
+    /// The largest class of a tree's leaves.
+    pub const MAX_LEAF_COUNT: usize = *LEAF_COUNT_CLASSES.end() as usize;
+    /// The smallest depth class.
+    pub const MIN_DEPTH: usize = *DEPTH_CLASSES.start() as usize;
     /// The largest depth class. Every tree with the most leaves fits it.
     pub const MAX_DEPTH: usize = *DEPTH_CLASSES.end() as usize;
 
@@ -243,7 +248,10 @@ mod tests {
     #[test]
     fn shape_beyond_any_limit_of_version_2_is_extended() {
         let is_extended = |dimensions| decode_shape(dimensions).unwrap().is_extended();
-        assert_eq!([[512, 8192, 64, 64, 64], [512, 2048, 256, 256, 64]].map(is_extended), [false; 2]);
+        assert_eq!(
+            [[512, 8192, 64, 64, 64], [512, 2048, 256, 256, 64]].map(is_extended),
+            [false; 2]
+        );
         let extended = [
             [513, 16, 16, 8, 8],
             [1, 16384, 16, 8, 8],

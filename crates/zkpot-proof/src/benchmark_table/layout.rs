@@ -76,7 +76,9 @@ mod tests {
                 let layout = TableLayout::new(kind, sample_count, count);
                 let length = layout.count_rows().max(layout.column_count);
                 assert!(
-                    length <= 1 << layout.column_bits && layout.column_bits <= 17 + usize::from(kind == TableKind::Codes && count > 512),
+                    length <= 1 << layout.column_bits
+                        && layout.column_bits
+                            <= 17 + usize::from(kind == TableKind::Codes && count > 512),
                     "{layout:?}"
                 );
                 max_row_count = max_row_count.max(layout.count_rows());

@@ -166,7 +166,8 @@ mod tests {
     #[test]
     fn warm_up_covers_the_columns_of_every_shape() {
         let format = ProofFormat::new(ProofVersion::V3);
-        let cases = [(1, 16), (4097, 17), (16_385, 18), (50_000, 19), (500_000, 20), (MAX_ROW_COUNT, 20)];
+        let cases =
+            [(1, 16), (4097, 17), (16_385, 18), (50_000, 19), (500_000, 20), (MAX_ROW_COUNT, 20)];
         for (row_count, expected) in cases {
             let benchmark = generate_benchmark(row_count, 1, ValueDistribution::Zero, 1);
             let verifier = Verifier::new(benchmark.into());

@@ -26,8 +26,36 @@ pub enum SourceForestError {
     TextColumn { name: String, category: String },
     #[error(transparent)]
     Category(#[from] CategoryError),
-    #[error("{0}; train fewer or smaller trees, with a limit on their depth (max_depth)")]
+    #[error(
+        "the model has {tree_count} trees, but a proof admits {max} of their size; train fewer or smaller trees"
+    )]
+    TreeCount { tree_count: usize, max: usize },
+    #[error(
+        "the model has {tree_count} trees, but cutting them to 256 leaves and 256 slots each gives \
+         more than the {max} trees that a proof admits; {}",
+        suggest_remedy(set_columns, "train fewer or smaller trees")
+    )]
+    PartCount { tree_count: usize, max: usize, set_columns: Vec<String> },
+    #[error(
+        "the splits on one path of a tree need over 255 levels or 256 slots, even if those on each \
+         column are merged; {}",
+        suggest_remedy(set_columns, "limit the trees' depth (max_depth)")
+    )]
+    Path { set_columns: Vec<String> },
+    #[error("{0}")]
     Shape(ForestError),
+}
+
+/// `set_columns` are numeric in the benchmark, and the model tests sets of categories on them.
+fn suggest_remedy(set_columns: &[String], other_remedy: &str) -> String {
+    if set_columns.is_empty() {
+        return other_remedy.to_owned();
+    }
+    format!(
+        "the model tests sets of categories on the columns {set_columns:?}, which are numeric in the \
+         benchmark, so each category takes up to two slots; create the benchmark with \
+         --categorical-column for each of them, or else {other_remedy}"
+    )
 }
 
 /// Not a source, because the message already has it.

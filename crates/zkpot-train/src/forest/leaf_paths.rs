@@ -1,12 +1,17 @@
-//! Gives one leaf trees of its own, in which all splits of its path on a feature are one split.
+//! Shortens a path, by merging all its splits on a feature into one.
 
 use std::collections::BTreeSet;
 use std::convert::Infallible;
 
-use zkpot_model::{ForestShape, MISSING_CODE, Node, OTHER_CATEGORY_CODE, Split, SplitTest, Tree};
+use zkpot_model::{
+    ForestShape, MISSING_CODE, Node, OTHER_CATEGORY_CODE, Predicate, Split, SplitTest, Tree,
+};
 
 /// The most trees that one leaf gets.
 const MAX_LEAF_TREE_COUNT: usize = 256;
+
+/// A split, and whether a path goes left there.
+pub(super) type Step = (Split, bool);
 
 /// The codes of one feature that reach a leaf.
 #[derive(Clone)]
@@ -20,8 +25,8 @@ struct Condition {
 }
 
 impl Condition {
-    /// Intersects `steps` on one feature. Each is a split, and whether the path goes left there.
-    fn merge_steps(steps: &[(&Split, bool)]) -> Self {
+    /// Intersects `steps` on one feature.
+    fn merge_steps(steps: &[&Step]) -> Self {
         let (mut codes, mut is_categorical) = (BTreeSet::from([MISSING_CODE - 1]), false);
         for (split, _) in steps {
             match &split.test {
@@ -33,7 +38,7 @@ impl Condition {
         if is_categorical {
             codes = (0..=OTHER_CATEGORY_CODE).collect();
         }
-        let has_code = |code| steps.iter().all(|&(split, is_left)| split.is_left(code) == is_left);
+        let has_code = |code| steps.iter().all(|(split, is_left)| split.is_left(code) == *is_left);
         let condition = Self {
             feature_index: steps[0].0.feature_index,
             is_categorical,
@@ -56,15 +61,25 @@ impl Condition {
         }
     }
 
-    fn list_reached_codes(&self) -> Vec<u16> {
-        self.ranges.iter().filter(|range| range.1).map(|range| range.0).collect()
+    fn list_codes(&self, is_reached: bool) -> Vec<u16> {
+        self.ranges.iter().filter(|range| range.1 == is_reached).map(|range| range.0).collect()
     }
 
     /// Returns the split, and whether the condition holds on its left side.
-    fn to_split(&self) -> (Split, bool) {
+    fn to_split(&self) -> Step {
         let (last, others) = self.ranges.split_last().expect("the last code ends a range");
         let (test, is_left) = match others {
-            _ if self.is_categorical => (SplitTest::InSet(self.list_reached_codes()), true),
+            _ if self.is_categorical => {
+                // Either side can be the set, which takes a slot for each block that it touches.
+                let count_blocks = |is_reached| {
+                    let codes = self.list_codes(is_reached);
+                    codes
+                        .chunk_by(|a, b| a / Predicate::BLOCK_LENGTH == b / Predicate::BLOCK_LENGTH)
+                        .count()
+                };
+                let is_left = count_blocks(true) <= count_blocks(false);
+                (SplitTest::InSet(self.list_codes(is_left)), is_left)
+            }
             [] => (SplitTest::AtMost(last.0), last.1),
             [first] => (SplitTest::AtMost(first.0), first.1),
             _ => (SplitTest::InRanges(others.iter().map(|range| range.0).collect()), !last.1),
@@ -74,22 +89,38 @@ impl Condition {
     }
 }
 
-/// Returns provable trees whose sum is `value` for the rows that follow `path`, and 0 for others. A
-/// step of `path` is a split, and whether the path goes left there.
-pub(super) fn build_leaf_trees(mut path: Vec<(&Split, bool)>, value: i32) -> Option<Vec<Tree>> {
-    path.sort_by_key(|(split, _)| split.feature_index);
-    let features = path.chunk_by(|first, second| first.0.feature_index == second.0.feature_index);
-    let mut pending = vec![Vec::from_iter(features.map(Condition::merge_steps))];
+fn list_conditions(path: &[Step]) -> Vec<Condition> {
+    let mut steps = Vec::from_iter(path);
+    steps.sort_by_key(|(split, _)| split.feature_index);
+    let features = steps.chunk_by(|first, second| first.0.feature_index == second.0.feature_index);
+    features.map(Condition::merge_steps).collect()
+}
+
+/// Returns the length of [`merge_path`].
+pub(super) fn count_features(path: &[Step]) -> usize {
+    BTreeSet::from_iter(path.iter().map(|(split, _)| split.feature_index)).len()
+}
+
+/// Returns a path with one step for each feature, which the same rows follow.
+pub(super) fn merge_path(path: &[Step]) -> Vec<Step> {
+    list_conditions(path).iter().map(Condition::to_split).collect()
+}
+
+/// Returns provable trees whose sum is `value` for the rows that follow `path`, and 0 for others.
+pub(super) fn build_leaf_trees(path: &[Step], value: i32) -> Option<Vec<Tree>> {
+    let leaf = Tree::new(vec![Node::Leaf(value)]).expect("a leaf is a tree");
+    let mut pending = vec![list_conditions(path)];
     let mut trees = Vec::new();
     while let Some(conditions) = pending.pop() {
-        let tree = build_chain(&conditions, value);
+        let path = Vec::from_iter(conditions.iter().map(Condition::to_split));
+        let tree = attach_subtree(&path, &leaf);
         if ForestShape::check_tree(&tree).is_ok() {
             trees.push(tree);
             continue;
         }
-        let count_slots = |&index: &usize| conditions[index].to_split().0.list_predicates().len();
+        let count_slots = |&index: &usize| path[index].0.list_predicates().len();
         let index = (0..conditions.len()).max_by_key(count_slots)?;
-        let codes = conditions[index].list_reached_codes();
+        let codes = conditions[index].list_codes(true);
         if codes.len() < 2 || trees.len() + pending.len() + 2 > MAX_LEAF_TREE_COUNT {
             return None;
         }
@@ -103,16 +134,22 @@ pub(super) fn build_leaf_trees(mut path: Vec<(&Split, bool)>, value: i32) -> Opt
     Some(trees)
 }
 
-fn build_chain(conditions: &[Condition], value: i32) -> Tree {
-    let Ok(tree) = Tree::grow(Some(conditions), |conditions| {
-        Ok::<_, Infallible>(match conditions {
-            None => Node::Leaf(0),
-            Some([]) => Node::Leaf(value),
-            Some([first, rest @ ..]) => match first.to_split() {
-                (split, true) => Node::Branch { split, left: Some(rest), right: None },
-                (split, false) => Node::Branch { split, left: None, right: Some(rest) },
+/// Returns the tree that equals `subtree` for the rows that follow `path`, and 0 for others.
+pub(super) fn attach_subtree(path: &[Step], subtree: &Tree) -> Tree {
+    // A state is the index of a step, or the length of `path` plus the index of a node.
+    let Ok(tree) = Tree::grow(Some(0), |index: Option<usize>| {
+        let Some(index) = index else { return Ok::<_, Infallible>(Node::Leaf(0)) };
+        let (split, left, right) = match path.get(index) {
+            Some((split, true)) => (split, Some(index + 1), None),
+            Some((split, false)) => (split, None, Some(index + 1)),
+            None => match &subtree.get_nodes()[index - path.len()] {
+                Node::Leaf(value) => return Ok(Node::Leaf(*value)),
+                Node::Branch { split, left, right } => {
+                    (split, Some(path.len() + *left as usize), Some(path.len() + *right as usize))
+                }
             },
-        })
+        };
+        Ok(Node::Branch { split: split.clone(), left, right })
     });
     tree
 }

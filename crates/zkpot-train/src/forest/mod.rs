@@ -28,6 +28,7 @@ use zkpot_tables::OriginalValues;
 pub use self::boosting::{ForestSize, train_forest};
 pub use self::builder::{ForestBuilder, find_text_category};
 pub use self::category_hash::{find_known_hash, hash_category, list_spellings};
+pub(crate) use self::cutting::reduce_depth;
 pub use self::error::SourceForestError;
 use self::input::CategoryIds;
 pub use self::input::{Cell, ForestInput, Operation};

@@ -1,15 +1,16 @@
 //! Converts a source forest to splits on codes and to integer leaves.
 
+use std::collections::BTreeSet;
 use std::convert::Infallible;
 
 use rayon::prelude::*;
-use zkpot_model::{FeatureSchema, Forest, ForestError, MARGIN_BITS, Node, Tree};
+use zkpot_model::{FeatureSchema, Forest, ForestShape, ForestShapeError, MARGIN_BITS, Node, Tree};
 
-use super::cutting::cut_tree;
+use super::cutting::{CutError, cut_trees};
 use super::error::SourceForestError;
 use super::split_quantizer::{QuantizedSplit, SplitQuantizer, list_cells};
 use super::work_budget::WorkBudget;
-use super::{SourceForest, SourceSplit, SourceTree};
+use super::{SourceForest, SourceSplit, SourceTest, SourceTree};
 
 /// The leaves take half of the margin's range, so that the bias can hold any threshold.
 const MAX_LEAF_SUM: f64 = ((1 << (MARGIN_BITS - 1)) - 1) as f64;
@@ -27,8 +28,7 @@ impl SourceForest {
         let trees = Vec::from_iter(
             self.trees.iter().map(|tree| convert_tree(tree, &mut splits, &mut leaf_values)),
         );
-        let parts: Result<Vec<_>, _> = trees.into_par_iter().map(cut_tree).collect();
-        let trees = Vec::from_iter(parts.map_err(ForestError::from)?.into_iter().flatten());
+        let trees = self.fit_trees(schema, trees)?;
 
         let get_value = |index: i32| leaf_values[index as usize];
         let max_sum: f64 = trees
@@ -42,6 +42,36 @@ impl SourceForest {
             .map(|tree| tree.map_leaves(|index| (get_value(index) / step).round() as i32));
         let bias = -(self.min_sum / step).ceil().clamp(-MAX_LEAF_SUM, MAX_LEAF_SUM + 1.0);
         Ok((Forest::new(schema.get_feature_count(), trees.collect(), bias as i32)?, step))
+    }
+
+    /// Cuts `trees`, which are the source's on the codes of `schema`, so that a shape contains them.
+    fn fit_trees(
+        &self,
+        schema: &FeatureSchema,
+        trees: Vec<Tree>,
+    ) -> Result<Vec<Tree>, SourceForestError> {
+        let tree_count = trees.len();
+        let max = match cut_trees(&trees, ForestShape::MAX_DEPTH) {
+            Ok(parts) => match ForestShape::fit_trees(1, &parts) {
+                Err(ForestShapeError::TooLarge { max, .. }) => Some(max.into()),
+                _ => return Ok(parts),
+            },
+            Err(CutError::PartCount) => Some(ForestShape::MAX_TREE_COUNT),
+            Err(CutError::Path) => None,
+        };
+        let set_splits =
+            self.iter_splits().filter(|split| matches!(split.test, SourceTest::InSet(_)));
+        let indexes = BTreeSet::from_iter(
+            set_splits.map(|split| self.inputs[split.input_index].column_index),
+        );
+        let columns = indexes.into_iter().map(|index| &schema.get_columns()[index]);
+        let numeric_columns = columns.filter(|column| column.get_categories().is_none());
+        let set_columns = numeric_columns.map(|column| column.name.clone()).collect();
+        Err(match max {
+            Some(max) if tree_count > max => SourceForestError::TreeCount { tree_count, max },
+            Some(max) => SourceForestError::PartCount { tree_count, max, set_columns },
+            None => SourceForestError::Path { set_columns },
+        })
     }
 
     /// Gives the source the threshold of a provable form with `bias` and `step`.
