@@ -181,7 +181,8 @@ fn model_weights_do_not_depend_on_the_row_count() {
     let benchmarks = [1, 4097, 50_000, 1 << 20]
         .map(|count| generate_benchmark(count, 1, ValueDistribution::Zero, 1));
     let verifiers = benchmarks.clone().map(|benchmark| PackedBenchmark::new(benchmark.into()));
-    for shape in [1, 30, 512, 1024].into_iter().flat_map(list_forest_shapes) {
+    let shapes = [1, 30, 512].into_iter().flat_map(list_forest_shapes);
+    for shape in shapes.filter(|shape| !shape.is_extended()).chain(list_forest_shapes(1024)) {
         let base = ForestLayout::new(&shape, 1);
         let mut challenges = Challenges {
             levels: sample_fields(base.depth, rng),

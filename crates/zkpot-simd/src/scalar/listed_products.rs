@@ -3,10 +3,10 @@
 
 use std::ops::Range;
 
-use super::lookups::{Addend, LookupSum, LookupTable};
+use super::lookups::{Addend, LookupSum, LookupTable, join_entry_sums};
 use super::packed::{MAX_TERM_COUNT, PackedField, ProductSum};
 use super::{Field, FieldVector};
-use crate::backend::{Backend, MAX_LANE_COUNT, Word, build_array, dispatch};
+use crate::backend::{Backend, Lanes, MAX_LANE_COUNT, Word, build_array, dispatch};
 use crate::row_lists::BLOCK_LENGTH;
 
 impl FieldVector {
@@ -14,7 +14,7 @@ impl FieldVector {
     /// `k < 8`. For each of at most 256 `blocks`, `visit_lists` calls its second argument with the
     /// indexes of lists and their rows in the block.
     ///
-    /// There must be 1 to 8 `lookups`, with one table. Their scales must be prefixes of those of the first.
+    /// There must be 1 to 8 `lookups`, with the same tables. Their scales must be prefixes of those of the first.
     /// The sums for a missing one are zero.
     pub fn sum_listed_lookups(
         &self,
@@ -51,9 +51,11 @@ impl FieldVector {
 /// One block of the columns of one lookup sum for each lane.
 struct BlockLookups<'a> {
     first: &'a LookupSum<'a>,
-    /// For each scale, the codes of each lane, and the lanes that have no such column.
-    columns: Vec<([&'a [u16; BLOCK_LENGTH]; MAX_LANE_COUNT], u8)>,
+    columns: Vec<LaneColumns<'a>>,
 }
+
+/// The codes of one column of each lane, and the lanes that have no such column.
+type LaneColumns<'a> = ([&'a [u16; BLOCK_LENGTH]; MAX_LANE_COUNT], u8);
 
 impl<'a> BlockLookups<'a> {
     fn new(lookups: &'a [LookupSum<'a>], block: usize) -> Self {
@@ -73,14 +75,53 @@ impl<'a> BlockLookups<'a> {
         }
     }
 
+    /// Returns integers below `16 l`.
+    #[inline(always)]
+    fn load_strip<W: Word>(
+        tables: &[LookupTable],
+        strip: &[LaneColumns],
+        row: usize,
+    ) -> PackedField<W> {
+        let mut sums = [Lanes::default(); MAX_LANE_COUNT];
+        for (table, (columns, missing_lanes)) in tables.iter().zip(strip) {
+            for lane in 0..W::LANE_COUNT {
+                if missing_lanes >> lane & 1 == 0 {
+                    sums[lane] =
+                        table.add_entry::<W>(&sums[lane], columns[lane][row % BLOCK_LENGTH]);
+                }
+            }
+        }
+        join_entry_sums(|lane| &sums[lane])
+    }
+
     fn add_rows<W: Word>(
         &self,
         total: &mut ProductSum<W>,
         weights: &[PackedField<W>],
         rows: &[u16],
     ) {
-        let table = self.first.table;
-        let sum = if self.first.is_plain {
+        let (tables, table) = (self.first.tables, &self.first.tables[0]);
+        let sum = if tables.len() > 1 {
+            sum_rows(
+                weights,
+                rows,
+                #[inline(always)]
+                |row| {
+                    if self.first.is_plain {
+                        return Self::load_strip(tables, &self.columns, row);
+                    }
+                    let mut sum = ProductSum::zero();
+                    for (strip, scale) in self.columns.chunks(tables.len()).zip(&self.first.scales)
+                    {
+                        sum.add_product(
+                            Self::load_strip(tables, strip, row),
+                            PackedField::splat(scale),
+                        );
+                    }
+                    sum.reduce()
+                },
+            )
+        } else if self.first.is_plain {
             let (columns, _) = &self.columns[0];
             sum_rows(
                 weights,

@@ -53,7 +53,7 @@ fn lookups_and_addends_match() {
         assert_eq!(convert_addends(backend, &addends), Vec::from_iter(expected));
 
         let mut sums = FieldVector::new(backend);
-        for scales in [vec![Field::ONE], sampler.sample_fields(1), sampler.sample_fields(128)] {
+        for scales in [vec![Field::ONE], sampler.sample_fields(1), sampler.sample_fields(256)] {
             let columns = sampler.sample_columns(scales.len(), BLOCK_LENGTH);
             let lookups = LookupSum::new(&table, &columns, &scales);
             let expected = Vec::from_iter(
@@ -69,6 +69,60 @@ fn lookups_and_addends_match() {
             addends.fill(Addend::default());
             vector.write_products(&sums, 0, &mut addends, (0, 1));
             assert_eq!(convert_addends(backend, &addends), expected, "{backend:?}");
+        }
+    });
+}
+
+#[test]
+fn lookups_in_scaled_tables_match() {
+    let lists = [vec![2047], Vec::from_iter(0..600)];
+    run_on_each_configuration(|backend, sampler| {
+        let (entries, weights) =
+            (sampler.sample_fields(TABLE_LENGTH), sampler.sample_fields(BLOCK_LENGTH));
+        let [values, vector] =
+            [&entries, &weights].map(|table| FieldVector::from_fields(backend, table));
+        // The last group is short, and ends within a strip.
+        for (table_count, strip_count, column_count) in
+            [(8, 1, 57), (4, 1, 7), (4, 3, 29), (8, 32, 300)]
+        {
+            let table_scales = sampler.sample_fields(table_count);
+            let tables = table_scales
+                .iter()
+                .map(|&scale| LookupTable::with_scale(&values, TABLE_LENGTH, scale));
+            let tables = Vec::from_iter(tables);
+            let strip_scales = if strip_count == 1 {
+                vec![Field::ONE]
+            } else {
+                sampler.sample_fields(strip_count)
+            };
+            let scales =
+                strip_scales.iter().flat_map(|high| table_scales.iter().map(move |low| high * low));
+            let (scales, columns) =
+                (Vec::from_iter(scales), sampler.sample_columns(column_count, BLOCK_LENGTH));
+            let groups = Vec::from_iter(columns.chunks(scales.len()));
+            let lookups =
+                groups.iter().map(|group| LookupSum::with_tables(&tables, group, &strip_scales));
+            let lookups = Vec::from_iter(lookups);
+            let list_sums =
+                vector.sum_listed_lookups(&lookups, lists.len(), 0..1, |_, add_rows| {
+                    lists.iter().enumerate().for_each(|(list, rows)| add_rows(list, rows));
+                });
+            for (index, (lookups, group)) in lookups.iter().zip(groups).enumerate() {
+                let sums = (0..BLOCK_LENGTH).map(|row| sum_lookups(&entries, group, &scales, row));
+                let (sums, mut actual) = (Vec::from_iter(sums), FieldVector::new(backend));
+                lookups.evaluate_rows(BLOCK_LENGTH - 40, &mut actual);
+                assert_elements(&actual, &sums[..BLOCK_LENGTH - 40]);
+
+                let products =
+                    Vec::from_iter(sums.iter().zip(&weights).map(|(sum, weight)| sum * weight));
+                let mut addends = vec![Addend::default(); BLOCK_LENGTH];
+                vector.write_addends(lookups, 0, &mut addends, (0, 1));
+                assert_eq!(convert_addends(backend, &addends), products, "{backend:?}");
+                for (rows, sums) in lists.iter().zip(&list_sums) {
+                    let expected: Field = rows.iter().map(|&row| products[usize::from(row)]).sum();
+                    assert_eq!(sums[index], expected, "{backend:?}, {column_count} columns");
+                }
+            }
         }
     });
 }
