@@ -41,17 +41,21 @@ fn estimate_network_time(
 }
 
 /// The matrix has few columns, so each row of the model and of the margins counts. The wider rows of
-/// an extended shape need a longer key.
+/// an extended shape need a longer key, which then covers a part of the table's.
 fn estimate_forest_time(shape: &ForestShape, row_count: u64, version: ProofVersion) -> u64 {
     let cell_count = row_count * shape.get_feature_count() as u64;
-    let key_time =
-        if shape.is_extended() { shape.estimate_digit_count().isqrt().min(4000) } else { 0 };
     let proof_time = 4500
-        + u64::from(key_time)
         + 100 * shape.get_depth() as u64
         + row_count / 512
         + u64::from(shape.estimate_row_cost()) / 8192;
-    proof_time + if version.has_tables() { cell_count.isqrt() / 3 } else { cell_count / 384 }
+    proof_time
+        + if shape.is_extended() {
+            cell_count.isqrt() / 4 + u64::from(shape.estimate_digit_count().isqrt().min(3500))
+        } else if version.has_tables() {
+            cell_count.isqrt() / 3
+        } else {
+            cell_count / 384
+        }
 }
 
 #[cfg(test)]

@@ -50,14 +50,12 @@ fn compute_forest_time_us(shape: &ForestShape, row_count: usize) -> usize {
         || shape.get_tree_count() > 8192
         || depth > 64
         || shape.get_tree_count() * shape.get_leaf_count().max(slot_count) > 1 << 19;
-    let digit_time_us = match is_extended {
-        true => digit_count / 32768 + digit_count.isqrt().min(4000),
-        false => digit_count / 8192,
+    let cell_root = (row_count * shape.get_feature_count()).isqrt();
+    let matrix_time_us = match is_extended {
+        true => digit_count / 32768 + digit_count.isqrt().min(3500) + cell_root / 4,
+        false => digit_count / 8192 + cell_root / 3,
     };
-    4500 + 100 * depth
-        + row_count / 512
-        + digit_time_us
-        + (row_count * shape.get_feature_count()).isqrt() / 3
+    4500 + 100 * depth + row_count / 512 + matrix_time_us
 }
 
 #[cfg(test)]

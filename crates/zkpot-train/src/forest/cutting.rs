@@ -353,7 +353,9 @@ mod tests {
     #[test]
     fn depth_is_reduced_only_if_the_proof_becomes_cheaper_or_admissible() {
         let reduce = |shallow_count, deep_count, deep_tree: Tree| {
-            let trees = [vec![build_chain(15, 15); shallow_count], vec![deep_tree; deep_count]];
+            let shallow_trees = [build_chain(15, 15), build_search_tree(32, u16::midpoint)];
+            let shallow_trees = shallow_trees.into_iter().cycle().take(shallow_count).collect();
+            let trees = [shallow_trees, vec![deep_tree; deep_count]];
             let forest = reduce_depth(&Forest::new(99, trees.concat(), 0).unwrap())?;
             Some((forest.get_trees().len(), forest.get_shape().get_depth()))
         };
