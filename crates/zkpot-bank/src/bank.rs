@@ -33,9 +33,10 @@ pub enum ProgressEvent {
     #[strum(to_string = "Proved in {duration:.2?}")]
     Proved { duration: Duration },
     #[strum(
-        to_string = "Sending in {duration:.1?}, so that the time does not show the forest's size"
+        to_string = "Sending in {duration:.1?}, {remainder:.0?} before the deadline, so that the time \
+                     does not show the forest's size"
     )]
-    Delaying { duration: Duration },
+    Delaying { duration: Duration, remainder: Duration },
     #[strum(to_string = "The proof is too late for round {round}")]
     ProofTooLate { round: Round },
     #[strum(to_string = "Round {round} closed before the submission arrived")]

@@ -20,10 +20,8 @@ use crate::{Bank, BankError, Phase, ProgressEvent};
 
 /// The time that the default round of [`Bank::prove_model`] leaves for sending the submission.
 const SUBMIT_MARGIN_MS: u64 = 1_000;
-/// A delayed submission is sent this long before the deadline at the latest, or a quarter of a round.
-const RELEASE_MARGIN_MS: u64 = 10_000;
-/// Each hosted bank adds this to [`RELEASE_MARGIN_MS`].
-const RELEASE_MARGIN_PER_BANK_MS: u64 = 20;
+/// A delay leaves the last of this many parts of a round for sending and for retries.
+const ROUND_PART_COUNT: u64 = 4;
 /// A hosted bank's smaller proof relies on the queue's count of the memory, and does not read it again.
 const MIN_CHECKED_BYTES: u64 = 256 << 20;
 
@@ -68,6 +66,7 @@ impl Bank {
         round: Option<Round>,
     ) -> Result<Transaction, BankError> {
         let prove = |round| async move {
+            self.check_model_size(round, model)?;
             let check = self.get_reader().check_benchmark_source(round).await;
             check.map_err(|error| self.explain_read_error(error, round))?;
             let benchmark = self.fetch_round_benchmark(round).await?;
@@ -129,13 +128,13 @@ impl Bank {
     pub(crate) async fn wait_for_release(&self, round: Round, timer: Option<ProofTimer>) {
         let Some(timer) = timer else { return };
         let round_duration_ms = self.get_reader().get_configuration(round).timing.round_duration_ms;
-        let margin_ms =
-            RELEASE_MARGIN_MS + RELEASE_MARGIN_PER_BANK_MS * self.shared.get_bank_count() as u64;
-        let last_time = self.get_deadline(round, margin_ms.min(round_duration_ms / 4));
+        let last_time = self.get_deadline(round, round_duration_ms / ROUND_PART_COUNT);
         let compute_send_time = || timer.compute_release_time().min(last_time);
         let duration = compute_send_time().saturating_duration_since(Instant::now());
         if !duration.is_zero() {
-            (self.report_progress)(ProgressEvent::Delaying { duration });
+            let remainder =
+                self.get_deadline(round, 0).saturating_duration_since(compute_send_time());
+            (self.report_progress)(ProgressEvent::Delaying { duration, remainder });
         }
         let delay = async {
             while let Some(send_time) = Some(compute_send_time()).filter(|t| *t > Instant::now()) {

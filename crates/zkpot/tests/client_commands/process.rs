@@ -93,12 +93,16 @@ fn keeps_sighup_ignored_under_nohup_and_writes_no_core_dump() {
 
 #[test]
 fn refuses_a_model_over_the_size_limit_or_the_memory_limit_before_proving() {
-    let (workspace, population) = (Workspace::new(), SyntheticPopulation::new(3, 2).unwrap());
+    let population = SyntheticPopulation::new(3, 2).unwrap();
     let benchmark = population.generate_benchmark(0, 200_000, Benchmark::PUBLIC_SALT).unwrap();
-    benchmark.write_file(&workspace.get_path("public"), IfExists::Fail).unwrap();
     let model = population.train_bank_model(0, &[128, 16], 0).unwrap();
-    model.write_file(&workspace.get_path("model"), IfExists::Fail).unwrap();
-    let cluster = Cluster::start_with(workspace, 1, |consortium| {
+    let create_workspace = || {
+        let workspace = Workspace::new();
+        benchmark.write_file(&workspace.get_path("public"), IfExists::Fail).unwrap();
+        model.write_file(&workspace.get_path("model"), IfExists::Fail).unwrap();
+        workspace
+    };
+    let cluster = Cluster::start_with(create_workspace(), 1, |consortium| {
         consortium.settings.model_limit = zkpot_ledger::ModelLimit::MaxHiddenUnits(128);
     });
     let bank = select_bank(0);
@@ -114,14 +118,21 @@ fn refuses_a_model_over_the_size_limit_or_the_memory_limit_before_proving() {
     let event = &agent.read_lines()[0];
     assert_eq!((&event["event"], &event["message"]), (&"error".into(), &refused["message"]));
 
-    let setup = "export MALLOC_ARENA_MAX=1 RAYON_NUM_THREADS=2; ulimit -v 1000000";
-    let arguments = format!("--json prove {bank} --model model --output submission");
-    let output = build_command(&cluster, setup, &arguments).output().unwrap();
-    let message = String::from_utf8(output.stdout).unwrap();
-    // The limit is 976 MiB, of which the process already uses some.
-    let (_, suffix) = message.split_once("MiB of memory, but ").expect(&message);
-    let available_mebibytes: u32 = suffix.split(' ').next().unwrap().parse().unwrap();
-    assert!((500..976).contains(&available_mebibytes), "{message}");
+    let command = format!("prove {bank} --model model --output submission");
+    assert_eq!(cluster.run_command(&command).unwrap_err()["message"], refused["message"]);
+
+    let cluster = Cluster::start_with(create_workspace(), 1, |_| {});
+    for option in ["-v", "-d"] {
+        let setup =
+            format!("export MALLOC_ARENA_MAX=1 RAYON_NUM_THREADS=2; ulimit {option} 1000000");
+        let output =
+            build_command(&cluster, &setup, &format!("--json {command}")).output().unwrap();
+        let message = String::from_utf8(output.stdout).unwrap();
+        // The limit is 976 MiB, of which the process already uses some.
+        let (_, suffix) = message.split_once("MiB of memory, but ").expect(&message);
+        let available_mebibytes: u32 = suffix.split(' ').next().unwrap().parse().unwrap();
+        assert!((500..976).contains(&available_mebibytes), "ulimit {option}: {message}");
+    }
 }
 
 #[test]
