@@ -112,7 +112,7 @@ fn generate_tree(
     rng: &mut StdRng,
 ) -> Tree {
     let ForestDimensions { leaf_count, depth, style, .. } = dimensions;
-    assert!(leaf_count as u128 <= 1 << depth, "{leaf_count} leaves exceed the depth {depth}");
+    assert!(leaf_count <= 1 << depth.min(16), "{leaf_count} leaves exceed the depth {depth}");
     let level_splits: Vec<_> =
         (0..depth).map(|_| generate_split(feature_count, style, rng)).collect();
     // A state has a subtree's leaf count and level, and whether it must reach the full depth.
