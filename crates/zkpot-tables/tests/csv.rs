@@ -210,9 +210,13 @@ fn limits_are_enforced() {
     assert_fails_with(CLEAN, &options, &["limit of 1 rows"]);
     let long_line = format!("{CLEAN}{}", "1".repeat(2 << 20));
     assert_fails_with(long_line, &TableOptions::default(), &["a line exceeds the limit"]);
-    let text = String::from_iter((0..512).map(|index| format!("f{index},"))) + "label\n";
+    let text = String::from_iter((0..1024).map(|index| format!("f{index},"))) + "label\n";
     let options = TableOptions { max_row_count: 4, ..TableOptions::default() };
-    assert_fails_with(text + &("0,".repeat(512) + "1\n").repeat(3), &options, &["limit of 2 rows"]);
+    assert_fails_with(
+        text + &("0,".repeat(1024) + "1\n").repeat(3),
+        &options,
+        &["limit of 2 rows"],
+    );
     let header: String = (0..1025).map(|index| format!("f{index},")).collect();
     assert_fails_with(header + "label\n", &TableOptions::default(), &["1025 feature columns"]);
 }

@@ -119,7 +119,8 @@ fn refuses_a_model_over_the_size_limit_or_the_memory_limit_before_proving() {
     assert_eq!((&event["event"], &event["message"]), (&"error".into(), &refused["message"]));
 
     let command = format!("prove {bank} --model model --output submission");
-    assert_eq!(cluster.run_command(&command).unwrap_err()["message"], refused["message"]);
+    let report = cluster.run_command(&command).unwrap_err().to_string();
+    assert!(report.contains(refused["message"].as_str().unwrap()), "{report}");
 
     let cluster = Cluster::start_with(create_workspace(), 1, |_| {});
     for option in ["-v", "-d"] {
