@@ -22,7 +22,7 @@ pub use conflict::{ClaimSubject, Conflict, InvalidConflict, RoundClaim, SignedCl
 pub use former_members::{FormerMember, FormerMembers};
 pub use manifest::{ChunkLayout, DownloadQuery, DownloadSize, Manifest};
 pub use reads::{
-    AdjacentEntries, BalancesResponse, CONFIGURATION_PAGE_LENGTH, ConfigurationQuery,
+    AdjacentEntries, BalancesResponse, CONFIGURATION_PAGE_LENGTH, ConfigurationQuery, EntryQuery,
     EntrySelection, HeaderQuery, MAX_INDEX_COUNT, MAX_PAGE_LENGTH, MAX_WAIT_MS, PageQuery,
     TRANSACTION_PAGE_LENGTH, TransactionQuery, WaitQuery,
 };

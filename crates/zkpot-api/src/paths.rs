@@ -19,6 +19,9 @@ pub const RECORD_HEADER: &str = "/v1/records/{round}/header";
 /// `GET` returns the [`Manifest`](crate::Manifest) of the Borsh [`Record`](zkpot_ledger::Record),
 /// with which the response of [`RECORD`] begins.
 pub const RECORD_MANIFEST: &str = "/v1/records/{round}/manifest";
+/// `GET` with [`EntryQuery`](crate::EntryQuery) and [`WaitQuery`](crate::WaitQuery) returns
+/// [`EntryPage`](zkpot_ledger::EntryPage).
+pub const ENTRIES: &str = "/v1/records/{round}/entries";
 /// `GET` returns [`AdjacentEntries`](crate::AdjacentEntries).
 pub const ADJACENT_ENTRIES: &str = "/v1/records/{round}/entries/{id}/adjacent";
 /// `GET` with [`WaitQuery`](crate::WaitQuery) returns [`InclusionProof`](zkpot_ledger::InclusionProof).

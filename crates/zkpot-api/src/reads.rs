@@ -64,6 +64,16 @@ impl HeaderQuery {
     }
 }
 
+/// Consecutive entries of one record, in blocks of 32.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+pub struct EntryQuery {
+    /// The index of the first entry, divided by 32.
+    pub first_block: u32,
+    /// The most blocks.
+    pub block_count: u32,
+}
+
 /// Some transactions of one record.
 #[derive(Clone, Debug, Default, Serialize, Deserialize, IntoParams)]
 #[into_params(parameter_in = Query)]

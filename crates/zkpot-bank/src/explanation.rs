@@ -71,14 +71,14 @@ pub async fn fetch_record_if_final(
     reader: &LedgerReader,
     round: Round,
 ) -> Result<Option<FinalRecord>, ReadError> {
-    match reader.fetch_record(round).await {
+    match reader.fetch_record_in_parallel(round).await {
         Err(ReadError::Absent { .. }) => {}
         result => return Ok(Some(result?.into_inner())),
     }
     if reader.fetch_final_round().await?.require_confirmation()?.value < round {
         return Ok(None);
     }
-    Ok(Some(reader.fetch_record(round).await?.into_inner()))
+    Ok(Some(reader.fetch_record_in_parallel(round).await?.into_inner()))
 }
 
 /// Waits until the round of `header` is final, and reads only that transaction's entry.

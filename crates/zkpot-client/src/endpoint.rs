@@ -7,7 +7,7 @@ use std::fmt::{self, Display};
 use std::io::{Cursor, Read};
 use std::ops::{Range, RangeInclusive};
 use std::sync::atomic::{AtomicBool, Ordering};
-use std::sync::{Arc, Mutex};
+use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
 
 use borsh::BorshDeserialize;
@@ -18,15 +18,15 @@ use serde::Serialize;
 use tokio::sync::Semaphore;
 use zkpot_api::{
     AdjacentEntries, BalancesResponse, BenchmarkRelease, CONFIGURATION_PAGE_LENGTH,
-    ConfigurationQuery, DownloadQuery, DownloadSize, GatewayStatus, HeaderQuery, Manifest,
+    ConfigurationQuery, DownloadQuery, DownloadSize, EntryQuery, GatewayStatus, HeaderQuery, Manifest,
     PageQuery, RoundTimeline, Status, TRANSACTION_PAGE_LENGTH, TransactionQuery, WaitQuery,
     open_original, paths,
 };
 use zkpot_files::FileFormat;
 use zkpot_ledger::{
-    BankId, BankResult, BenchmarkDigest, Commitment, Digest, FinalHeader, FinalRecord,
-    InclusionProof, LedgerState, MAX_HEADER_LENGTH, RecordHeader, Round, Transaction,
-    TransactionId, Validator,
+    BankId, BankResult, BenchmarkDigest, Commitment, ConfigurationHash, Digest, EntryPage,
+    FinalHeader, FinalRecord, InclusionProof, LedgerState, MAX_HEADER_LENGTH, RECORD_BLOCK_LENGTH,
+    RecordHeader, Round, Transaction, TransactionId, Validator,
 };
 use zkpot_model::Benchmark;
 use zkpot_proof::{BenchmarkTable, TableKind};
@@ -34,6 +34,7 @@ use zkpot_submission::sanitize_text;
 use zkpot_tls::Identity;
 
 use self::responsiveness::ReadHistory;
+pub(crate) use self::responsiveness::Responsiveness;
 use crate::connection::{
     Channel, Connection, ConnectionPool, STALL_TIMEOUT, Uplink, describe_stall,
 };
@@ -114,9 +115,6 @@ impl Display for RoundSelector {
 pub(crate) enum Resource {
     #[strum(to_string = "benchmark {digest}")]
     Benchmark { digest: BenchmarkDigest },
-    /// The Borsh encoding of a record, without its certificate.
-    #[strum(to_string = "round {round}")]
-    Record { round: Round },
 }
 
 /// A pool of connections to one validator. An `https` URL is pinned to the validator's key.
@@ -125,6 +123,7 @@ pub struct Endpoint {
     pool: Arc<ConnectionPool>,
     request_permits: Semaphore,
     read_history: Mutex<ReadHistory>,
+    announced_hash: Mutex<Option<ConfigurationHash>>,
     /// `None` before its first use.
     channel: Mutex<Option<Arc<Channel>>>,
     /// Whether a quorum has fetched the last benchmark that was uploaded to this validator.
@@ -157,6 +156,7 @@ impl Endpoint {
             pool: Arc::new(ConnectionPool::new(validator, identity, connector, uplink)),
             request_permits: Semaphore::new(MAX_CONCURRENT_REQUESTS),
             read_history: Mutex::default(),
+            announced_hash: Mutex::default(),
             channel: Mutex::new(None),
             has_forwarded_upload: false.into(),
         }
@@ -207,6 +207,20 @@ impl Endpoint {
     ) -> Result<FinalRecord, RequestError> {
         let request = self.build_get(paths::RECORD, &[&round]);
         self.fetch_with_wait(request, wait, LEDGER_RESPONSE).await
+    }
+
+    /// Returns the entries of a record at `indexes`, which start at a block.
+    pub(crate) async fn fetch_entry_page(
+        &self,
+        round: Round,
+        indexes: Range<usize>,
+    ) -> Result<EntryPage, RequestError> {
+        let request = self.build_get(paths::ENTRIES, &[&round]).query(&EntryQuery {
+            first_block: (indexes.start / RECORD_BLOCK_LENGTH) as u32,
+            block_count: indexes.len().div_ceil(RECORD_BLOCK_LENGTH) as u32,
+        });
+        let max_length = LEDGER_RESPONSE.max_length.min(indexes.len() * SMALL_RESPONSE.max_length);
+        self.fetch_with_wait(request, REPORT_WAIT, Limits { max_length, ..LEDGER_RESPONSE }).await
     }
 
     /// Returns a record's header. The validator waits for at most `wait` until it is final.
@@ -430,7 +444,6 @@ impl Endpoint {
     ) -> Result<Manifest, RequestError> {
         let request = match resource {
             Resource::Benchmark { digest } => self.build_get(paths::BENCHMARK_MANIFEST, &[&digest]),
-            Resource::Record { round } => self.build_get(paths::RECORD_MANIFEST, &[&round]),
         };
         let limits = Limits { max_length: Manifest::MAX_ENCODED_LENGTH, ..MEDIUM_RESPONSE };
         self.fetch_with_wait(request, REPORT_WAIT, limits).await
@@ -445,7 +458,6 @@ impl Endpoint {
     ) -> Result<Vec<u8>, RequestError> {
         let request = match resource {
             Resource::Benchmark { digest } => self.build_benchmark_request(digest),
-            Resource::Record { round } => self.build_get(paths::RECORD, &[&round]),
         };
         let limits = Limits { max_length: range.len(), ..LARGE_RESPONSE };
         self.fetch_bytes(RequestBuilder { range: Some(range), ..request }, limits).await
@@ -613,8 +625,18 @@ impl Endpoint {
     /// Keeps `connection` for the next request, if `result` is a complete answer.
     fn finish_request<T>(&self, connection: Connection, result: &Result<T, RequestError>) {
         if matches!(result, Ok(_) | Err(RequestError::Api(_))) {
+            *self.lock_announced_hash() = connection.get_configuration_hash();
             self.pool.release_connection(connection);
         }
+    }
+
+    /// Returns the newest configuration that the last response has named.
+    pub(crate) fn get_announced_hash(&self) -> Option<ConfigurationHash> {
+        *self.lock_announced_hash()
+    }
+
+    fn lock_announced_hash(&self) -> MutexGuard<'_, Option<ConfigurationHash>> {
+        self.announced_hash.lock().expect("the lock is never held across a panic")
     }
 }
 

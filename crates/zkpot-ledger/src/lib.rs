@@ -30,6 +30,7 @@ mod direct;
 mod draft;
 mod edit;
 mod edit_list;
+mod entry_page;
 mod hash;
 mod history;
 mod keys;
@@ -87,6 +88,7 @@ pub use context::{HeaderError, RoundContext};
 pub use direct::{DirectRequest, DirectResponse, Progress, VoteRequest};
 pub use edit::Edit;
 pub use edit_list::EditList;
+pub use entry_page::EntryPage;
 pub use hash::{
     AttemptId, BenchmarkDigest, ChainId, Commitment, ConfigurationHash, Digest, Domain, RecordHash,
     RelayId, TransactionId, compute_hash,
@@ -107,7 +109,7 @@ pub use record::{
     Balances, ChangeResult, Entry, FinalHeader, FinalRecord, HeaderCommitments, InclusionProof,
     Outcome, Record, RecordHeader, UpcomingBenchmarks,
 };
-pub use record_index::{ByteSource, IndexedRecord};
+pub use record_index::{ByteSource, IndexedRecord, RECORD_BLOCK_LENGTH};
 pub use restoration::Predecessor;
 pub use rewards::{Award, RewardRule};
 pub use rolling::{

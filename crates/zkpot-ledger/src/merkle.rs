@@ -1,6 +1,8 @@
 //! A binary Merkle tree over a record's entries or a batch's members. A node without a sibling moves up
 //! unchanged, which gives the shape of RFC 6962.
 
+use std::ops::Range;
+
 use crate::{Digest, Domain, compute_hash};
 
 /// Returns the root over `leaves`, which are hashes in another domain than [`Domain::MerkleNode`].
@@ -62,6 +64,46 @@ pub(crate) fn list_sibling_positions(
         level_end += length;
         (sibling < length).then_some(level_start + sibling)
     })
+}
+
+/// Returns where a [`MerkleTree`] with `leaf_count` leaves has the siblings that
+/// [`compute_root_from_range`] needs for the leaves at `indexes`.
+pub(crate) fn list_range_sibling_positions(
+    Range { mut start, mut end }: Range<usize>,
+    leaf_count: usize,
+) -> Vec<usize> {
+    let (mut positions, mut level_start) = (Vec::new(), 0);
+    for length in iterate_level_lengths(leaf_count) {
+        positions.extend((start % 2 == 1).then(|| level_start + start - 1));
+        positions.extend((end % 2 == 1 && end < length).then_some(level_start + end));
+        (start, end, level_start) = (start / 2, end.div_ceil(2), level_start + length);
+    }
+    positions
+}
+
+/// Returns the root over the consecutive leaves `nodes`, which start at `index`, or `None` if
+/// `siblings` has the wrong length.
+pub(crate) fn compute_root_from_range(
+    mut nodes: Vec<Digest>,
+    mut index: usize,
+    mut node_count: usize,
+    siblings: &[Digest],
+) -> Option<Digest> {
+    if nodes.is_empty() || index.checked_add(nodes.len())? > node_count {
+        return None;
+    }
+    let mut siblings = siblings.iter().copied();
+    while node_count > 1 {
+        let end = index + nodes.len();
+        if index % 2 == 1 {
+            nodes.insert(0, siblings.next()?);
+        }
+        if end % 2 == 1 && end < node_count {
+            nodes.push(siblings.next()?);
+        }
+        (nodes, index, node_count) = (compute_parents(&nodes), index / 2, node_count.div_ceil(2));
+    }
+    nodes.pop().filter(|_| siblings.next().is_none())
 }
 
 fn iterate_level_lengths(leaf_count: usize) -> impl Iterator<Item = usize> {

@@ -1,6 +1,6 @@
 //! Proves entries of an encoded record without decoding the others. See `journal/record-indexes.md`.
 //!
-//! The entries form *blocks* of [`BLOCK_LENGTH`], each of which is a subtree of the record's Merkle
+//! The entries form *blocks* of [`RECORD_BLOCK_LENGTH`], each of which is a subtree of the record's Merkle
 //! tree. An index has these parts, whose offsets follow from the record's entry count:
 //!
 //! | Part | Content |
@@ -12,17 +12,20 @@
 //! | bitmap | the bytes of [`RankedBanks`] |
 
 use std::io;
+use std::ops::Range;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
-use crate::merkle::{compute_root, compute_root_from_path, list_sibling_positions};
+use crate::merkle::{
+    compute_root, compute_root_from_path, list_range_sibling_positions, list_sibling_positions,
+};
 use crate::{
-    BankEvidence, BankId, BankResult, ChangeResult, Digest, Entry, FinalHeader, InclusionProof,
-    MerkleTree, Outcome, RankedBanks, Record, TransactionId,
+    BankEvidence, BankId, BankResult, ChangeResult, Digest, Entry, EntryPage, FinalHeader,
+    InclusionProof, MerkleTree, Outcome, RankedBanks, Record, TransactionId,
 };
 
-/// A power of two. A result hashes this many entries, and the index has 108 bytes for as many.
-const BLOCK_LENGTH: usize = 32;
+/// The entries in a block, a power of two. A result hashes this many entries, and the index has 108 bytes for as many.
+pub const RECORD_BLOCK_LENGTH: usize = 32;
 const SUMMARY_LENGTH: usize = 12;
 const ROW_LENGTH: usize = 44;
 const DIGEST_LENGTH: usize = 32;
@@ -67,7 +70,7 @@ impl Record {
         let to_u32 = |value: usize| u32::try_from(value).map_err(io::Error::other);
         let (mut rows, mut roots, mut other_count) = (Vec::new(), Vec::new(), 0);
         let mut offset = borsh::object_length(&(&self.header, self.header.entry_count))?;
-        for block in self.entries.chunks(BLOCK_LENGTH) {
+        for block in self.entries.chunks(RECORD_BLOCK_LENGTH) {
             let length = block.iter().map(borsh::object_length).sum::<io::Result<usize>>()?;
             rows.push(BlockRow {
                 offset: to_u32(offset)?,
@@ -138,16 +141,31 @@ impl<'a> IndexedRecord<'a> {
         if index >= self.count_entries() {
             return Ok(None);
         }
-        Ok(self.load_block(index / BLOCK_LENGTH)?.entries.get(index % BLOCK_LENGTH))
+        Ok(self.load_block(index / RECORD_BLOCK_LENGTH)?.entries.get(index % RECORD_BLOCK_LENGTH))
     }
 
     /// Returns the proof of the entry at `index`, if the record has that many.
     pub fn prove_entry(&mut self, index: usize) -> io::Result<Option<InclusionProof>> {
         let Some(entry) = self.read_entry(index)?.cloned() else { return Ok(None) };
-        let Block { tree, upper_path, .. } = self.load_block(index / BLOCK_LENGTH)?;
-        let path = [&tree.get_path(index % BLOCK_LENGTH)[..], upper_path].concat();
+        let Block { tree, upper_path, .. } = self.load_block(index / RECORD_BLOCK_LENGTH)?;
+        let path = [&tree.get_path(index % RECORD_BLOCK_LENGTH)[..], upper_path].concat();
         let final_header = self.final_header.clone();
         Ok(Some(InclusionProof { final_header, entry, entry_index: index as u32, path }))
+    }
+
+    /// Returns the entries of those of `blocks` that the record has.
+    pub fn prove_page(&self, blocks: Range<usize>) -> io::Result<EntryPage> {
+        let blocks = blocks.start..blocks.end.min(self.count_blocks());
+        let mut page = EntryPage { entries: Vec::new(), siblings: Vec::new() };
+        for number in blocks.clone() {
+            page.entries.extend(self.read_block(number)?.entries);
+        }
+        if !blocks.is_empty() {
+            for position in list_range_sibling_positions(blocks, self.count_blocks()) {
+                page.siblings.push(self.read_value(self.get_node_offset(position), DIGEST_LENGTH)?);
+            }
+        }
+        Ok(page)
     }
 
     /// Returns the index of the entry of `id`, or else the number of entries with a lower id.
@@ -155,7 +173,8 @@ impl<'a> IndexedRecord<'a> {
         let Some(number) = self.find_last_block(|row| row.first_id <= id)? else {
             return Ok(Err(0));
         };
-        let (entries, first_index) = (&self.load_block(number)?.entries, number * BLOCK_LENGTH);
+        let (entries, first_index) =
+            (&self.load_block(number)?.entries, number * RECORD_BLOCK_LENGTH);
         let result = entries.binary_search_by_key(&id, |entry| entry.header.compute_id());
         Ok(result.map(|index| first_index + index).map_err(|index| first_index + index))
     }
@@ -164,7 +183,7 @@ impl<'a> IndexedRecord<'a> {
     /// submissions.
     pub fn find_non_submission(&mut self, other_count: usize) -> io::Result<Option<usize>> {
         let search_block = |block: &Block| {
-            let indexes = (block.number * BLOCK_LENGTH..).zip(&block.entries);
+            let indexes = (block.number * RECORD_BLOCK_LENGTH..).zip(&block.entries);
             let mut others = indexes.filter(|(_, entry)| !is_submission(entry));
             Some(others.nth(other_count.checked_sub(block.earlier_other_count)?)?.0)
         };
@@ -209,7 +228,7 @@ impl<'a> IndexedRecord<'a> {
     }
 
     fn count_blocks(&self) -> usize {
-        self.count_entries().div_ceil(BLOCK_LENGTH)
+        self.count_entries().div_ceil(RECORD_BLOCK_LENGTH)
     }
 
     fn get_node_offset(&self, position: usize) -> usize {
@@ -247,7 +266,8 @@ impl<'a> IndexedRecord<'a> {
         let BlockRow { offset, length, earlier_other_count, .. } = self.read_row(number)?;
         let bytes = self.record.read_bytes(offset as usize, length as usize)?;
         let (mut reader, block_count) = (&bytes[..], self.count_blocks());
-        let entries = (number * BLOCK_LENGTH..self.count_entries()).take(BLOCK_LENGTH);
+        let entries =
+            (number * RECORD_BLOCK_LENGTH..self.count_entries()).take(RECORD_BLOCK_LENGTH);
         let entries: Vec<_> =
             entries.map(|_| Entry::deserialize(&mut reader)).collect::<io::Result<_>>()?;
         let upper_path: Vec<Digest> = list_sibling_positions(number, block_count)

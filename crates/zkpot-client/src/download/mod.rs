@@ -1,4 +1,4 @@
-//! Downloads that all banks start at about the same time: a benchmark, and the newest record.
+//! Downloads a benchmark, which all banks do at about the same time.
 //!
 //! The ledger commits only to a whole file. So f + 1 validators must agree on its [`Manifest`], and
 //! then any validator can supply any chunk. See `journal/downloads.md`.
@@ -21,7 +21,7 @@ use rand::seq::SliceRandom;
 use tokio::sync::Semaphore;
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 use zkpot_api::{ChunkDecoder, Manifest};
-use zkpot_ledger::{BenchmarkDigest, FinalHeader, FinalRecord, Verified};
+use zkpot_ledger::BenchmarkDigest;
 use zkpot_model::Benchmark;
 
 use self::scheduler::Scheduler;
@@ -117,18 +117,6 @@ impl<'a> FileDownloader<'a> {
             Ok((.., benchmark)) if benchmark.get_digest() == digest.0 => Ok(benchmark),
             _ => Box::pin(self.download_whole_benchmark(digest, probe_validator)).await,
         }
-    }
-
-    /// Returns the record of `final_header`, or `None` if no manifest leads to it.
-    pub async fn download_record(
-        &self,
-        FinalHeader { header, certificate }: FinalHeader,
-    ) -> Result<Option<Verified<FinalRecord>>, ReadError> {
-        let resource = Resource::Record { round: header.round };
-        let Some(manifest) = self.fetch_agreed_manifest(resource).await else { return Ok(None) };
-        let mut file = self.download_resource(resource, &manifest).await?;
-        let Ok(record) = borsh::from_reader(&mut file) else { return Ok(None) };
-        Ok(self.configurations.get_chain().verify_record(FinalRecord { record, certificate }).ok())
     }
 
     /// Returns `None` if f + 1 validators do not agree on a manifest: fewer are reachable, or hold

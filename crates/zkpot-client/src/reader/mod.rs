@@ -5,6 +5,7 @@
 
 mod bank_results;
 mod finality;
+mod record_pages;
 mod records;
 mod round_benchmark;
 mod round_results;

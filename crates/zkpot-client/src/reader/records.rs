@@ -11,7 +11,6 @@ use zkpot_ledger::{
 };
 
 use super::LedgerReader;
-use crate::download::FileDownloader;
 use crate::endpoint::REPORT_WAIT;
 use crate::query::{BULK_HEDGE_DELAY, HEDGE_DELAY};
 use crate::read_error::{check_answer, is_absence, is_denial};
@@ -20,8 +19,6 @@ use crate::{Endpoint, QuorumRead, ReadError, RequestError, RoundSelector};
 
 /// The balances have no long poll.
 const BALANCES_RETRY_DELAY: Duration = Duration::from_millis(200);
-/// A record with fewer entries has under 250 KB, and is read in one request.
-const MIN_CHUNKED_ENTRY_COUNT: u32 = 1_000;
 /// An entry's transfer at 20 Mbit/s. A slower record is requested from a second validator.
 const TRANSFER_TIME_PER_ENTRY: Duration = Duration::from_micros(100);
 
@@ -59,14 +56,10 @@ impl LedgerReader {
     /// Returns the record of a final round.
     pub async fn fetch_record(&self, round: Round) -> Result<Verified<FinalRecord>, ReadError> {
         let hash = self.fetch_record_hash(round).await?;
-        // Many banks read the newest record at once, and only that one is in the validators' memory.
+        // Many banks read the newest record at once, so no slow response may be requested twice as a whole.
         if self.get_newest_record().is_some_and(|newest| newest.round == round)
             && let Ok(header) = self.fetch_header(round).await
-            && header.header.entry_count >= MIN_CHUNKED_ENTRY_COUNT
-            && let Some(record) = Box::pin(
-                FileDownloader::new(&self.configurations).download_record(header.into_inner()),
-            )
-            .await?
+            && let Some(record) = Box::pin(self.download_record(header.into_inner())).await
         {
             return Ok(record);
         }

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::sync::atomic::Ordering;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use futures::FutureExt;
@@ -14,7 +14,7 @@ use zkpot_ledger::{FinalHeader, RecordHash, Round, Verified};
 use super::{RecordLinker, RecordReference, check_same_record};
 use crate::endpoint::REPORT_WAIT;
 use crate::query::HEDGE_DELAY;
-use crate::read_error::{check_answer, is_absence};
+use crate::read_error::{check_answer, is_absence, is_network_error};
 use crate::{Endpoint, QuorumRead, ReadError, RequestError, RoundSelector};
 
 /// The validators that are asked for the latest header with its certificate. The others send only the
@@ -38,20 +38,25 @@ impl RecordLinker {
     pub(super) async fn query_latest_header(
         &self,
     ) -> Result<QuorumRead<Option<Verified<FinalHeader>>>, ReadError> {
-        self.configurations.synchronize().await?;
-        self.configurations.check_stored_approvals().await?;
-        let (validators, claims) = (self.configurations.get_validators(), &LatestClaims::default());
-        let ordered_endpoints = &validators.order_endpoints();
-        let fetch = |endpoint: Arc<Endpoint>| async move {
-            let mut certifiers = ordered_endpoints.iter().take(CERTIFIER_COUNT);
-            let skip_signatures = !certifiers.any(|other| Arc::ptr_eq(other, &endpoint));
-            match self.fetch_latest_claim(&endpoint, HeaderQuery { skip_signatures }, claims).await
-            {
-                Err(error) if is_absence(&error) => Ok(None),
-                result => result.map(Some),
+        let configurations = &self.configurations;
+        let get_newest_hash = || configurations.get_chain().get_newest().get_hash();
+        let mut earlier_read = None;
+        // Each answer names the validator's newest configuration, which saves the round trip of a probe.
+        if configurations.is_synchronized_since(configurations.get_open_round().max(1)) {
+            let (known_hash, is_outdated) = (get_newest_hash(), AtomicBool::new(false));
+            let read = self.query_latest_claims(&is_outdated).await;
+            if is_outdated.into_inner() || get_newest_hash() != known_hash {
+                configurations.synchronize().await?;
             }
+            earlier_read = (get_newest_hash() == known_hash).then_some(read);
+        } else {
+            configurations.synchronize().await?;
+        }
+        configurations.check_stored_approvals().await?;
+        let read = match earlier_read {
+            Some(read) => read?,
+            None => self.query_latest_claims(&AtomicBool::new(false)).await?,
         };
-        let read = validators.query_quorum("the latest round", fetch).await?;
         // A later answer may have shown that another configuration governs an earlier one's round.
         let chain = self.configurations.get_chain();
         let is_current = |FinalHeader { header, .. }: &FinalHeader| {
@@ -68,6 +73,36 @@ impl RecordLinker {
             }
         }
         Ok(read.map_value(|_| latest))
+    }
+
+    /// Returns the latest headers of a quorum. Sets `is_outdated` if an answer names no known configuration.
+    async fn query_latest_claims(
+        &self,
+        is_outdated: &AtomicBool,
+    ) -> Result<QuorumRead<Vec<Option<Verified<FinalHeader>>>>, ReadError> {
+        let (validators, claims) = (self.configurations.get_validators(), &LatestClaims::default());
+        let ordered_endpoints = &validators.order_endpoints();
+        let fetch = |endpoint: Arc<Endpoint>| async move {
+            let mut certifiers = ordered_endpoints.iter().take(CERTIFIER_COUNT);
+            let skip_signatures = !certifiers.any(|other| Arc::ptr_eq(other, &endpoint));
+            let fetch_claim = async {
+                let query = HeaderQuery { skip_signatures };
+                match self.fetch_latest_claim(&endpoint, query, claims).await {
+                    Err(error) if is_absence(&error) => Ok(None),
+                    result => result.map(Some),
+                }
+            };
+            let result = endpoint.measure_read(fetch_claim).await;
+            let is_known = |hash| self.configurations.is_known_configuration(hash);
+            if !result.as_ref().is_err_and(is_network_error) {
+                is_outdated.fetch_or(
+                    !endpoint.get_announced_hash().is_some_and(is_known),
+                    Ordering::Relaxed,
+                );
+            }
+            result.inspect(|_| endpoint.record_probe_answer())
+        };
+        validators.query_quorum("the latest round", fetch).await
     }
 
     /// Returns the latest header of one validator. Its certificate may be another validator's.

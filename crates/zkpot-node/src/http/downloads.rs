@@ -103,12 +103,17 @@ pub(super) struct Part {
 pub(super) struct UnsatisfiableRange(u64);
 
 impl Part {
+    /// Returns a whole file.
+    pub fn from_length(file_length: u64) -> Self {
+        Self { range: 0..file_length, file_length, is_requested: false }
+    }
+
     /// Returns what `headers` ask for. A malformed `Range`, or several ranges, select the whole file.
     pub fn from_headers(headers: &HeaderMap, file_length: u64) -> Result<Self, UnsatisfiableRange> {
         let text = headers.get(header::RANGE).and_then(|value| value.to_str().ok());
         let text = text.filter(|text| !text.contains(','));
         let Some(Ok(parsed)) = text.map(http_range_header::parse_range_header) else {
-            return Ok(Self { range: 0..file_length, file_length, is_requested: false });
+            return Ok(Self::from_length(file_length));
         };
         match parsed.validate(file_length).as_deref() {
             Ok([range]) if !range.is_empty() && *range.end() < file_length => {

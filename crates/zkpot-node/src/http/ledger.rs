@@ -13,11 +13,12 @@ use serde::Deserialize;
 use utoipa::IntoParams;
 use zkpot_api::{
     AdjacentEntries, ApiError, BalancesResponse, CONFIGURATION_PAGE_LENGTH, ConfigurationQuery,
-    ErrorCode, FormerMember, HeaderQuery, MAX_WAIT_MS, Manifest, PageQuery, WaitQuery, paths,
+    EntryQuery, ErrorCode, FormerMember, HeaderQuery, MAX_WAIT_MS, Manifest, PageQuery, WaitQuery,
+    paths,
 };
 use zkpot_ledger::{
-    ACTIVATION_DELAY, ConfigurationTransition, FinalHeader, FinalRecord, InclusionProof, Round,
-    Settings, TransactionId,
+    ACTIVATION_DELAY, ConfigurationTransition, EntryPage, FinalHeader, FinalRecord, InclusionProof,
+    Round, Settings, TransactionId,
 };
 
 use super::client::Client;
@@ -259,6 +260,32 @@ pub(super) async fn get_record_manifest(
             let bytes = Encoding::Borsh.encode_value(&record.final_record.record);
             Manifest::from_reader(&bytes[..], bytes.len() as u64).expect("a record is under 4 GiB")
         })))
+    })
+    .await
+}
+
+/// Returns consecutive entries of a round's record, with the Merkle nodes that prove them.
+#[utoipa::path(
+    get,
+    path = paths::ENTRIES,
+    params(RoundPath, EntryQuery, WaitQuery),
+    responses((status = 200, body = EntryPage), (status = "default", body = ApiError))
+)]
+pub(super) async fn list_entries(
+    State(api): ApiState,
+    client: Client,
+    QueryParameters(EntryQuery { first_block, block_count }): QueryParameters<EntryQuery>,
+    ReportedRound(round): ReportedRound,
+    responder: Responder,
+) -> ApiResult<Response> {
+    let blocks = first_block as usize..first_block.saturating_add(block_count) as usize;
+    let quota = Arc::clone(&client.quota);
+    api.run_read(&client, move |api| {
+        let page = api.read_indexed(round, |record| record.prove_page(blocks.clone()))?.value;
+        let bytes = responder.encoding.encode_value(&page);
+        let part = Part::from_length(bytes.len() as u64);
+        let response = responder.wrap_bytes(responder.encoding, bytes);
+        Ok(api.download_pacer.pace_response(&quota, &part, response))
     })
     .await
 }

@@ -201,6 +201,7 @@ fn build_router(api: &Arc<Api>) -> Router {
     let statement_routes = OpenApiRouter::new()
         .routes(routes!(ledger::list_headers))
         .routes(routes!(ledger::get_record))
+        .routes(routes!(ledger::list_entries))
         .routes(routes!(ledger::get_header))
         .routes(routes!(ledger::list_changes))
         .routes(routes!(statements::list_bank_results))

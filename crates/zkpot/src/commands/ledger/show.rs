@@ -40,7 +40,7 @@ impl Arguments {
             eprintln!("Waiting for round {round}, whose deadline is {}", format_time(deadline_ms));
             reader.wait_for_round(round).await?;
         }
-        let final_record = reader.fetch_record(round).await?.into_inner();
+        let final_record = reader.fetch_record_in_parallel(round).await?.into_inner();
         warn_if_provisional(reader);
         let record = RecordReport::new(&reader.get_configuration(round), final_record);
         output.print_report(&Report { record, newest_record: reader.get_newest_record() })
