@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use zkpot_ledger::{BankId, PublicKey, Round, Settings};
+use zkpot_ledger::{Bank, BankId, ConfigurationChain, PublicKey, Round, Settings};
 
 /// A bank whose membership has ended.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -23,8 +23,21 @@ pub struct FormerMembers {
 }
 
 impl FormerMembers {
-    /// Adds the successor of the last added configuration.
+    /// Returns the former members that the configurations of `chain` show.
+    pub fn from_chain(chain: &ConfigurationChain) -> Self {
+        let mut members = Self::default();
+        let configurations = chain.iterate_configurations();
+        (configurations.take_while(|configuration| configuration.is_hashed_with_members()))
+            .for_each(|configuration| members.add_configuration(&configuration));
+        members
+    }
+
+    /// Adds the successor of the last added configuration, if its hash covers its members. Later members
+    /// state their own departure.
     pub fn add_configuration(&mut self, settings: &Settings) {
+        if !settings.is_hashed_with_members() {
+            return;
+        }
         let keys: Vec<_> = settings.banks.iter().map(|bank| bank.public_key).collect();
         self.members.retain(|_, member| keys[member.bank_id as usize].is_none());
         for (bank_id, keys) in (0..).zip(self.current_keys.iter().zip(&keys)) {
@@ -36,8 +49,18 @@ impl FormerMembers {
         self.current_keys = keys;
     }
 
-    /// Returns the former member whose last key was `key`.
-    pub fn find_member(&self, key: &PublicKey) -> Option<FormerMember> {
-        self.members.get(key).copied()
+    /// Returns the former member whose last key was `key`, given the `newest` members.
+    pub fn find_member(&self, key: &PublicKey, newest: &Settings) -> Option<FormerMember> {
+        let find_departure = |(index, bank): (usize, &Bank)| {
+            let departure = bank.departure.filter(|departure| departure.last_key == Some(*key))?;
+            Some(FormerMember { bank_id: index as BankId, last_round: departure.last_round })
+        };
+        let is_unchanged = |member: &FormerMember| {
+            let bank = newest.banks.get(member.bank_id as usize);
+            bank.is_some_and(|bank| bank.public_key.is_none() && bank.departure.is_none())
+        };
+        let departures = newest.banks.iter().enumerate().filter_map(find_departure);
+        let earlier = self.members.get(key).copied().filter(is_unchanged);
+        departures.max_by_key(|member| member.last_round).or(earlier)
     }
 }

@@ -8,6 +8,7 @@ mod compression;
 mod conflict;
 mod former_members;
 mod manifest;
+mod members;
 pub mod paths;
 mod reads;
 mod status;
@@ -21,6 +22,7 @@ pub use compression::{
 pub use conflict::{ClaimSubject, Conflict, InvalidConflict, RoundClaim, SignedClaim};
 pub use former_members::{FormerMember, FormerMembers};
 pub use manifest::{ChunkLayout, DownloadQuery, DownloadSize, Manifest};
+pub use members::{MembersQuery, MembersUpdate};
 pub use reads::{
     AdjacentEntries, BalancesResponse, CONFIGURATION_PAGE_LENGTH, ConfigurationQuery, EntryQuery,
     EntrySelection, HeaderQuery, MAX_INDEX_COUNT, MAX_PAGE_LENGTH, MAX_WAIT_MS, PageQuery,

@@ -43,13 +43,19 @@ pub const BANK_RESULTS: &str = "/v1/banks/{bank_id}/results";
 pub const STATE: &str = "/v1/states/{round}";
 /// `GET` returns the hash of that state, as a [`Digest`](zkpot_ledger::Digest).
 pub const STATE_HASH: &str = "/v1/states/{round}/hash";
+/// `GET` with [`MembersQuery`](crate::MembersQuery) returns [`MembersUpdate`](crate::MembersUpdate) as
+/// of the round or a later one.
+pub const MEMBERS: &str = "/v1/records/{round}/members";
+/// `GET` with [`MembersQuery`](crate::MembersQuery) returns the
+/// [`MembersDelta`](zkpot_ledger::MembersDelta) that leads to the members of a round.
+pub const ROUND_MEMBERS: &str = "/v1/rounds/{round}/members/{hash}";
 /// `GET` returns [`BalancesResponse`](crate::BalancesResponse).
 pub const BALANCES: &str = "/v1/balances";
 /// `GET` with [`ConfigurationQuery`](crate::ConfigurationQuery) returns the next few
 /// [`ConfigurationTransition`](zkpot_ledger::ConfigurationTransition)s, or an empty list.
 pub const CONFIGURATIONS: &str = "/v1/configurations";
 /// `GET` with [`ConfigurationQuery`](crate::ConfigurationQuery) returns the
-/// [`InclusionProof`](zkpot_ledger::InclusionProof)s of the next few applied changes.
+/// [`ChangeProof`](zkpot_ledger::ChangeProof)s of the next few configurations.
 pub const CHANGES: &str = "/v1/changes";
 /// `GET` with [`DownloadQuery`](crate::DownloadQuery) returns the benchmark file. `PUT` with the query
 /// [`BenchmarkRelease`](crate::BenchmarkRelease) takes it, and answers 204 once it is durable.

@@ -44,6 +44,12 @@ pub(crate) fn replay_round(
     }
     let record = context.get_committee().verify_record(final_record)?.into_inner().record;
     *state = state.apply_record(&record)?;
+    // The approvals may come from a state that the audit has not recomputed.
+    if let Some(signed) = record.header.get_applied_proposal() {
+        let result = record.header.derive_successor(context.get_configuration(), &Ed25519);
+        let proposal_hash = signed.proposal.compute_hash();
+        result.map_err(|cause| AuditErrorKind::UnapprovedProposal { proposal_hash, cause })?;
+    }
     let next_configuration = Arc::clone(state.get_configuration());
     let rules = RoundRules {
         configuration: context.get_configuration(),

@@ -27,8 +27,8 @@ use zkpot_client::tasks::{spawn_blocking_task, spawn_task};
 use zkpot_client::{ReadError, RecordReference, RequestError, SubmissionError};
 use zkpot_files::FileError;
 use zkpot_ledger::{
-    BenchmarkDigest, ChainError, Configuration, LedgerState, Record, RecordError, RecordHash,
-    Round, TransactionId, WrongSchema,
+    BenchmarkDigest, ChainError, ChangeError, Configuration, Digest, LedgerState, Record,
+    RecordError, RecordHash, Round, TransactionId, WrongSchema,
 };
 
 use self::checks::{ReplayedRound, SharedVerifier, replay_round};
@@ -90,6 +90,8 @@ pub enum AuditErrorKind {
     InvalidChange(RequestError),
     #[error("the state has a configuration that no approved change leads to")]
     UnapprovedConfiguration,
+    #[error("the record applies proposal {proposal_hash}, but {cause}")]
+    UnapprovedProposal { proposal_hash: Digest, cause: ChangeError },
     #[error(
         "the record is not {expected}, with which an earlier audit ended; compare hashes \
          with other members, and move {} if that audit was of the wrong history",

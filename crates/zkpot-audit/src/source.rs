@@ -127,8 +127,8 @@ async fn download_round(
         None => EntrySelection::NonSubmissions,
         Some(ProofScope::All) => EntrySelection::All,
         Some(ProofScope::Payments) => {
-            let [configuration, next_configuration] =
-                &[round, round + 1].map(|round| reader.get_configuration(round));
+            let configuration = &reader.fetch_header_configuration(&record.header).await?;
+            let next_configuration = &reader.fetch_configuration(round + 1).await?;
             let rules = RoundRules { configuration, next_configuration };
             EntrySelection::Indexes(select_entries(record, scope, rules))
         }

@@ -7,8 +7,8 @@ use futures::{StreamExt, stream};
 use zkpot_client::{LedgerReader, ReadError, follow_change};
 use zkpot_files::FileFormat;
 use zkpot_ledger::{
-    ACTIVATION_DELAY, ChainError, Configuration, ConfigurationChain, Ed25519, FinalHeader,
-    InclusionProof, LedgerState, Round,
+    ACTIVATION_DELAY, ChainError, ChangeProof, Configuration, ConfigurationChain, Ed25519,
+    FinalHeader, LedgerState, Round,
 };
 
 use crate::{AuditError, AuditErrorKind};
@@ -84,7 +84,7 @@ impl Start {
 #[derive(Debug, BorshSerialize, BorshDeserialize)]
 pub(crate) struct ExportedState {
     /// Every applied change up to the state's round, oldest first.
-    changes: Vec<InclusionProof>,
+    changes: Vec<ChangeProof>,
     final_header: FinalHeader,
     state: LedgerState,
 }

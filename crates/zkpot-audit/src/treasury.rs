@@ -67,16 +67,18 @@ pub async fn write_report(
     let mut writer = ReportWriter::new(kind, None, output)?;
     if let Some(bank_id) = selected_bank {
         writer.selection = Some(BankSelection::Id(bank_id));
+        // It has the names of all earlier banks.
+        let configuration = reader.fetch_configuration(*rounds.end()).await?;
         let bank_rounds = reader.fetch_bank_rounds(bank_id, rounds, report_progress).await?;
         for BankRound { header, ranked_entry, .. } in bank_rounds {
-            writer.add_entries(&reader.get_configuration(header.round), &header, &ranked_entry)?;
+            writer.add_entries(&configuration, &header, &ranked_entry)?;
         }
         return writer.finish_report();
     }
     let mut records = Arc::new(Downloader::new(reader.clone())).stream_records(rounds);
     while let Some((_, final_record)) = records.next().await {
         let record = &final_record?.record;
-        writer.add_record(&reader.get_configuration(record.header.round), record)?;
+        writer.add_record(&reader.fetch_header_configuration(&record.header).await?, record)?;
         report_progress(record.header.round);
     }
     writer.finish_report()

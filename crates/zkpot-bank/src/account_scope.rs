@@ -51,8 +51,7 @@ impl AccountScope {
 
 /// Returns the id of the present or former bank with `name`.
 pub fn find_bank(configuration: &Configuration, name: &str) -> Result<BankId, ScopeError> {
-    let bank = (0..).zip(&configuration.banks).find(|(_, bank)| bank.name == name);
-    bank.map(|(id, _)| id).ok_or_else(|| ScopeError::UnknownName(name.to_owned()))
+    configuration.find_bank_by_name(name).ok_or_else(|| ScopeError::UnknownName(name.to_owned()))
 }
 
 /// Returns the ended membership of the key of `session`, unless that key has another role.
@@ -61,7 +60,5 @@ fn find_former_membership(session: &Session) -> Option<FormerMember> {
     if chain.get_newest().is_participant(&key) {
         return None;
     }
-    let mut members = FormerMembers::default();
-    chain.iterate_configurations().for_each(|settings| members.add_configuration(&settings));
-    members.find_member(&key)
+    FormerMembers::from_chain(&chain).find_member(&key, chain.get_newest())
 }

@@ -158,6 +158,8 @@ impl Bank {
         // This fills the cache before a validator can measure the time.
         let _ = self.compute_commitment(self.session.get_next_round(), model);
         let stored = Arc::clone(reader.get_chain().get_newest());
+        let find_id = || self.get_id(first_round.max(self.session.get_next_round())).ok();
+        let stored_id = find_id();
         let load_submission = |round: Round| async move {
             let round = round.max(first_round);
             let benchmark = options.limit_read(round, self.fetch_round_benchmark(round)).await?;
@@ -177,7 +179,8 @@ impl Bank {
         };
         let round = first_round.max(self.session.get_next_round());
         self.get_submitter().open_connections(round);
-        if reader.get_chain().get_newest().get_hash() != stored.get_hash() {
+        if reader.get_chain().get_newest().get_hash() != stored.get_hash() || find_id() != stored_id
+        {
             proof.set(maybe_done(prove()));
         }
         proof.as_mut().await;

@@ -4,7 +4,7 @@ use std::fmt;
 
 use serde::Serialize;
 use zkpot_client::{Session, format_time};
-use zkpot_ledger::{Commitment, Round, Transaction, TransactionId};
+use zkpot_ledger::{Commitment, Configuration, Round, Transaction, TransactionId};
 
 use crate::{BankError, ScoreReport};
 
@@ -24,9 +24,17 @@ pub struct SubmissionReport {
 impl SubmissionReport {
     /// Describes `transaction`, without checking it.
     pub fn new(session: &Session, transaction: &Transaction) -> Result<Self, BankError> {
+        let round = transaction.get_header().round;
+        Self::from_configuration(&session.get_reader().get_configuration(round), transaction)
+    }
+
+    /// Like [`Self::new`], with the `configuration` of the transaction's round.
+    pub fn from_configuration(
+        configuration: &Configuration,
+        transaction: &Transaction,
+    ) -> Result<Self, BankError> {
         let header = transaction.get_header();
         let submission = header.get_submission().ok_or(BankError::NotSubmission)?;
-        let configuration = session.get_reader().get_configuration(header.round);
         let bank_id = configuration.find_bank_id(&header.sender);
         Ok(Self {
             round: header.round,

@@ -18,15 +18,15 @@ use serde::Serialize;
 use tokio::sync::Semaphore;
 use zkpot_api::{
     AdjacentEntries, BalancesResponse, BenchmarkRelease, CONFIGURATION_PAGE_LENGTH,
-    ConfigurationQuery, DownloadQuery, DownloadSize, EntryQuery, GatewayStatus, HeaderQuery, Manifest,
-    PageQuery, RoundTimeline, Status, TRANSACTION_PAGE_LENGTH, TransactionQuery, WaitQuery,
-    open_original, paths,
+    ConfigurationQuery, DownloadQuery, DownloadSize, EntryQuery, GatewayStatus, HeaderQuery,
+    Manifest, MembersQuery, MembersUpdate, PageQuery, RoundTimeline, Status,
+    TRANSACTION_PAGE_LENGTH, TransactionQuery, WaitQuery, open_original, paths,
 };
 use zkpot_files::FileFormat;
 use zkpot_ledger::{
-    BankId, BankResult, BenchmarkDigest, Commitment, ConfigurationHash, Digest, EntryPage,
-    FinalHeader, FinalRecord, InclusionProof, LedgerState, MAX_HEADER_LENGTH, RECORD_BLOCK_LENGTH,
-    RecordHeader, Round, Transaction, TransactionId, Validator,
+    BankId, BankResult, BenchmarkDigest, ChangeProof, Commitment, ConfigurationHash, Digest,
+    EntryPage, FinalHeader, FinalRecord, InclusionProof, LedgerState, MAX_HEADER_LENGTH,
+    MembersDelta, RECORD_BLOCK_LENGTH, RecordHeader, Round, Transaction, TransactionId, Validator,
 };
 use zkpot_model::Benchmark;
 use zkpot_proof::{BenchmarkTable, TableKind};
@@ -272,15 +272,37 @@ impl Endpoint {
         self.fetch_value(request.query(&PageQuery::from(rounds)), PAGE_RESPONSE).await
     }
 
-    /// Returns the entries of the next few changes that take effect after `after_round`.
+    /// Returns the proofs of the next few configurations that take effect after `after_round`.
     pub async fn fetch_changes(
         &self,
         after_round: Round,
-    ) -> Result<Vec<InclusionProof>, RequestError> {
+    ) -> Result<Vec<ChangeProof>, RequestError> {
         let query = ConfigurationQuery { after_round: Some(after_round) };
         let max_length = CONFIGURATION_PAGE_LENGTH + SMALL_RESPONSE.max_length;
         let request = self.build_get(paths::CHANGES, &[]).query(&query);
         self.fetch_value(request, Limits { max_length, ..MEDIUM_RESPONSE }).await
+    }
+
+    /// Returns the members of the two rounds after the last one that the validator reports, which is at
+    /// least `min_round`.
+    pub async fn fetch_members_update(
+        &self,
+        query: MembersQuery,
+        min_round: Round,
+    ) -> Result<MembersUpdate, RequestError> {
+        let request = self.build_get(paths::MEMBERS, &[&min_round.max(1)]).query(&query);
+        self.fetch_with_wait(request, REPORT_WAIT, LEDGER_RESPONSE).await
+    }
+
+    /// Returns the members of `round`, which have `hash`.
+    pub async fn fetch_members(
+        &self,
+        round: Round,
+        hash: Digest,
+        query: MembersQuery,
+    ) -> Result<MembersDelta, RequestError> {
+        let request = self.build_get(paths::ROUND_MEMBERS, &[&round, &hash]);
+        self.fetch_value(request.query(&query), LEDGER_RESPONSE).await
     }
 
     /// Returns the proof that the record of `round` contains the transaction `id`.

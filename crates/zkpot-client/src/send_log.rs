@@ -136,7 +136,7 @@ impl<'a> SendLog<'a> {
         };
         // Validators answer a retired key without a look at the record.
         let is_access_denied = refusal.as_ref().is_some_and(|e| e.code == ErrorCode::UnknownBank)
-            && self.is_participant(header.round, &header.sender);
+            && self.is_participant(header.round, &header.sender) != Some(false);
         if self.may_be_recorded(header)?
             || (was_closed && is_access_denied && !report.is_settled_by_record)
         {
@@ -200,7 +200,7 @@ impl<'a> SendLog<'a> {
             return self.settle_other_attempts(header, None, timeout).await;
         }
         let (expected, actual) = (self.session.get_key()?.get_public_key(), header.sender);
-        let may_precede_key = || !self.is_participant(header.round, &expected);
+        let may_precede_key = || self.is_participant(header.round, &expected) != Some(true);
         if header.round <= self.session.get_reader().get_open_round() && may_precede_key() {
             self.session.synchronize().await?;
             if may_precede_key()
@@ -212,8 +212,11 @@ impl<'a> SendLog<'a> {
         Err(SessionError::WrongSender { expected, actual })
     }
 
-    fn is_participant(&self, round: Round, key: &PublicKey) -> bool {
-        self.session.get_reader().get_configuration(round).is_participant(key)
+    /// Returns `None` if the members of `round` are not known.
+    fn is_participant(&self, round: Round, key: &PublicKey) -> Option<bool> {
+        let reader = self.session.get_reader();
+        (reader.get_chain().has_exact_members(round) || round >= reader.get_open_round())
+            .then(|| reader.get_configuration(round).is_participant(key))
     }
 
     /// Returns whether `header` has an unanswered attempt or a receipt file, valid or not.

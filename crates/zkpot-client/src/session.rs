@@ -2,6 +2,7 @@
 //!
 //! ```text
 //! configurations.zkt       the verified configuration changes since the trusted configuration
+//! members.zkm              the newest verified banks and registrars, with members-base.zkm
 //! records.zkh              hashes of verified records, which all later reads must agree with
 //! benchmarks/DIGEST.zkb    the most recently downloaded benchmarks
 //! tables/DIGEST.KIND       the most recently obtained tables of benchmarks
@@ -11,6 +12,7 @@
 //! ```
 
 mod history_files;
+mod member_files;
 
 use std::fs;
 use std::path::{Path, PathBuf};
@@ -28,6 +30,7 @@ use zkpot_proof::{BenchmarkTable, TableError, TableKind};
 use zkpot_secrets::{KeyError, KeyLocation, Keyring, MemberKey, TokenError};
 
 use self::history_files::{load_history, store_history};
+use self::member_files::MemberFiles;
 use crate::bank_directories::{BankDirectories, find_bank_id};
 use crate::connection::ProxyConnector;
 use crate::files::create_directory;
@@ -98,6 +101,7 @@ struct SharedFiles {
     directory: PathBuf,
     transitions_path: PathBuf,
     stored_revision: Mutex<HistoryRevision>,
+    members: MemberFiles,
 }
 
 impl Session {
@@ -183,6 +187,7 @@ impl Session {
             directory: config.state_directory.clone(),
             transitions_path: bank_directories.get_chain_path(None, "configurations.zkt"),
             stored_revision: Mutex::default(),
+            members: MemberFiles::new(&bank_directories.get_chain_path(None, "")),
         });
         let chain_id = genesis.chain_id;
         let session =
@@ -190,7 +195,8 @@ impl Session {
         let is_foreign = |stored: RecordHashes| stored.chain_id != chain_id;
         let path = select_owned_path(session.get_chain_path("records.zkh"), chain_id, is_foreign);
         session.get_reader().records.attach_file(path);
-        let chain = session.load_chain()?;
+        let mut chain = session.load_chain()?;
+        session.shared_files.members.load_members(&mut chain);
         *session.lock_stored_revision() = get_revision(chain.get_history());
         session.get_reader().configurations.update_chain(|known| *known = chain);
         Ok(session)
@@ -293,6 +299,10 @@ impl Session {
             let _ = self.link_genesis().await;
         }
         self.store_transitions(None)?;
+        if read.as_ref().is_ok_and(QuorumRead::has_quorum) {
+            // The files only save a download, so a failed write must not cost a round.
+            let _ = self.shared_files.members.store_members(&self.get_reader().get_chain());
+        }
         Ok(read?)
     }
 

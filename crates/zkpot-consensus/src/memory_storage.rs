@@ -122,7 +122,7 @@ impl HistoryReader for MemoryStorage {
     fn read_settings(&self, activation_round: Round) -> Option<Settings> {
         self.configurations
             .get(&activation_round)
-            .map(|configuration| Settings::clone(configuration))
+            .map(|configuration| configuration.select_hashed())
     }
 
     fn read_transaction(&self, round: Round, id: TransactionId) -> Option<Transaction> {

@@ -7,9 +7,8 @@ use std::time::Duration;
 use borsh::{BorshDeserialize, BorshSerialize};
 use zkpot_ledger::claims::Manifest;
 use zkpot_ledger::{
-    BankId, BatchAdmission, Configuration, Digest, Domain, FinalHeader, FinalRecord, LedgerState,
-    Outcome, PublicKey, Record, RecordHash, Round, Settings, Signed, Transaction, TransactionId,
-    Validator, compute_hash,
+    BankId, BatchAdmission, Configuration, Digest, FinalHeader, FinalRecord, LedgerState, Outcome,
+    PublicKey, Record, RecordHash, Round, Settings, Signed, Transaction, TransactionId, Validator,
 };
 
 use crate::{Admission, BallotCertificate, HistoryCoverage, IdSet, SignedBallot};
@@ -167,7 +166,8 @@ pub trait HistoryReader {
     /// schedules, in ascending order.
     fn list_activation_rounds(&self) -> Vec<Round>;
 
-    /// Returns the configuration that starts in one of those rounds.
+    /// Returns the configuration that starts in one of those rounds, with only the members that its hash
+    /// covers.
     fn read_settings(&self, activation_round: Round) -> Option<Settings>;
 
     /// Returns a stored transaction of an open or final round.
@@ -193,7 +193,7 @@ pub(crate) fn read_round_settings(history: &dyn HistoryReader, round: Round) -> 
     let expected = history.read_header(round)?.header.configuration_hash;
     let activation_round = history.list_activation_rounds().into_iter().rfind(|r| *r <= round)?;
     let settings = history.read_settings(activation_round)?;
-    (expected == compute_hash(Domain::Configuration, &settings)).then_some(settings)
+    (expected == settings.compute_hash()).then_some(settings)
 }
 
 /// Transactions to verify, each submission with the bank id that its proof is bound to.

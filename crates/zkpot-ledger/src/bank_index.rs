@@ -42,6 +42,16 @@ impl BankIndex {
         base: &Banks,
         settings: &Settings,
     ) -> Result<Self, ConfigurationError> {
+        self.derive_index_with(base, settings, PublicKey::is_well_formed)
+    }
+
+    /// Like [`Self::derive_index`], with `is_valid_key` as the check of each new key.
+    pub fn derive_index_with(
+        &self,
+        base: &Banks,
+        settings: &Settings,
+        is_valid_key: fn(&PublicKey) -> bool,
+    ) -> Result<Self, ConfigurationError> {
         let (mut index, changed_ids) = (self.clone(), settings.banks.list_changed_ids(base));
         let replaced = changed_ids.iter().filter_map(|id| base.get(*id as usize));
         let truncated = (settings.banks.len()..base.len()).map(|id| &base[id]);
@@ -50,7 +60,7 @@ impl BankIndex {
             let bank = &settings.banks[id as usize];
             settings.check_bank(bank)?;
             let is_malformed =
-                |key: &PublicKey| self.find_by_key(key).is_none() && !key.is_well_formed();
+                |key: &PublicKey| self.find_by_key(key).is_none() && !is_valid_key(key);
             if let Some(key) = bank.iterate_keys().find(is_malformed) {
                 return Err(ConfigurationError::MalformedKey(key));
             }

@@ -32,7 +32,7 @@ pub struct Receipt {
 pub struct ConfigurationTransition {
     /// The record that scheduled the configuration, finalized under its parent.
     pub final_header: FinalHeader,
-    /// The new configuration.
+    /// The new configuration, with only the members that its hash covers.
     #[schema(value_type = Settings)]
     pub configuration: Arc<Configuration>,
 }
@@ -56,19 +56,42 @@ pub enum ChainError {
     UnsupportedRules(#[from] UnsupportedRules),
 }
 
+/// The members of the two rounds after a final one.
+#[derive(Clone, Debug)]
+pub struct KnownMembers {
+    /// The final round.
+    pub final_round: Round,
+    /// The configurations of the next two rounds, with their members.
+    pub configurations: [Arc<Configuration>; 2],
+}
+
+impl KnownMembers {
+    /// Iterates over the two rounds and their configurations.
+    pub fn iterate_rounds(&self) -> impl Iterator<Item = (Round, &Arc<Configuration>)> {
+        (self.final_round + 1..).zip(&self.configurations)
+    }
+}
+
 /// The configurations from the genesis, or from a trusted checkpoint, to the newest known one.
+///
+/// If a configuration's hash omits its members, it has the known members that are nearest to its round.
+/// Those of a later round include every bank id of an earlier one.
 #[derive(Clone, Debug)]
 pub struct ConfigurationChain {
     trusted: Arc<Configuration>,
     /// The descendants of `trusted`.
     history: ConfigurationHistory,
+    members: Option<KnownMembers>,
+    /// The newest configuration, with the newest members.
+    newest: Arc<Configuration>,
     scheme: &'static dyn SignatureScheme,
 }
 
 impl ConfigurationChain {
     /// Starts a chain at a configuration that the caller trusts.
     pub fn new(trusted: Arc<Configuration>, scheme: &'static dyn SignatureScheme) -> Self {
-        Self { trusted, history: ConfigurationHistory::default(), scheme }
+        let newest = Arc::clone(&trusted);
+        Self { trusted, history: ConfigurationHistory::default(), members: None, newest, scheme }
     }
 
     /// Returns the genesis or checkpoint.
@@ -85,6 +108,7 @@ impl ConfigurationChain {
     /// that do not descend from the trusted one are left out.
     pub fn restore_history(&mut self, history: ConfigurationHistory) -> Result<(), ChainError> {
         self.history = history.select_descendants(&self.trusted)?;
+        self.update_newest();
         Ok(())
     }
 
@@ -93,6 +117,7 @@ impl ConfigurationChain {
     pub fn extend_history(&mut self, history: ConfigurationHistory) -> Result<(), ChainError> {
         let descendants = history.select_descendants(self.get_newest())?;
         self.history.append_descendants(descendants);
+        self.update_newest();
         Ok(())
     }
 
@@ -102,7 +127,7 @@ impl ConfigurationChain {
             || self.history.iterate_hashes().rev().any(|(_, known)| known == hash)
     }
 
-    /// Rebuilds the known configurations, oldest first.
+    /// Rebuilds the known configurations, oldest first. They have only the members that their hashes cover.
     pub fn iterate_configurations(&self) -> impl Iterator<Item = Arc<Configuration>> {
         let rounds = self.history.iterate_hashes().map(|(round, _)| round);
         (std::iter::once(self.trusted.activation_round).chain(rounds))
@@ -111,7 +136,58 @@ impl ConfigurationChain {
 
     /// Returns the newest known configuration, which may not be active yet.
     pub fn get_newest(&self) -> &Arc<Configuration> {
-        self.history.get_newest().unwrap_or(&self.trusted)
+        &self.newest
+    }
+
+    /// Returns the last configuration whose hash covers its members, or else the trusted one.
+    pub fn get_base_members(&self) -> &Arc<Configuration> {
+        self.history.find_base_members().unwrap_or(&self.trusted)
+    }
+
+    /// Returns the members that have replaced those of [`Self::get_base_members`].
+    pub fn get_members(&self) -> Option<&KnownMembers> {
+        self.members.as_ref()
+    }
+
+    /// Returns a round that has the members of [`Self::get_newest`].
+    pub fn get_members_round(&self) -> Round {
+        let base_round = self.get_base_members().activation_round;
+        self.members.as_ref().map_or(base_round, |known| known.final_round + ACTIVATION_DELAY)
+    }
+
+    /// Returns whether the committee of `round` is known to have the members of that round.
+    pub fn has_exact_members(&self, round: Round) -> bool {
+        let mut known = self.members.iter().flat_map(KnownMembers::iterate_rounds);
+        known.any(|(known_round, _)| known_round == round)
+            || (self.history.load_configuration(&self.trusted, round))
+                .is_ok_and(|configuration| configuration.is_hashed_with_members())
+    }
+
+    /// Adopts `members`, which the caller has verified, unless later ones are known.
+    pub fn update_members(&mut self, members: KnownMembers) {
+        if self.members.as_ref().is_none_or(|known| known.final_round <= members.final_round) {
+            self.members = Some(members);
+            self.update_newest();
+        }
+    }
+
+    fn update_newest(&mut self) {
+        // Retired keys can have certified members for a round of a configuration that they concealed.
+        self.members = self.members.take().filter(|members| {
+            members.iterate_rounds().all(|(round, configuration)| {
+                let known = self.history.load_configuration(&self.trusted, round);
+                known.is_ok_and(|known| known.get_hash() == configuration.get_hash())
+            })
+        });
+        let newest = self.history.get_newest().unwrap_or(&self.trusted);
+        self.newest = newest.attach_members(self.select_members(Round::MAX));
+    }
+
+    fn select_members(&self, round: Round) -> &Arc<Configuration> {
+        match &self.members {
+            Some(known) => &known.configurations[usize::from(round > known.final_round + 1)],
+            None => self.get_base_members(),
+        }
     }
 
     /// Returns the committee of `round`, as far as this chain knows.
@@ -120,11 +196,14 @@ impl ConfigurationChain {
         if round < first_round {
             return Err(ChainError::BeforeCheckpoint { round, first_round });
         }
-        Ok(Committee::new(
-            round,
-            self.history.load_configuration(&self.trusted, round)?,
-            self.scheme,
-        ))
+        let members = self.select_members(round);
+        let is_newest = round >= self.newest.activation_round
+            && Arc::ptr_eq(members, self.select_members(Round::MAX));
+        let configuration = match is_newest {
+            true => Arc::clone(&self.newest),
+            false => self.history.load_configuration(&self.trusted, round)?.attach_members(members),
+        };
+        Ok(Committee::new(round, configuration, self.scheme))
     }
 
     /// Like [`Self::extend`], for the result of a `change` whose approvals the caller has checked.
@@ -150,6 +229,7 @@ impl ConfigurationChain {
             && header.round.checked_add(ACTIVATION_DELAY) == Some(configuration.activation_round);
         check_hash(is_successor, "scheduled configuration", header.round)?;
         self.history.push_configuration(Arc::clone(configuration));
+        self.update_newest();
         Ok(())
     }
 
@@ -175,7 +255,8 @@ impl ConfigurationChain {
         Ok(Verified(header))
     }
 
-    /// Checks that a record is final and complete, and that its rewards follow from its scores.
+    /// Checks that a record is final and complete, and that its rewards follow from its scores. The chain
+    /// must have the members of its round.
     pub fn verify_record(&self, record: FinalRecord) -> Result<Verified<FinalRecord>, ChainError> {
         let committee = self.get_committee(record.record.header.round)?;
         let record = committee.verify_record(record)?;

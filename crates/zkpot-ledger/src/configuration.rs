@@ -167,6 +167,40 @@ impl Configuration {
         Ok(Self::from_valid(settings, index, base))
     }
 
+    /// Like [`Self::validate`], for `settings` that the caller trusts or compares with a certified hash.
+    /// It skips the check that each bank's key is a curve point, which is most of the time.
+    pub fn from_certified(
+        settings: Settings,
+        base: Option<&Self>,
+    ) -> Result<Self, ConfigurationError> {
+        let index = settings
+            .validate_with(base.map(|base| (&base.settings, &base.bank_index)), |_| true)?;
+        Ok(Self::from_valid(settings, index, base))
+    }
+
+    /// Performs the check that [`Self::from_certified`] skips.
+    pub fn check_bank_keys(&self) -> Result<(), ConfigurationError> {
+        let mut keys = self.banks.iter().flat_map(crate::Bank::iterate_keys);
+        keys.find(|key| !key.is_well_formed())
+            .map_or(Ok(()), |key| Err(ConfigurationError::MalformedKey(key)))
+    }
+
+    /// Returns this configuration with the members of `other`, which may be those of another round. Their
+    /// delegates are not checked, so the result is only for look-ups.
+    pub fn attach_members(self: &Arc<Self>, other: &Arc<Self>) -> Arc<Self> {
+        if self.is_hashed_with_members() {
+            return Arc::clone(self);
+        } else if self.hash == other.hash {
+            return Arc::clone(other);
+        }
+        let (banks, registrars) = (other.banks.clone(), other.registrars.clone());
+        Arc::new(Self {
+            settings: Settings { banks, registrars, ..self.settings.clone() },
+            bank_index: other.bank_index.clone(),
+            ..**self
+        })
+    }
+
     /// Hashes `settings`, which are valid and have `bank_index`.
     pub(crate) fn from_valid(
         settings: Settings,
@@ -180,12 +214,7 @@ impl Configuration {
             (base.filter(is_shared).and_then(|base| base.predecessor_hash))
                 .unwrap_or_else(|| compute_hash(Domain::Predecessor, predecessor))
         });
-        let hash = if settings.is_hashed_with_members() {
-            compute_hash(Domain::Configuration, &settings)
-        } else {
-            let rules = Settings { predecessor: None, ..settings.omit_members() };
-            compute_hash(Domain::Rules, &(rules, predecessor_hash))
-        };
+        let hash = settings.compute_hash_with(predecessor_hash);
         Self { settings, hash, bank_index, predecessor_hash }
     }
 }
@@ -199,11 +228,33 @@ impl PartialEq for Configuration {
 impl Eq for Configuration {}
 
 impl Settings {
+    /// Returns the hash that a configuration with these settings has.
+    pub fn compute_hash(&self) -> ConfigurationHash {
+        let predecessor = self.predecessor.as_ref();
+        self.compute_hash_with(predecessor.map(|value| compute_hash(Domain::Predecessor, value)))
+    }
+
+    fn compute_hash_with(&self, predecessor_hash: Option<Digest>) -> ConfigurationHash {
+        if self.is_hashed_with_members() {
+            return compute_hash(Domain::Configuration, self);
+        }
+        let rules = Self { predecessor: None, ..self.omit_members() };
+        compute_hash(Domain::Rules, &(rules, predecessor_hash))
+    }
+
     /// Validates these settings, and returns the index of their banks. It skips the banks and keys that
     /// the valid settings in `base` have too.
     pub(crate) fn validate_against(
         &self,
         base: Option<(&Self, &BankIndex)>,
+    ) -> Result<BankIndex, ConfigurationError> {
+        self.validate_with(base, PublicKey::is_well_formed)
+    }
+
+    fn validate_with(
+        &self,
+        base: Option<(&Self, &BankIndex)>,
+        is_valid_bank_key: fn(&PublicKey) -> bool,
     ) -> Result<BankIndex, ConfigurationError> {
         self.check_ranges()?;
         self.check_features()?;
@@ -216,12 +267,16 @@ impl Settings {
             return Err(ConfigurationError::MalformedKey(key));
         }
         let Some((base, index)) = base else {
-            return BankIndex::default().derive_index(&Banks::default(), self);
+            return BankIndex::default().derive_index_with(
+                &Banks::default(),
+                self,
+                is_valid_bank_key,
+            );
         };
         if !self.accepts_banks_of(base) {
             self.banks.iter().try_for_each(|bank| self.check_bank(bank))?;
         }
-        index.derive_index(&base.banks, self)
+        index.derive_index_with(&base.banks, self, is_valid_bank_key)
     }
 
     fn iterate_appointed_keys(&self) -> impl Iterator<Item = PublicKey> {
@@ -430,9 +485,11 @@ impl Deref for Configuration {
     }
 }
 
+/// A decoded configuration is trusted, or is compared with a certified hash. A validator also checks the
+/// banks' keys in its genesis.
 impl BorshDeserialize for Configuration {
     fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
-        Self::try_from(Settings::deserialize_reader(reader)?)
+        Self::from_certified(Settings::deserialize_reader(reader)?, None)
             .map_err(|error| io::Error::new(io::ErrorKind::InvalidData, error))
     }
 }

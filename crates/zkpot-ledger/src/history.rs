@@ -1,7 +1,8 @@
 //! The configurations after a trusted one, kept as the changes that made them.
 //!
 //! A configuration of 600 banks has 50 KB, and a typical change 100 bytes. So only the newest
-//! configurations are kept whole, and an older one is rebuilt when a read needs it.
+//! configurations are kept whole, and an older one is rebuilt when a read needs it. From rules version 4
+//! on, a successor has no members.
 
 use std::collections::BTreeMap;
 use std::sync::{Arc, Mutex};
@@ -59,8 +60,13 @@ impl ConfigurationHistory {
         if let Some(step) = self.steps.iter_mut().rfind(is_result) {
             step.change = Some(Arc::new(change));
         }
-        let older_steps = self.steps.iter_mut().rev().skip(WHOLE_CONFIGURATION_COUNT);
-        older_steps.filter(|step| step.change.is_some()).for_each(|step| step.configuration = None);
+        // Later members are a difference from the last ones that a configuration's hash covers.
+        let base_round = self.find_base_members().map(|base| base.activation_round);
+        for step in self.steps.iter_mut().rev().skip(WHOLE_CONFIGURATION_COUNT) {
+            if step.change.is_some() && Some(step.activation_round) != base_round {
+                step.configuration = None;
+            }
+        }
     }
 
     /// Keeps the first `length` configurations.
@@ -108,6 +114,12 @@ impl ConfigurationHistory {
         self.steps.extend(descendants.steps);
     }
 
+    /// Returns the last configuration whose hash covers its members.
+    pub(crate) fn find_base_members(&self) -> Option<&Arc<Configuration>> {
+        let mut whole = self.steps.iter().filter_map(|step| step.configuration.as_ref());
+        whole.rfind(|configuration| configuration.is_hashed_with_members())
+    }
+
     pub(crate) fn get_newest(&self) -> Option<&Arc<Configuration>> {
         self.steps.last()?.configuration.as_ref()
     }
@@ -129,7 +141,8 @@ impl ConfigurationHistory {
         let (known_count, mut configuration) = nearest.unwrap_or((0, Arc::clone(root)));
         for (index, step) in steps.iter().enumerate().skip(known_count) {
             let round = step.activation_round;
-            let child = step.change.as_ref().and_then(|c| c.apply_to(&configuration, round).ok());
+            let child =
+                step.change.as_ref().and_then(|c| configuration.derive_child(c, round).ok());
             let child = child.filter(|child| child.get_hash() == step.hash);
             configuration =
                 Arc::new(child.ok_or(ChainError::HashMismatch { part: "configuration", round })?);

@@ -22,6 +22,7 @@ mod byte_array;
 mod certificate;
 mod chain;
 mod change;
+mod change_proof;
 pub mod claims;
 mod committee;
 mod configuration;
@@ -77,8 +78,9 @@ pub use batch::{
 };
 pub use body::{AdvanceRegistration, Body, BodyKind, Registration, Submission};
 pub use certificate::{Certificate, Claim, QuorumCollector, Signed, ValidatorSignature};
-pub use chain::{ChainError, ConfigurationChain, ConfigurationTransition, Receipt};
+pub use chain::{ChainError, ConfigurationChain, ConfigurationTransition, KnownMembers, Receipt};
 pub use change::{Approval, Change, ChangeError, SignedChange};
+pub use change_proof::ChangeProof;
 pub use committee::{
     CertificateError, Committee, ValidatorIndex, compute_claim_digest, get_fault_limit,
     get_quorum_size, get_required_spare_count,

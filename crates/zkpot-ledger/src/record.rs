@@ -16,10 +16,10 @@ use crate::rules::{
     decode_version_4_field,
 };
 use crate::{
-    BankId, Certificate, ChainId, ConfigurationHash, Digest, Domain, Header, HeaderMembership,
-    HoldoutQueue, MAX_BANK_COUNT, MAX_VALIDATOR_COUNT, MerkleTree, Metric, ProposalResult,
-    RecordHash, Round, RoundBenchmark, ScheduledBenchmark, TransactionId, ValidatorIndex, Verified,
-    Withdrawal, compute_hash, merkle,
+    BankId, Certificate, ChainId, ChangeProof, ConfigurationHash, Digest, Domain, Header,
+    HeaderMembership, HoldoutQueue, MAX_BANK_COUNT, MAX_VALIDATOR_COUNT, MerkleTree, Metric,
+    ProposalResult, RecordHash, Round, RoundBenchmark, ScheduledBenchmark, TransactionId,
+    ValidatorIndex, Verified, Withdrawal, compute_hash, merkle,
 };
 
 /// What became of a configuration change.
@@ -331,12 +331,14 @@ impl FinalRecord {
         self.prove_inclusion_with(transaction_id, &OnceLock::new())
     }
 
-    /// Returns the proof of the configuration change that the record applied, if there is one.
-    pub fn prove_applied_change(&self) -> Option<InclusionProof> {
+    /// Returns the proof of the configuration that the record schedules, if there is one.
+    pub fn prove_applied_change(&self) -> Option<ChangeProof> {
+        self.record.header.scheduled_configuration_hash?;
         let mut entries = self.record.entries.iter();
-        let entry =
-            entries.find(|entry| entry.outcome == Outcome::Change(ChangeResult::Applied))?;
-        self.prove_inclusion(entry.header.compute_id())
+        match entries.find(|entry| entry.outcome == Outcome::Change(ChangeResult::Applied)) {
+            Some(entry) => self.prove_inclusion(entry.header.compute_id()).map(ChangeProof::from),
+            None => Some(ChangeProof::from_header(self.to_final_header())),
+        }
     }
 
     /// Like [`Self::prove_inclusion`], but keeps this record's `tree` for the next call.

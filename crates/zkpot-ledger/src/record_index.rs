@@ -20,8 +20,8 @@ use crate::merkle::{
     compute_root, compute_root_from_path, list_range_sibling_positions, list_sibling_positions,
 };
 use crate::{
-    BankEvidence, BankId, BankResult, ChangeResult, Digest, Entry, EntryPage, FinalHeader,
-    InclusionProof, MerkleTree, Outcome, RankedBanks, Record, TransactionId,
+    BankEvidence, BankId, BankResult, ChangeProof, ChangeResult, Digest, Entry, EntryPage,
+    FinalHeader, InclusionProof, MerkleTree, Outcome, RankedBanks, Record, TransactionId,
 };
 
 /// The entries in a block, a power of two. A result hashes this many entries, and the index has 108 bytes for as many.
@@ -196,10 +196,14 @@ impl<'a> IndexedRecord<'a> {
         }
     }
 
-    /// Returns the proof of the configuration change that the record applied, if there is one.
-    pub fn prove_applied_change(&mut self) -> io::Result<Option<InclusionProof>> {
+    /// Returns the proof of the configuration that the record schedules, if there is one.
+    pub fn prove_applied_change(&mut self) -> io::Result<Option<ChangeProof>> {
         let Summary { applied_change_index, .. } = self.read_value(0, SUMMARY_LENGTH)?;
-        self.prove_entry(applied_change_index as usize)
+        let proof = self.prove_entry(applied_change_index as usize)?.map(ChangeProof::from);
+        let scheduled_hash = self.final_header.header.scheduled_configuration_hash;
+        Ok(proof.or_else(|| {
+            scheduled_hash.map(|_| ChangeProof::from_header(self.final_header.clone()))
+        }))
     }
 
     /// Returns the ranked entry of `bank_id`, or the evidence that it has none.

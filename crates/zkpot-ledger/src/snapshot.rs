@@ -8,18 +8,17 @@ use std::sync::Arc;
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::{
-    ACTIVATION_DELAY, Body, ChainError, ChangeError, ChangeResult, Committee, Configuration,
-    ConfigurationChain, FinalRecord, InclusionProof, LedgerState, Outcome, Round, Settings,
-    SignatureScheme, Validator,
+    ChainError, ChangeError, ChangeProof, Committee, Configuration, ConfigurationChain,
+    FinalRecord, LedgerState, Round, Settings, SignatureScheme, Validator,
 };
 
 /// An applied change that edits the validators.
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
 pub struct CommitteeChange {
-    /// The configuration that it edits. The operators' approvals cover its hash.
+    /// The configuration that it edits. The record's header has its hash.
     pub parent: Settings,
-    /// The change, in its record.
-    pub inclusion: InclusionProof,
+    /// The change or the proposal, in its record.
+    pub inclusion: ChangeProof,
 }
 
 /// The state after one record, as a peer sent it.
@@ -27,7 +26,7 @@ pub struct CommitteeChange {
 pub struct StateSnapshot {
     /// The changes from the validators that the recipient knows to those of `configuration`.
     pub committee_changes: Vec<CommitteeChange>,
-    /// The configuration of the record's round.
+    /// The configuration of the record's round, with only the members that its hash covers.
     pub configuration: Settings,
     /// The record.
     pub record: FinalRecord,
@@ -93,9 +92,13 @@ impl StateSnapshot {
         }
         let chain =
             ConfigurationChain::new(validate_descendant(self.configuration, &known)?, scheme);
-        let record = Arc::new(chain.verify_record(self.record)?.into_inner());
+        let committee = chain.get_committee(self.record.record.header.round)?;
+        let record = match committee.get_configuration().is_hashed_with_members() {
+            true => chain.verify_record(self.record)?,
+            false => committee.verify_record(self.record)?,
+        };
+        let record = Arc::new(record.into_inner());
         self.state.verify_commitment(&record.record.header)?;
-        let committee = chain.get_committee(self.state.get_round())?;
         Ok(CertifiedState {
             retired_validators,
             approved_round,
@@ -139,25 +142,20 @@ fn validate_descendant(
     {
         return Err(SnapshotError::UnknownCommittee(settings.activation_round));
     }
-    Ok(Arc::new(Configuration::validate(settings, Some(known)).map_err(ChangeError::from)?))
+    let base = settings.is_hashed_with_members().then_some(known);
+    Ok(Arc::new(
+        Configuration::from_certified(settings.select_hashed(), base).map_err(ChangeError::from)?,
+    ))
 }
 
 /// Returns the successor of `parent`, if its validators recorded the change and its operators
 /// approved it.
 fn apply_recorded_change(
     parent: &Arc<Configuration>,
-    inclusion: InclusionProof,
+    inclusion: ChangeProof,
     scheme: &'static dyn SignatureScheme,
 ) -> Result<Configuration, SnapshotError> {
-    let chain = ConfigurationChain::new(Arc::clone(parent), scheme);
-    let InclusionProof { final_header, entry, .. } =
-        chain.verify_inclusion(inclusion)?.into_inner();
-    let round = final_header.header.round;
-    let (Body::Change(signed), Outcome::Change(ChangeResult::Applied)) =
-        (entry.header.body, entry.outcome)
-    else {
-        return Err(SnapshotError::NotAppliedChange(round));
-    };
-    signed.verify_approvals(parent, scheme)?;
-    Ok(signed.change.apply_to(parent, round.saturating_add(ACTIVATION_DELAY))?)
+    let (transition, _) =
+        inclusion.verify_under(&ConfigurationChain::new(Arc::clone(parent), scheme))?;
+    Ok(Arc::unwrap_or_clone(transition.configuration))
 }

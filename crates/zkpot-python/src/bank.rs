@@ -199,11 +199,9 @@ impl Bank {
             let final_record = fetch_record_if_final(reader, round).await?.ok_or_else(|| {
                 Error::new(ErrorKind::NotFinal, format!("round {round} is not final yet"))
             })?;
+            let configuration = reader.fetch_configuration(round).await?;
             warn_if_provisional(reader, &logger);
-            Ok((
-                round,
-                to_json(&build_leaderboard(&reader.get_configuration(round), &final_record.record)),
-            ))
+            Ok((round, to_json(&build_leaderboard(&configuration, &final_record.record))))
         })
     }
 

@@ -3,9 +3,7 @@
 use std::sync::Arc;
 
 use zkpot_consensus::Write;
-use zkpot_ledger::{
-    Configuration, ConfigurationTransition, FinalRecord, Round, Transaction, TransactionId,
-};
+use zkpot_ledger::{Configuration, FinalRecord, Round, Transaction, TransactionId};
 
 use super::gap_tracker::GapTracker;
 use super::index::Index;
@@ -227,7 +225,7 @@ fn add_record(frame: &mut Frame, record: &FinalRecord, scheduled: Option<Arc<Con
     frame.add_item(Key::Header(round), &encode_value(&final_header));
     if let Some(configuration) = scheduled {
         let key = Key::Transition(configuration.activation_round);
-        frame
-            .add_item(key, &encode_value(&ConfigurationTransition { final_header, configuration }));
+        // The encoding is that of a `ConfigurationTransition`.
+        frame.add_item(key, &encode_value(&(final_header, configuration.select_hashed())));
     }
 }

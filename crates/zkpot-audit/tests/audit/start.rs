@@ -16,8 +16,8 @@ use zkpot_audit::{
 use zkpot_client::{ConnectionSet, RecordReference};
 use zkpot_ledger::testing::derive_key;
 use zkpot_ledger::{
-    Announcement, BenchmarkDigest, Body, Edit, Evaluation, InclusionProof, LedgerState,
-    Participant, Release, Round, ScheduledBenchmark, Signer, Transaction,
+    Announcement, BenchmarkDigest, Body, ChangeProof, Edit, Evaluation, LedgerState, Participant,
+    Release, Round, ScheduledBenchmark, Signer, Transaction,
 };
 use zkpot_train::SyntheticPopulation;
 
@@ -187,7 +187,7 @@ async fn refuses_a_state_whose_configuration_the_operators_did_not_approve() {
         (ledger.records[12].clone(), LedgerState::clone(&ledger.states[13]))
     };
     for has_change in [false, true] {
-        let changes: Vec<InclusionProof> =
+        let changes: Vec<ChangeProof> =
             record.prove_applied_change().into_iter().filter(|_| has_change).collect();
         let file = (*b"ZKPOTXST", 1u32, changes, record.to_final_header(), &state);
         write_with_checksum(&directory.path().join("state.zks"), borsh::to_vec(&file).unwrap());

@@ -9,7 +9,7 @@ use futures::{FutureExt, StreamExt, stream};
 use tokio::time::timeout;
 use zkpot_client::LedgerReader;
 use zkpot_client::tasks::spawn_blocking_task;
-use zkpot_ledger::{Ed25519, LedgerState, Round, ScheduledBenchmark};
+use zkpot_ledger::{Configuration, Ed25519, LedgerState, Round, ScheduledBenchmark};
 
 use super::steps::StepContext;
 use crate::Bank;
@@ -27,6 +27,8 @@ pub(super) struct BenchmarkLookup {
     /// The cut-off round of its holdout, if that had opened at the agent's start, and the bank had no
     /// registration at its end.
     pub awaited_cutoff_round: Option<Round>,
+    /// The configuration with the members of the round, unless the read has failed.
+    pub configuration: Option<Arc<Configuration>>,
 }
 
 /// Reads the benchmarks of `rounds`, which only records state if there are curators. It first learns
@@ -42,11 +44,16 @@ pub(super) async fn fetch_benchmarks(
         let read = async move { reader.synchronize().await.map(drop) };
         let _ = timeout(LOOKUP_TIMEOUT, shared.synchronizations.run_operation((), read)).await;
     }
-    let create_lookup =
-        |round| BenchmarkLookup { round, benchmark: None, awaited_cutoff_round: None };
+    let create_lookup = |round| BenchmarkLookup {
+        round,
+        benchmark: None,
+        awaited_cutoff_round: None,
+        configuration: None,
+    };
     let mut lookups = Vec::from_iter(rounds.into_iter().map(create_lookup));
     let reads = async {
         for lookup in &mut lookups {
+            lookup.configuration = Box::pin(reader.fetch_configuration(lookup.round)).await.ok();
             if let Ok(benchmark) = reader.fetch_round_benchmark(lookup.round).await {
                 lookup.benchmark = Some(benchmark.map(|benchmark| benchmark.scheduled));
             }

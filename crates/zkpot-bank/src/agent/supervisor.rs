@@ -12,7 +12,7 @@ use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, sleep_until};
 use zkpot_client::get_time_ms;
 use zkpot_files::FileError;
-use zkpot_ledger::{ConfigurationHash, PublicKey, Round};
+use zkpot_ledger::{Digest, PublicKey, Round};
 use zkpot_secrets::KeyCache;
 
 use super::bank_agent::BankAgent;
@@ -63,7 +63,7 @@ pub(super) struct Supervisor {
     /// Since when each round has been expected to have a late proof.
     warning_times: BTreeMap<Round, Instant>,
     /// What the banks were last woken for.
-    announced: Option<(Round, ConfigurationHash, LedgerProgress)>,
+    announced: Option<(Round, Digest, LedgerProgress)>,
 }
 
 impl Supervisor {
@@ -286,7 +286,7 @@ impl Supervisor {
     /// Wakes the banks if a step may have become due. Their order is public, unlike that of their proofs' ends.
     fn wake_banks(&mut self) {
         let reader = self.state.get_reader();
-        let hash = reader.get_chain().get_newest().get_hash();
+        let hash = reader.get_chain().get_newest().compute_content_hash();
         let current = Some((reader.get_open_round(), hash, self.state.get_progress()));
         if std::mem::replace(&mut self.announced, current) != current {
             self.banks.values().for_each(|tasks| tasks.wakeup.notify_one());

@@ -10,6 +10,7 @@ use std::path::{Path, PathBuf};
 use std::sync::{Arc, Mutex, OnceLock};
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use zkpot_api::FormerMembers;
 use zkpot_files::{FileError, FileFormat, IfExists, list_directory, lock_path};
 use zkpot_ledger::{BankId, ConfigurationChain, ConfigurationHash, Header, PublicKey};
 use zkpot_secrets::KeyLocation;
@@ -105,13 +106,26 @@ impl BankDirectories {
         let (chain, open) =
             (self.reader.get_chain(), self.reader.get_configuration(self.reader.get_open_round()));
         let hashes = [open.get_hash(), chain.get_newest().get_hash()];
+        let key = self.owner.as_ref().map(|owner| owner.key);
+        let member_id = key
+            .and_then(|key| [&open, chain.get_newest()].iter().find_map(|c| c.find_bank_id(&key)));
         let mut cached = self.cached_ids.lock().expect("the lock is never held across a panic");
-        if let Some((_, ids)) = cached.as_ref().filter(|(known, _)| *known == hashes) {
+        if let Some((_, ids)) = cached.as_ref().filter(|(known, ids)| {
+            *known == hashes && member_id.is_none_or(|id| ids.current == Some(id))
+        }) {
             return Arc::clone(ids);
         }
-        let key = self.owner.as_ref().map(|owner| owner.key);
-        let current =
-            key.and_then(|key| open.find_bank_id(&key).or_else(|| find_bank_id(&chain, &key)));
+        // The members of past rounds are not stored, so only its directory shows whose a replaced key was.
+        let current = member_id.or_else(|| {
+            let key = key?;
+            let is_owned = |id: &BankId| {
+                (*id as usize) < chain.get_newest().banks.len()
+                    && self.read_owner(*id).is_some_and(|owner| owner.key == key)
+            };
+            (cached.as_ref().and_then(|(_, ids)| ids.current))
+                .or_else(|| find_bank_id(&chain, &key))
+                .or_else(|| self.list_bank_ids().into_iter().rfind(is_owned))
+        });
         let banks = &chain.get_newest().banks;
         let earlier = self.list_bank_ids().into_iter().rev().filter(|&id| {
             Some(id) < current && banks[id as usize].public_key.is_none() && self.is_successor(id)
@@ -177,9 +191,12 @@ impl BankDirectories {
         paths.iter().filter_map(|path| path.file_name()?.to_str()?.parse().ok()).collect()
     }
 
+    fn read_owner(&self, bank_id: BankId) -> Option<Owner> {
+        Owner::read_file(&self.get_chain_path(Some(bank_id), OWNER_FILE)).ok()
+    }
+
     fn is_successor(&self, bank_id: BankId) -> bool {
-        let stored = Owner::read_file(&self.get_chain_path(Some(bank_id), OWNER_FILE)).ok();
-        stored.zip(self.owner.as_ref()).is_some_and(|(stored, own)| {
+        self.read_owner(bank_id).zip(self.owner.as_ref()).is_some_and(|(stored, own)| {
             stored.key == own.key || (own.key_path.is_some() && stored.key_path == own.key_path)
         })
     }
@@ -188,5 +205,11 @@ impl BankDirectories {
 /// Returns the id of the bank that has, or has had, `key` in `chain`.
 pub(crate) fn find_bank_id(chain: &ConfigurationChain, key: &PublicKey) -> Option<BankId> {
     let find_earlier = || chain.iterate_configurations().find_map(|known| known.find_bank_id(key));
-    chain.get_newest().find_bank_id(key).or_else(find_earlier)
+    let newest = chain.get_newest();
+    let find_former = || Some(FormerMembers::default().find_member(key, newest)?.bank_id);
+    let next = chain.get_members().map(|known| &known.configurations[0]);
+    (newest.find_bank_id(key).or_else(|| newest.find_frozen_bank_id(key)))
+        .or_else(|| next?.find_bank_id(key))
+        .or_else(find_former)
+        .or_else(find_earlier)
 }

@@ -31,6 +31,8 @@ struct State {
     chain: Arc<ConfigurationChain>,
     /// The newest configuration in each validator's last status.
     announced_hashes: HashMap<PublicKey, ConfigurationHash>,
+    /// The last reported round in each validator's status, since the last synchronization started.
+    reported_rounds: HashMap<PublicKey, Round>,
     /// The round that was open when a quorum was last asked for its configuration changes.
     synchronized_round: Round,
 }
@@ -38,7 +40,12 @@ struct State {
 impl ConfigurationTracker {
     pub fn new(trusted: Arc<Configuration>, connections: ConnectionSet) -> Self {
         let chain = Arc::new(ConfigurationChain::new(trusted, &Ed25519));
-        let state = State { chain, announced_hashes: HashMap::new(), synchronized_round: 0 };
+        let state = State {
+            chain,
+            announced_hashes: HashMap::new(),
+            reported_rounds: HashMap::new(),
+            synchronized_round: 0,
+        };
         Self { connections, state: Arc::new(Mutex::new(state)), change_lock: Arc::default() }
     }
 
@@ -86,6 +93,17 @@ impl ConfigurationTracker {
             .is_reached(validators.iter().filter(has_announced).count(), validators.len())
     }
 
+    /// Returns the last round that more than f validators have reported in the last synchronization. A
+    /// stream's answer has none.
+    pub fn find_reported_round(&self) -> Option<Round> {
+        let configuration = self.get_configuration(self.get_open_round());
+        let (validators, state) = (&configuration.validators, self.lock_state());
+        let rounds = validators.iter().filter_map(|v| state.reported_rounds.get(&v.public_key));
+        let mut rounds = Vec::from_iter(rounds);
+        rounds.sort_unstable();
+        rounds.into_iter().nth_back(get_fault_limit(validators.len())).copied()
+    }
+
     /// Returns whether a quorum has answered [`Self::synchronize`] in `round` or a later round.
     pub fn is_synchronized_since(&self, round: Round) -> bool {
         self.lock_state().synchronized_round >= round
@@ -103,6 +121,7 @@ impl ConfigurationTracker {
 
     /// Learns the configuration changes that a quorum knows of.
     pub async fn synchronize(&self) -> Result<QuorumRead<()>, ReadError> {
+        self.lock_state().reported_rounds.clear();
         loop {
             let (newest_hash, round) =
                 (self.get_chain().get_newest().get_hash(), self.get_open_round());
@@ -140,12 +159,14 @@ impl ConfigurationTracker {
             if let Some(hash) = endpoint.probe_channel().await {
                 return Ok(hash);
             }
-            let GatewayStatus { public_key: actual, newest_configuration_hash, .. } =
-                endpoint.fetch_gateway_status().await?;
+            let GatewayStatus {
+                public_key: actual, newest_configuration_hash, reported_round, ..
+            } = endpoint.fetch_gateway_status().await?;
             if actual != expected {
                 let cause = format!("the server has key {actual}, expected {expected}");
                 return Err(RequestError::InvalidAnswer(cause));
             }
+            self.lock_state().reported_rounds.insert(expected, reported_round);
             Ok(newest_configuration_hash)
         };
         let hash = endpoint.measure_read(fetch_hash).await?;

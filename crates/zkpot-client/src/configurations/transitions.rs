@@ -5,8 +5,8 @@ use std::sync::Arc;
 
 use tokio::task::spawn_blocking;
 use zkpot_ledger::{
-    ACTIVATION_DELAY, Body, Change, Configuration, ConfigurationChain, ConfigurationHash,
-    ConfigurationTransition, Ed25519, InclusionProof, Round,
+    ChainError, Change, ChangeProof, Configuration, ConfigurationChain, ConfigurationHash,
+    ConfigurationTransition, Ed25519, Round,
 };
 
 use super::ConfigurationTracker;
@@ -41,7 +41,7 @@ impl ConfigurationTracker {
     pub async fn fetch_approved_changes(
         &self,
         last_round: Round,
-    ) -> Result<Vec<InclusionProof>, ReadError> {
+    ) -> Result<Vec<ChangeProof>, ReadError> {
         let (chain, mut changes) = (&self.get_chain(), Vec::new());
         let known = chain.get_history().iterate_hashes();
         let known: Vec<_> = known.take_while(|(round, _)| *round <= last_round).collect();
@@ -84,7 +84,14 @@ impl ConfigurationTracker {
             self.get_validators().query_existing(resource, BULK_HEDGE_DELAY, fetch).await?,
         )?;
         Ok(self.update_chain(|known| {
-            chain.extend_history(known.get_history().clone()).map(|()| *known = chain)
+            chain.extend_history(known.get_history().clone())?;
+            known
+                .get_members()
+                .cloned()
+                .into_iter()
+                .for_each(|members| chain.update_members(members));
+            *known = chain;
+            Ok::<_, ChainError>(())
         })?)
     }
 
@@ -108,7 +115,7 @@ impl ConfigurationTracker {
         Ok(())
     }
 
-    fn add_change(&self, change: InclusionProof) -> Result<(), RequestError> {
+    fn add_change(&self, change: ChangeProof) -> Result<(), RequestError> {
         // All validators announce a change at once, and only the first answer needs the work.
         let _guard = self.change_lock.lock().expect("the lock is never held across a panic");
         if get_result(&change).is_some_and(|hash| self.is_known_configuration(hash)) {
@@ -127,7 +134,7 @@ impl ConfigurationTracker {
 /// Appends the result of `change` to `chain`, if the operators approved it and its record is final.
 pub fn follow_change(
     chain: &mut ConfigurationChain,
-    change: InclusionProof,
+    change: ChangeProof,
 ) -> Result<(), RequestError> {
     let (transition, change) = verify_change(chain, change)?;
     chain.extend_approved(&transition, change).map_err(RequestError::from_invalid)
@@ -136,28 +143,14 @@ pub fn follow_change(
 /// Checks that operators approved `change`, and that its record schedules its result.
 fn verify_change(
     chain: &ConfigurationChain,
-    change: InclusionProof,
+    change: ChangeProof,
 ) -> Result<(ConfigurationTransition, Change), RequestError> {
-    let scheduled_hash = get_result(&change);
-    let change = chain.verify_inclusion(change);
-    let InclusionProof { final_header, entry, .. } =
-        change.map_err(RequestError::from_invalid)?.into_inner();
-    let Body::Change(signed_change) = entry.header.body else {
-        return Err(RequestError::from_invalid("the entry is not a configuration change"));
-    };
-    let round = final_header.header.round;
-    let committee = chain.get_committee(round).map_err(RequestError::from_invalid)?;
-    let parent = committee.get_configuration();
-    let configuration = (signed_change.verify_approvals(parent, &Ed25519))
-        .and_then(|_| signed_change.change.apply_to(parent, round.saturating_add(ACTIVATION_DELAY)))
-        .map_err(|error| RequestError::from_invalid(format!("round {round}: {error}")))?;
-    let is_scheduled = scheduled_hash == Some(configuration.get_hash());
-    check_answer(is_scheduled, "a change whose result the record does not schedule")?;
-    let configuration = Arc::new(configuration);
-    Ok((ConfigurationTransition { final_header, configuration }, signed_change.change))
+    let round = change.final_header.header.round;
+    (change.verify_under(chain))
+        .map_err(|error| RequestError::from_invalid(format!("round {round}: {error}")))
 }
 
 /// Returns the configuration that the record of `change` schedules.
-fn get_result(change: &InclusionProof) -> Option<ConfigurationHash> {
+fn get_result(change: &ChangeProof) -> Option<ConfigurationHash> {
     change.final_header.header.scheduled_configuration_hash
 }

@@ -5,6 +5,7 @@
 
 mod bank_results;
 mod finality;
+mod members;
 mod record_pages;
 mod records;
 mod round_benchmark;
@@ -14,12 +15,13 @@ mod stored_benchmarks;
 use std::sync::Arc;
 
 use zkpot_ledger::{
-    BenchmarkDigest, ChainError, Configuration, ConfigurationChain, ConfigurationHistory,
-    FinalHeader, InclusionProof, RecordHash, RecordHeader, Round, Verified,
+    BenchmarkDigest, ChainError, ChangeProof, Configuration, ConfigurationChain,
+    ConfigurationHistory, FinalHeader, RecordHash, RecordHeader, Round, Verified,
 };
 use zkpot_model::Benchmark;
 
 pub use self::bank_results::BankRound;
+use self::members::MemberCache;
 pub use self::round_results::RoundResults;
 use self::round_results::SharedResults;
 use crate::configurations::ConfigurationTracker;
@@ -33,6 +35,7 @@ use crate::{ConnectionSet, Endpoint, QuorumRead, ReadError, RecordReference, Val
 pub struct LedgerReader {
     pub(crate) configurations: ConfigurationTracker,
     pub(crate) records: Arc<RecordLinker>,
+    member_cache: Arc<MemberCache>,
     /// Only [`LedgerReader::share_results`] sets it.
     shared_results: Option<Arc<SharedResults>>,
 }
@@ -42,7 +45,7 @@ impl LedgerReader {
     pub fn new(trusted: Arc<Configuration>, connections: ConnectionSet) -> Self {
         let configurations = ConfigurationTracker::new(trusted, connections);
         let records = Arc::new(RecordLinker::new(configurations.clone()));
-        Self { configurations, records, shared_results: None }
+        Self { configurations, records, member_cache: Arc::default(), shared_results: None }
     }
 
     /// Returns the connections that all reads use.
@@ -76,7 +79,8 @@ impl LedgerReader {
         self.configurations.get_open_round()
     }
 
-    /// Returns the known configuration of `round`, or the trusted one if `round` precedes it.
+    /// Returns the known configuration of `round`, or the trusted one if `round` precedes it. Its members
+    /// may be those of another round; [`LedgerReader::fetch_configuration`] returns the round's own.
     pub fn get_configuration(&self, round: Round) -> Arc<Configuration> {
         self.configurations.get_configuration(round)
     }
@@ -86,9 +90,13 @@ impl LedgerReader {
         self.configurations.has_retired_quorum(round)
     }
 
-    /// Learns the configuration changes that a quorum knows of.
+    /// Learns the configuration changes that a quorum knows of, and the newest members.
     pub async fn synchronize(&self) -> Result<QuorumRead<()>, ReadError> {
-        self.configurations.synchronize().await
+        let read = self.configurations.synchronize().await?;
+        if read.is_confirmed() {
+            Box::pin(self.synchronize_members()).await?;
+        }
+        Ok(read)
     }
 
     /// Returns whether a quorum has answered any [`LedgerReader::synchronize`].
@@ -101,7 +109,7 @@ impl LedgerReader {
     pub async fn fetch_approved_changes(
         &self,
         last_round: Round,
-    ) -> Result<Vec<InclusionProof>, ReadError> {
+    ) -> Result<Vec<ChangeProof>, ReadError> {
         self.configurations.fetch_approved_changes(last_round).await
     }
 

@@ -9,10 +9,13 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::FutureExt;
-use futures::future::try_join;
+use futures::future::{join, try_join};
 use futures::stream::FuturesUnordered;
 use tokio::time::Instant;
-use zkpot_ledger::{Entry, FinalHeader, FinalRecord, RECORD_BLOCK_LENGTH, Record, Round, Verified};
+use zkpot_ledger::{
+    ConfigurationChain, Ed25519, FinalHeader, FinalRecord, RECORD_BLOCK_LENGTH, Record, Round,
+    Verified,
+};
 
 use super::LedgerReader;
 use crate::endpoint::Responsiveness;
@@ -74,11 +77,11 @@ impl LedgerReader {
             let page = endpoint.fetch_entry_page(header.round, indexes.clone()).await?;
             page.verify_entries(&header, indexes.clone()).map_err(RequestError::from_invalid)
         };
-        let entries: Vec<Vec<Entry>> =
-            download_pages(pages.len(), endpoints.len(), |source, page| fetch_page(source, page))
-                .await?;
-        let record = Record { header, entries: entries.into_iter().flatten().collect() };
-        self.get_chain().verify_record(FinalRecord { record, certificate }).ok()
+        let download = download_pages(pages.len(), endpoints.len(), &fetch_page);
+        let (pages, configuration) = join(download, self.fetch_header_configuration(&header)).await;
+        let record = Record { header, entries: pages?.into_iter().flatten().collect() };
+        let chain = ConfigurationChain::new(configuration.ok()?, &Ed25519);
+        chain.verify_record(FinalRecord { record, certificate }).ok()
     }
 }
 

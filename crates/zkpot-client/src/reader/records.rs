@@ -6,8 +6,9 @@ use std::time::Duration;
 use tokio::time::{Instant, sleep};
 use zkpot_api::BalancesResponse;
 use zkpot_ledger::{
-    BankId, BodyKind, Commitment, Ed25519, FinalHeader, FinalRecord, Header, InclusionProof,
-    LedgerState, RecordHash, RecordHeader, Round, Transaction, TransactionId, Verified,
+    BankId, BodyKind, ChainError, Commitment, Configuration, ConfigurationChain, Ed25519,
+    FinalHeader, FinalRecord, Header, InclusionProof, LedgerState, RecordHash, RecordHeader, Round,
+    Transaction, TransactionId, Verified,
 };
 
 use super::LedgerReader;
@@ -77,9 +78,10 @@ impl LedgerReader {
         let fetch = |endpoint: Arc<Endpoint>| async move {
             let record = endpoint.fetch_record(RoundSelector::Number(round), REPORT_WAIT).await?;
             check_link(&record.record.header, hash)?;
-            self.configurations
-                .verify_answer(&endpoint, |chain| chain.verify_record(record.clone()))
-                .await
+            let verify = |chain: &ConfigurationChain| {
+                chain.get_committee(round)?.verify_record(record.clone())
+            };
+            self.configurations.verify_answer(&endpoint, verify).await
         };
         let result = self
             .get_validators()
@@ -91,7 +93,11 @@ impl LedgerReader {
         {
             return Err(ReadError::BrokenLink { round: round + 1 });
         }
-        result
+        let record = result?;
+        let configuration =
+            Box::pin(self.fetch_header_configuration(&record.record.header)).await?;
+        configuration.check_record(&record.record).map_err(ChainError::from)?;
+        Ok(record)
     }
 
     /// Like [`LedgerReader::fetch_inclusion_proof`], but also for a round after the removal of the bank that
@@ -100,13 +106,19 @@ impl LedgerReader {
         &self,
         header: &Header,
     ) -> Result<Option<Verified<InclusionProof>>, ReadError> {
-        let configuration = self.get_configuration(header.round);
+        let lacks_sender =
+            |configuration: &Configuration| configuration.find_bank_id(&header.sender).is_none();
         if matches!(header.body.get_kind(), BodyKind::Submission | BodyKind::Registration)
-            && configuration.find_bank_id(&header.sender).is_none()
-            && self.fetch_header(header.round).await?.header.configuration_hash
-                == configuration.get_hash()
+            && lacks_sender(&self.get_configuration(header.round))
         {
-            return Ok(None);
+            let final_header = self.fetch_header(header.round).await?;
+            let configuration =
+                Box::pin(self.fetch_header_configuration(&final_header.header)).await?;
+            if final_header.header.configuration_hash == configuration.get_hash()
+                && lacks_sender(&configuration)
+            {
+                return Ok(None);
+            }
         }
         self.fetch_inclusion_proof(header.round, header.compute_id()).await
     }

@@ -27,7 +27,12 @@ type LatestClaims = watch::Sender<BTreeMap<RecordHash, (usize, Option<Verified<F
 impl RecordLinker {
     /// Returns whether a read has proven that `round` is final.
     pub fn is_known_final(&self, round: Round) -> bool {
-        round <= self.final_round.load(Ordering::Relaxed)
+        round <= self.get_final_round()
+    }
+
+    /// Returns the last round that a read has proven to be final.
+    pub fn get_final_round(&self) -> Round {
+        self.final_round.load(Ordering::Relaxed)
     }
 
     pub(super) fn record_finality(&self, header: &Verified<FinalHeader>) {
@@ -170,7 +175,7 @@ impl RecordLinker {
         self.verify_header_from(endpoint, header).await
     }
 
-    async fn verify_header_from(
+    pub async fn verify_header_from(
         &self,
         endpoint: &Endpoint,
         header: FinalHeader,

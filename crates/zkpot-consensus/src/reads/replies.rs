@@ -8,9 +8,8 @@ use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use zkpot_ledger::{
-    ACTIVATION_DELAY, Committee, CommitteeChange, Configuration, ConfigurationHash, Domain,
-    FinalRecord, LedgerState, RecordHash, Round, Settings, SignatureScheme, StateSnapshot,
-    compute_hash,
+    ACTIVATION_DELAY, Committee, CommitteeChange, Configuration, ConfigurationHash, FinalRecord,
+    LedgerState, RecordHash, Round, Settings, SignatureScheme, StateSnapshot,
 };
 
 use crate::storage::{MAX_RECORDS_PER_READ, collect_reply};
@@ -57,7 +56,7 @@ pub(crate) fn build_snapshot(
     activation_rounds.retain(|round| (known_round..=state.get_round()).contains(round));
     // After an adopted state, the disk may still lack the configuration.
     let configuration = match state.get_configuration() {
-        next if next.get_hash() == record.record.header.configuration_hash => Settings::clone(next),
+        next if next.get_hash() == record.record.header.configuration_hash => next.select_hashed(),
         _ => history.read_settings(*activation_rounds.last()?)?,
     };
     let (mut committee_changes, mut remaining_rounds) = (Vec::new(), &activation_rounds[..]);
@@ -116,7 +115,7 @@ pub(crate) fn build_history_page(
         let activation_round = activation_rounds.iter().rfind(|other| **other <= round)?;
         let settings = history.read_settings(*activation_round)?;
         known_hashes.push(expected);
-        (expected == compute_hash(Domain::Configuration, &settings)).then_some(Some(settings))
+        (expected == settings.compute_hash()).then_some(Some(settings))
     };
     let items = rounds.rev().take(MAX_RECORDS_PER_READ).map_while(|round| {
         let record = Arc::unwrap_or_clone(history.read_record(round)?);
@@ -141,16 +140,16 @@ pub(crate) fn check_history_page(
     scheme: &'static dyn SignatureScheme,
 ) -> Option<Vec<EarlierRecord>> {
     let HistoryPage { records, configurations } = borsh::from_slice(page).ok()?;
-    let hash_settings = |settings| (compute_hash(Domain::Configuration, &settings), settings);
+    let hash_settings = |settings: Settings| (settings.compute_hash(), settings.select_hashed());
     let mut unchecked: BTreeMap<ConfigurationHash, _> =
         configurations.into_iter().map(hash_settings).collect();
     let mut checked = BTreeMap::new();
     let mut find_configuration = |hash: ConfigurationHash| {
         Some(Arc::clone(match checked.entry(hash) {
             Entry::Occupied(entry) => entry.into_mut(),
-            Entry::Vacant(entry) => {
-                entry.insert(Arc::new(unchecked.remove(&hash)?.try_into().ok()?))
-            }
+            Entry::Vacant(entry) => entry.insert(Arc::new(
+                Configuration::from_certified(unchecked.remove(&hash)?, None).ok()?,
+            )),
         }))
     };
     let mut expected_hash = history.read_header(rounds.end() + 1)?.header.previous_hash;

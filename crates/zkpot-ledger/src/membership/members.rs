@@ -1,6 +1,8 @@
 //! The members of a configuration, which are its banks and its registrars. They have their own hash, so
 //! that editing them changes no hash that validators sign.
 
+use std::io;
+
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
@@ -42,9 +44,14 @@ pub struct MembersDelta {
     /// The banks that the base lacks or has with other values, in ascending order of id.
     #[borsh(deserialize_with = "decode_bounded::<MAX_BANK_COUNT, _>")]
     pub banks: Vec<ChangedBank>,
-    /// The result's registrars.
-    #[borsh(deserialize_with = "decode_bounded::<MAX_REGISTRAR_COUNT, _>")]
-    pub registrars: Vec<Registrar>,
+    /// The result's registrars, unless they are those of the base.
+    #[borsh(deserialize_with = "decode_registrars")]
+    pub registrars: Option<Vec<Registrar>>,
+}
+
+fn decode_registrars(reader: &mut impl io::Read) -> io::Result<Option<Vec<Registrar>>> {
+    let is_present = bool::deserialize_reader(reader)?;
+    is_present.then(|| decode_bounded::<MAX_REGISTRAR_COUNT, _>(reader)).transpose()
 }
 
 impl MembersDelta {
@@ -60,8 +67,39 @@ impl MembersDelta {
         base: &Configuration,
         rules: &Settings,
     ) -> Result<Configuration, ConfigurationError> {
-        let (banks, registrars) = (self.edit_banks(&base.banks)?, self.registrars.clone());
-        Configuration::validate(Settings { banks, registrars, ..rules.clone() }, Some(base))
+        Configuration::validate(self.build_settings(base, rules)?, Some(base))
+    }
+
+    /// Like [`Self::apply_under`], but it returns `None` unless the members have the certified
+    /// `expected_hash`, and so checks none of their keys.
+    pub fn apply_certified(
+        &self,
+        base: &Configuration,
+        rules: &Settings,
+        expected_hash: Digest,
+    ) -> Option<Configuration> {
+        let settings = self.build_settings(base, rules).ok()?;
+        (settings.get_members_hash() == expected_hash).then_some(())?;
+        Configuration::from_certified(settings, Some(base)).ok()
+    }
+
+    /// Replaces the members of `settings`, which are the base, without validating them.
+    pub fn edit_settings(&self, settings: &mut Settings) -> Result<(), ConfigurationError> {
+        settings.banks = self.edit_banks(&settings.banks)?;
+        if let Some(registrars) = &self.registrars {
+            settings.registrars.clone_from(registrars);
+        }
+        Ok(())
+    }
+
+    fn build_settings(
+        &self,
+        base: &Settings,
+        rules: &Settings,
+    ) -> Result<Settings, ConfigurationError> {
+        let (banks, registrars) = (base.banks.clone(), base.registrars.clone());
+        let mut settings = Settings { banks, registrars, ..rules.clone() };
+        self.edit_settings(&mut settings).map(|()| settings)
     }
 
     fn edit_banks(&self, base: &Banks) -> Result<Banks, ConfigurationError> {
@@ -98,8 +136,19 @@ impl Settings {
         MembersDelta {
             bank_count: self.banks.len() as u32,
             banks: changed_ids.map(describe_bank).collect(),
-            registrars: self.registrars.clone(),
+            registrars: (self.registrars != base.registrars).then(|| self.registrars.clone()),
         }
+    }
+
+    /// Returns what turns the members of any base into these.
+    pub fn list_members(&self) -> MembersDelta {
+        let registrars = Some(self.registrars.clone());
+        MembersDelta { registrars, ..self.compute_members_delta(&self.omit_members()) }
+    }
+
+    /// Returns these settings without the members, unless the configuration's hash covers those.
+    pub fn select_hashed(&self) -> Self {
+        if self.is_hashed_with_members() { self.clone() } else { self.omit_members() }
     }
 
     /// Replaces the banks and the predecessor with equal values that share the memory of `base`, so that

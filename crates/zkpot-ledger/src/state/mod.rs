@@ -2,6 +2,7 @@
 
 mod commitment;
 mod edits;
+mod scheduled;
 
 use std::borrow::Cow;
 use std::cmp::Reverse;
@@ -13,6 +14,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use zkpot_model::decode_bounded;
 
 use self::edits::MembershipState;
+use self::scheduled::ScheduledSettings;
 use crate::record::compute_entries_root;
 use crate::registrations::{Registrations, apply_registrations};
 use crate::rules::{MarkedList, decode_marked_list, decode_value, reject_encoding};
@@ -22,7 +24,7 @@ use crate::{
     Balances, BankId, BenchmarkDigest, Body, BodyKind, Committee, Configuration, Digest, Entry,
     Header, HeaderCommitments, HeaderError, HoldoutQueue, MAX_VALIDATOR_COUNT, MetricValue,
     Outcome, RankedBanks, Record, RecordHash, RecordHeader, Registration, Round, RoundBenchmark,
-    RoundContext, Settings, SignatureScheme, TransactionId, UnsupportedRules, UpcomingBenchmarks,
+    RoundContext, SignatureScheme, TransactionId, UnsupportedRules, UpcomingBenchmarks,
     ValidatorIndex, Withdrawal,
 };
 
@@ -371,7 +373,11 @@ impl BorshSerialize for LedgerState {
     fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
         let position = (self.round, self.record_hash, &self.configuration, &self.membership);
         let withdrawn_digests = MarkedList(&self.withdrawn_digests);
-        let rules = (&self.scheduled_configuration, &self.proposer_order);
+        let scheduled = self.scheduled_configuration.as_ref();
+        let rules = (
+            scheduled.map(|scheduled| ScheduledSettings::new(scheduled, &self.configuration)),
+            &self.proposer_order,
+        );
         let banks = (&self.balances, &self.registrations, &self.cutoff_registrations);
         borsh::to_writer(&mut *writer, &(position, withdrawn_digests, rules, banks))?;
         if self.configuration.has_version_2_rules() {
@@ -385,14 +391,11 @@ impl BorshDeserialize for LedgerState {
     fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
         let (round, record_hash, configuration): (_, _, Arc<Configuration>) = decode_value(reader)?;
         let (membership, next_byte) = MembershipState::decode_marked(reader)?;
-        let (withdrawn_digests, scheduled): (_, Option<Settings>) =
+        let (withdrawn_digests, scheduled): (_, Option<ScheduledSettings>) =
             decode_marked_list(&mut io::Read::chain(&[next_byte][..], &mut *reader))?;
-        let scheduled_configuration = (scheduled.map(|mut settings| {
-            settings.share_memory_with(&configuration);
-            Configuration::validate(settings, Some(&configuration)).map(Arc::new)
-        }))
-        .transpose()
-        .or_else(|error| reject_encoding(error.to_string()))?;
+        let scheduled_configuration =
+            (scheduled.map(|scheduled| scheduled.build_configuration(&configuration)).transpose())
+                .or_else(|error| reject_encoding(error.to_string()))?;
         let mut state = Self {
             round,
             record_hash,

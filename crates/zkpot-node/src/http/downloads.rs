@@ -16,7 +16,7 @@ use parking_lot::Mutex;
 use tokio::time::{Instant, sleep_until};
 use zkpot_api::{CompressedIndex, ErrorCode};
 
-use super::response::Failure;
+use super::response::{Failure, Responder};
 use crate::intake::quota::Quota;
 
 /// The bytes that one download sends in its turn. It is the most that one TLS record holds.
@@ -69,6 +69,18 @@ impl DownloadPacer {
         (head, content_range, headers, Body::from_stream(frames)).into_response()
     }
 
+    /// Returns a paced response with `value`.
+    pub fn pace_value(
+        &self,
+        quota: &Arc<Quota>,
+        responder: &Responder,
+        value: &(impl serde::Serialize + borsh::BorshSerialize),
+    ) -> Response {
+        let bytes = responder.encoding.encode_value(value);
+        let part = Part::from_length(bytes.len() as u64);
+        self.pace_response(quota, &part, responder.wrap_bytes(responder.encoding, bytes))
+    }
+
     /// A client holds one turn at a time, however many requests it opens or abandons.
     async fn wait_for_turn(&self, quota: &Quota, length: usize) {
         let mut turn_time = quota.download_turn_time.lock().await;
@@ -104,7 +116,7 @@ pub(super) struct UnsatisfiableRange(u64);
 
 impl Part {
     /// Returns a whole file.
-    pub fn from_length(file_length: u64) -> Self {
+    fn from_length(file_length: u64) -> Self {
         Self { range: 0..file_length, file_length, is_requested: false }
     }
 

@@ -1,5 +1,5 @@
-//! The access of a bank that has left: the records up to its last round, and the headers and changes
-//! that it needs to verify them.
+//! The access of a bank that has left: the records up to its last round, and the headers, changes and
+//! members that it needs to verify them.
 
 use std::sync::Arc;
 
@@ -74,6 +74,6 @@ impl Api {
             members.add_configuration(&self.check_read(transition)?.1);
             *cached_round = round;
         }
-        Ok(members.find_member(key))
+        Ok(members.find_member(key, self.view.get_ledger_view().ledger.get_newest_configuration()))
     }
 }

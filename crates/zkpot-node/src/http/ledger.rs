@@ -17,8 +17,8 @@ use zkpot_api::{
     paths,
 };
 use zkpot_ledger::{
-    ACTIVATION_DELAY, ConfigurationTransition, EntryPage, FinalHeader, FinalRecord, InclusionProof,
-    Round, Settings, TransactionId,
+    ACTIVATION_DELAY, ChangeProof, ConfigurationTransition, EntryPage, FinalHeader, FinalRecord,
+    InclusionProof, Round, Settings, TransactionId,
 };
 
 use super::client::Client;
@@ -70,7 +70,7 @@ impl Api {
         }
     }
 
-    fn load_header(&self, round: Round) -> ApiResult<FinalHeader> {
+    pub(super) fn load_header(&self, round: Round) -> ApiResult<FinalHeader> {
         self.check_read(self.store.read_header(round))?.ok_or_else(|| refuse_round(round))
     }
 
@@ -282,10 +282,7 @@ pub(super) async fn list_entries(
     let quota = Arc::clone(&client.quota);
     api.run_read(&client, move |api| {
         let page = api.read_indexed(round, |record| record.prove_page(blocks.clone()))?.value;
-        let bytes = responder.encoding.encode_value(&page);
-        let part = Part::from_length(bytes.len() as u64);
-        let response = responder.wrap_bytes(responder.encoding, bytes);
-        Ok(api.download_pacer.pace_response(&quota, &part, response))
+        Ok(api.download_pacer.pace_value(&quota, &responder, &page))
     })
     .await
 }
@@ -421,13 +418,13 @@ pub(super) async fn list_transitions(
     .await
 }
 
-/// Lists the next few applied configuration changes, each with its approvals and its Merkle path.
+/// Lists the next few applied changes and proposals that made a configuration, with their approvals.
 #[utoipa::path(
     get,
     path = paths::CHANGES,
     params(ConfigurationQuery),
     responses(
-        (status = 200, description = "The changes, oldest first", body = Vec<InclusionProof>),
+        (status = 200, description = "The changes, oldest first", body = Vec<ChangeProof>),
         (status = "default", description = "A failure", body = ApiError)
     )
 )]
@@ -445,6 +442,14 @@ pub(super) async fn list_changes(
         let (mut changes, mut page_length) = (Vec::new(), 0);
         for round in rounds {
             let change = api.read_indexed(round, |record| record.prove_applied_change())?.value;
+            // Release 0.4 cannot decode a header of rules version 4, and would lose the whole page.
+            let has_membership =
+                |proof: &ChangeProof| proof.final_header.header.membership.is_some();
+            if changes.last().is_some_and(|last| !has_membership(last))
+                && change.as_ref().is_some_and(has_membership)
+            {
+                break;
+            }
             page_length += borsh::object_length(&change).unwrap_or(CONFIGURATION_PAGE_LENGTH);
             changes.extend(change);
             if page_length >= CONFIGURATION_PAGE_LENGTH {

@@ -9,6 +9,7 @@ mod downloads;
 mod former_members;
 mod handshake_queue;
 mod ledger;
+mod members;
 mod operations;
 mod parse_failure;
 mod record_indexes;
@@ -52,6 +53,7 @@ use self::client::Client;
 use self::downloads::DownloadPacer;
 use self::former_members::{FormerMemberCache, require_present_or_former_member};
 use self::ledger::RecordCache;
+use self::members::RecentMembers;
 use self::record_indexes::RecordIndexes;
 use self::response::{ApiResult, Failure};
 pub(crate) use self::server::ApiListener;
@@ -137,6 +139,7 @@ struct Api {
     manifest_cache: ManifestCache,
     download_pacer: DownloadPacer,
     former_members: FormerMemberCache,
+    recent_members: RecentMembers,
 }
 
 type ApiState = State<Arc<Api>>;
@@ -172,8 +175,12 @@ pub(crate) async fn serve_api(settings: ApiSettings, listener: ApiListener) {
         record_cache: RecordCache::default(),
         manifest_cache: ManifestCache::default(),
         former_members: FormerMemberCache::default(),
+        recent_members: RecentMembers::default(),
     });
-    acceptor::accept_clients(Arc::clone(&api), build_router(&api), listener).await;
+    tokio::select! {
+        () = acceptor::accept_clients(Arc::clone(&api), build_router(&api), listener) => {}
+        () = api.recent_members.follow_ledger(api.view.ledger.subscribe()) => {}
+    }
 }
 
 fn build_router(api: &Arc<Api>) -> Router {
@@ -204,6 +211,8 @@ fn build_router(api: &Arc<Api>) -> Router {
         .routes(routes!(ledger::list_entries))
         .routes(routes!(ledger::get_header))
         .routes(routes!(ledger::list_changes))
+        .routes(routes!(members::get_members_update))
+        .routes(routes!(members::get_round_members))
         .routes(routes!(statements::list_bank_results))
         .route_layer(middleware::from_fn_with_state(
             Arc::clone(api),

@@ -3,6 +3,7 @@
 pub(crate) mod archive;
 mod deadline_pause;
 pub(crate) mod mailbox;
+mod member_log;
 pub(crate) mod origin;
 mod peer_requests;
 pub(crate) mod repair;

@@ -1,4 +1,4 @@
-//! The ledger state at the end of each period, from which audits start.
+//! The ledger state at the end of each period, from which audits start, and the members of its rounds.
 //!
 //! One thread of low priority derives the states from the stored records. That covers new rounds, the
 //! directories of earlier releases, the rounds before an adopted state, and damaged files alike.
@@ -10,11 +10,13 @@ use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use zkpot_files::{Access, FileError, FileFormat, IfExists, create_directory};
-use zkpot_ledger::{Digest, LedgerState, RecordError, RecordHash, Round};
+use parking_lot::Mutex;
+use zkpot_files::{Access, FileError, FileErrorKind, FileFormat, IfExists, create_directory};
+use zkpot_ledger::{Digest, LedgerState, RecordError, RecordHash, Round, Settings};
 use zkpot_storage::Store;
 
 use crate::maintenance::mailbox::Mailbox;
+use crate::maintenance::member_log::MemberLog;
 use crate::process::supervisor::Supervisor;
 use crate::process::threads::{BACKGROUND_NICENESS, lower_thread_priority};
 use crate::{NodeError, StorageError};
@@ -25,17 +27,36 @@ const POLL_INTERVAL: Duration = Duration::from_secs(1);
 const RETRY_INTERVAL: Duration = Duration::from_secs(30);
 
 /// A state in the forms in which it is served.
-#[derive(BorshSerialize, BorshDeserialize)]
+#[derive(BorshDeserialize)]
 pub(crate) struct StateFile {
     record_hash: RecordHash,
     pub hash: Digest,
     pub encoding: Vec<u8>,
+    /// The members of the period's rounds. A file without any has format version 1, which lacks this.
+    members: MemberLog,
+}
+
+impl BorshSerialize for StateFile {
+    fn serialize<W: std::io::Write>(&self, writer: &mut W) -> std::io::Result<()> {
+        (self.record_hash, self.hash, &self.encoding).serialize(writer)?;
+        if self.members.is_empty() { Ok(()) } else { self.members.serialize(writer) }
+    }
 }
 
 impl FileFormat for StateFile {
     const NAME: &'static str = "ledger state";
     const MAGIC: [u8; 8] = *b"ZKPOTEOP";
-    const MAX_LENGTH: u64 = 1 << 30;
+    const VERSION: u32 = 2;
+    const MAX_LENGTH: u64 = 4 << 30;
+
+    fn get_version(&self) -> u32 {
+        if self.members.is_empty() { 1 } else { Self::VERSION }
+    }
+
+    fn decode_older_version(_version: u32, content: &[u8]) -> Result<Self, FileErrorKind> {
+        let (record_hash, hash, encoding) = borsh::from_slice(content)?;
+        Ok(Self { record_hash, hash, encoding, members: MemberLog::default() })
+    }
 }
 
 #[derive(Debug, thiserror::Error)]
@@ -56,6 +77,8 @@ pub(crate) struct PeriodStates {
     /// The round up to which the thread has written or found every file.
     derived_round: AtomicU64,
     damage_count: AtomicU64,
+    /// The members of the period that the thread is replaying.
+    members: Mutex<MemberLog>,
 }
 
 impl PeriodStates {
@@ -66,6 +89,7 @@ impl PeriodStates {
             has_removed_file: false.into(),
             derived_round: 0.into(),
             damage_count: 0.into(),
+            members: Mutex::default(),
         }
     }
 
@@ -95,6 +119,14 @@ impl PeriodStates {
             return None;
         }
         Some(file)
+    }
+
+    /// Returns settings with the members of `round`, if they have been derived. The caller compares their hash.
+    pub fn rebuild_members(&self, round: Round) -> Option<Settings> {
+        let (genesis, replayed) = (self.store.get_genesis(), self.members.lock().clone());
+        let round_count = genesis.get_periods().get_round_count();
+        let file = self.read_state(round.checked_next_multiple_of(round_count)?);
+        file.map_or(replayed, |file| file.members).rebuild_members(genesis, round)
     }
 
     /// Returns how many reads have found a damaged or deleted file since the last call.
@@ -132,10 +164,12 @@ impl PeriodStates {
         }
         let Some(current) = state else {
             *state = self.load_base_state();
+            *self.members.lock() = MemberLog::default();
             return Ok(if state.is_some() { Duration::ZERO } else { POLL_INTERVAL });
         };
         self.derived_round.store(current.get_round(), Ordering::SeqCst);
         let (round, periods) = (current.get_round() + 1, self.store.get_genesis().get_periods());
+        self.members.lock().add_round(self.store.get_genesis(), round, current.get_configuration());
         // A failed read has told the repairer of the damage.
         let Ok(Some(final_record)) = self.store.read_record(round) else {
             return Ok(POLL_INTERVAL);
@@ -147,9 +181,11 @@ impl PeriodStates {
                 record_hash: current.get_record_hash(),
                 hash: current.compute_hash(),
                 encoding,
+                members: self.members.lock().clone(),
             };
             create_directory(&self.directory, Access::OwnerOnly)?;
             file.write_file(&self.get_path(round), IfExists::Replace)?;
+            *self.members.lock() = MemberLog::default();
             if self.get_path(round + periods.get_round_count()).exists() {
                 *state = None;
             }

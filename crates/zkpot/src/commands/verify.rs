@@ -51,10 +51,16 @@ impl Arguments {
         session: &Session,
         transaction: &Transaction,
     ) -> anyhow::Result<SubmissionReport> {
-        let submission = SubmissionReport::new(session, transaction)?;
-        let round = transaction.get_header().round;
-        let committee = session.get_reader().get_chain().get_committee(round)?;
-        let configuration = committee.get_configuration();
+        let (reader, round) = (session.get_reader(), transaction.get_header().round);
+        let chain = reader.get_chain();
+        let configuration = &match chain.get_members() {
+            // The sender's key may have been replaced since then.
+            Some(known) if round <= known.final_round && reader.has_synchronized() => {
+                reader.fetch_configuration(round).await?
+            }
+            _ => Arc::clone(chain.get_committee(round)?.get_configuration()),
+        };
+        let submission = SubmissionReport::from_configuration(configuration, transaction)?;
         // Only a record names a rolling holdout.
         let scheduled = if configuration.has_curators() {
             session.get_reader().check_benchmark_source(round).await?;
@@ -73,15 +79,13 @@ impl Arguments {
         let actual = BenchmarkDigest(benchmark.get_digest());
         ensure!(actual == expected, "the benchmark is {actual}, but round {round} uses {expected}");
         let verifier = Verifier::new(Arc::new(benchmark));
-        if let Some(statement) =
-            committee.get_configuration().build_statement(transaction.get_header())
-        {
+        if let Some(statement) = configuration.build_statement(transaction.get_header()) {
             if statement.context.proof_version.has_tables() {
                 verifier.compute_missing_tables(&[TableKind::from_shape(&statement.shape)]);
             }
             verifier.warm_up_for(&statement);
         }
-        verify_submission(&verifier, committee.get_configuration(), transaction)?;
+        verify_submission(&verifier, configuration, transaction)?;
         Ok(submission)
     }
 }

@@ -1,10 +1,11 @@
 //! Decides which closed rounds a bank has missed.
 
 use zkpot_client::TransactionKind;
-use zkpot_ledger::{BankId, Round, ScheduledBenchmark};
+use zkpot_ledger::{BankId, Configuration, Round, ScheduledBenchmark, Signer};
 
 use super::BankAgent;
 use crate::agent::missed_rounds::{BenchmarkLookup, fetch_benchmarks, has_started_after_cutoff};
+use crate::agent::steps::is_member;
 use crate::agent::{Event, Step};
 
 impl BankAgent {
@@ -15,13 +16,18 @@ impl BankAgent {
         let Some(bank_id) = self.bank_id else { return };
         let is_unchecked = |round| self.unchecked_rounds.contains(&round);
         let mut rounds = self.missed_rounds.take_missed_rounds(self.open_round.round, is_unchecked);
-        rounds.retain(|&round| {
-            round <= last_round && self.is_eligible(bank_id, round) && !self.has_receipt(round)
-        });
         let reader = self.context.bank.get_reader();
+        let has_members = |round| reader.get_chain().has_exact_members(round);
+        rounds.retain(|&round| {
+            round <= last_round
+                && (!has_members(round)
+                    || self.is_eligible(bank_id, round, &reader.get_configuration(round)))
+                && !self.has_receipt(round)
+        });
         let (undecided, missed): (Vec<_>, Vec<_>) = rounds.into_iter().partition(|round| {
             let configuration = reader.get_configuration(*round);
             *round > synchronized_round
+                || !has_members(*round)
                 || configuration.has_curators()
                 || has_started_after_cutoff(&self.context, configuration.get_benchmark(*round))
         });
@@ -36,10 +42,14 @@ impl BankAgent {
 
     /// Reports each round as missed, unless the ledger shows that it admitted no model of this bank.
     pub(super) fn finish_lookups(&mut self, lookups: Vec<BenchmarkLookup>) {
-        for BenchmarkLookup { round, benchmark, awaited_cutoff_round } in lookups {
+        for BenchmarkLookup { round, benchmark, awaited_cutoff_round, configuration } in lookups {
+            let reader = self.context.bank.get_reader();
+            let configuration = configuration.unwrap_or_else(|| reader.get_configuration(round));
             self.awaited_cutoff_rounds.extend(awaited_cutoff_round);
             if benchmark.is_none_or(|benchmark| self.may_admit_model(benchmark))
-                && self.bank_id.is_some_and(|bank_id| self.is_eligible(bank_id, round))
+                && self
+                    .bank_id
+                    .is_some_and(|bank_id| self.is_eligible(bank_id, round, &configuration))
             {
                 self.report_event(round, Event::MissedRound { round });
             }
@@ -54,14 +64,14 @@ impl BankAgent {
         })
     }
 
-    /// Returns whether the configuration lets the bank take part in `round`.
-    fn is_eligible(&self, bank_id: BankId, round: Round) -> bool {
-        let configuration = self.context.bank.get_reader().get_configuration(round);
+    /// Returns whether the `configuration` of `round` lets the bank take part.
+    fn is_eligible(&self, bank_id: BankId, round: Round, configuration: &Configuration) -> bool {
         let may_admit = configuration.has_curators()
             || self.may_admit_model(configuration.get_benchmark(round));
         // In `round`, the key may have had an earlier id.
-        may_admit
-            && (self.context.is_member(bank_id, round) || self.context.bank.get_id(round).is_ok())
+        let key = self.context.bank.session.get_key().map(Signer::get_public_key);
+        let has_key = key.is_ok_and(|key| configuration.find_bank_id(&key).is_some());
+        may_admit && (is_member(configuration, bank_id) || has_key)
     }
 
     /// Returns whether any process has stored the receipt of a submission to `round`.

@@ -63,7 +63,8 @@ pub(super) struct BankAgent {
     context: StepContext,
     /// The supervisor's, when the steps were last started.
     progress: LedgerProgress,
-    configuration_hash: ConfigurationHash,
+    /// The newest configuration, and the id under which the key can send in the open round.
+    ledger_inputs: (ConfigurationHash, Option<BankId>),
     input_version: InputVersion,
     open_round: RoundActivity,
     /// The round and the inputs of the last preparation that has started.
@@ -99,7 +100,10 @@ impl BankAgent {
         Self {
             tasks,
             progress: LedgerProgress::default(),
-            configuration_hash: bank.get_reader().get_chain().get_newest().get_hash(),
+            ledger_inputs: (
+                bank.get_reader().get_chain().get_newest().get_hash(),
+                bank.get_id(bank.session.get_next_round()).ok(),
+            ),
             input_version: 0,
             open_round: RoundActivity::default(),
             last_preparation: (0, 0),
@@ -255,7 +259,9 @@ impl BankAgent {
             self.missed_rounds.open_round(round);
         }
         let hash = self.context.bank.get_reader().get_chain().get_newest().get_hash();
-        if std::mem::replace(&mut self.configuration_hash, hash) != hash {
+        // Edits of other banks change no input.
+        let inputs = (hash, self.context.bank.get_id(round).ok());
+        if std::mem::replace(&mut self.ledger_inputs, inputs) != inputs {
             self.change_inputs();
         }
         self.update_bank_id();

@@ -12,7 +12,7 @@ use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
 
 use tokio::sync::Mutex;
-use zkpot_ledger::{BankId, Digest, Round};
+use zkpot_ledger::{BankId, Configuration, Digest, Round};
 use zkpot_train::ModelFile;
 
 use super::Event;
@@ -107,9 +107,8 @@ impl StepContext {
             _ => plan.await,
         }
     }
+}
 
-    pub fn is_member(&self, bank_id: BankId, round: Round) -> bool {
-        let configuration = self.bank.get_reader().get_configuration(round);
-        configuration.banks.get(bank_id as usize).is_some_and(|bank| bank.public_key.is_some())
-    }
+pub(super) fn is_member(configuration: &Configuration, bank_id: BankId) -> bool {
+    configuration.banks.get(bank_id as usize).is_some_and(|bank| bank.get_active_key().is_some())
 }

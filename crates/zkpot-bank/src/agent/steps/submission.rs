@@ -51,7 +51,7 @@ impl StepContext {
         }
         let (benchmark, model) = match self.select_model(&plan) {
             Ok(Some(selection)) => selection,
-            Ok(None) => return Ok(self.explain_skipped_round(&plan)),
+            Ok(None) => return Ok(self.explain_skipped_round(&plan).await),
             Err(error @ BankError::RegisteredModelMissing { .. }) => {
                 return Ok(StepReport::complete([Event::from_error(round, Step::Submit, &error)]));
             }
@@ -73,10 +73,13 @@ impl StepContext {
         let report = self.send_submission(&transaction).await?;
         let is_unregistered = report.get_error_code() == Some(ErrorCode::UnregisteredCommitment);
         let cutoff_round = benchmark.scheduled.get_cutoff_round();
+        let mut is_round_ineligible =
+            is_unregistered && plan.inputs.admitted_model == Some(AdmittedModel::Unknown);
+        if is_round_ineligible && let Some(cutoff_round) = cutoff_round {
+            is_round_ineligible = !Box::pin(self.could_register(round, cutoff_round)).await;
+        }
         Ok(StepReport {
-            is_round_ineligible: is_unregistered
-                && plan.inputs.admitted_model == Some(AdmittedModel::Unknown)
-                && cutoff_round.is_none_or(|cutoff| !self.could_register(round, cutoff)),
+            is_round_ineligible,
             refused_cutoff_round: cutoff_round.filter(|_| is_unregistered),
             ..StepReport::from_send_report(report, Event::Submission)
         })
@@ -114,17 +117,25 @@ impl StepContext {
     }
 
     /// Returns whether the agent ran for the whole `cutoff_round`, and the bank of `round` was a member.
-    fn could_register(&self, round: Round, cutoff_round: Round) -> bool {
-        cutoff_round > self.start_round
-            && self.bank.get_id(round).is_ok_and(|id| self.is_member(id, cutoff_round))
+    async fn could_register(&self, round: Round, cutoff_round: Round) -> bool {
+        let reader = self.bank.get_reader();
+        let Some(id) = self.bank.get_id(round).ok().filter(|_| cutoff_round > self.start_round)
+        else {
+            return false;
+        };
+        let configuration = reader.fetch_configuration(cutoff_round).await;
+        super::is_member(
+            &configuration.unwrap_or_else(|_| reader.get_configuration(cutoff_round)),
+            id,
+        )
     }
 
-    fn explain_skipped_round(&self, Plan { inputs, .. }: &Plan) -> StepReport {
+    async fn explain_skipped_round(&self, Plan { inputs, .. }: &Plan) -> StepReport {
         let round = inputs.round;
         let report_error = |error| Event::from_error(round, Step::Submit, &error);
         let event = match inputs.admitted_model {
             Some(AdmittedModel::Unregistered { cutoff_round })
-                if self.could_register(round, cutoff_round) =>
+                if Box::pin(self.could_register(round, cutoff_round)).await =>
             {
                 return StepReport::complete([report_error(BankError::Unregistered(cutoff_round))]);
             }

@@ -10,9 +10,8 @@ use std::time::{Duration, Instant};
 
 use zkpot_consensus::{HistoryPage, Message, WIRE_VERSION, get_transaction_limits};
 use zkpot_ledger::{
-    ACTIVATION_DELAY, Body, ChangeResult, Committee, Configuration, ConfigurationTransition,
-    Ed25519, FinalRecord, Outcome, PublicKey, Record, RecordHash, Round, Transaction,
-    TransactionId,
+    ACTIVATION_DELAY, Committee, Configuration, ConfigurationChain, ConfigurationTransition,
+    Ed25519, FinalRecord, PublicKey, Record, RecordHash, Round, Transaction, TransactionId,
 };
 use zkpot_storage::Repair;
 use zkpot_transport::PeerMessage;
@@ -161,15 +160,11 @@ impl Repairer {
             }
         };
         let record = final_record.record.clone();
-        let mut scheduled = None;
-        for entry in &record.entries {
-            if let (Body::Change(signed), Outcome::Change(ChangeResult::Applied)) =
-                (&entry.header.body, entry.outcome)
-            {
-                let child = signed.change.apply_to(&configuration, round + ACTIVATION_DELAY);
-                scheduled = Some(Arc::new(child.ok()?));
-            }
-        }
+        let chain = ConfigurationChain::new(configuration, &Ed25519);
+        let transition =
+            final_record.prove_applied_change().map(|proof| proof.verify_under(&chain));
+        let scheduled =
+            transition.transpose().ok()?.map(|(transition, _)| transition.configuration);
         self.commit_repair(Repair::Record(Box::new(final_record), scheduled.clone()))?;
         self.record_hashes.remove(&round);
         self.metrics.repairs.inc();

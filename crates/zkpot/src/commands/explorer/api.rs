@@ -140,7 +140,7 @@ async fn fetch_round(
         rank.filter(|_| !metric.beats_constant_classifier(&score))
     });
     let first_ineligible_rank = ineligible_ranks.min();
-    let record = RecordReport::new(&reader.get_configuration(round), final_record);
+    let record = RecordReport::new(&*reader.fetch_configuration(round).await?, final_record);
     Ok(Json(RoundReport { record, first_ineligible_rank }))
 }
 

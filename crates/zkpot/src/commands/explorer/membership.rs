@@ -6,7 +6,7 @@ use anyhow::bail;
 use tokio::sync::Semaphore;
 use zkpot_api::FormerMembers;
 use zkpot_client::Session;
-use zkpot_ledger::{BankId, ConfigurationChain, ConfigurationHash, PublicKey, Round, Signer};
+use zkpot_ledger::{BankId, Digest, PublicKey, Round, Signer};
 
 use crate::health::{Report, collect_report};
 
@@ -22,7 +22,7 @@ pub struct Membership {
 pub struct Member {
     session: Mutex<Arc<Session>>,
     /// The result for a key and a newest configuration.
-    membership: Mutex<Option<((PublicKey, ConfigurationHash), Membership)>>,
+    membership: Mutex<Option<((PublicKey, Digest), Membership)>>,
     /// A new key file may prompt for its passphrase, so only one request opens it.
     key_reader: Arc<Semaphore>,
 }
@@ -43,10 +43,10 @@ impl Member {
             return Membership::default();
         };
         let chain = session.get_reader().get_chain();
-        let inputs = (key, chain.get_newest().get_hash());
+        let inputs = (key, chain.get_newest().compute_content_hash());
         let mut cache = self.membership.lock().expect("the lock is never held across a panic");
         cache.take_if(|(cached_inputs, _)| *cached_inputs != inputs);
-        cache.get_or_insert_with(|| (inputs, find_membership(&chain, &key))).1
+        cache.get_or_insert_with(|| (inputs, find_membership(&session, &key))).1
     }
 
     /// Fails if the key's bank left before `round`.
@@ -83,15 +83,13 @@ impl Member {
     }
 }
 
-fn find_membership(chain: &ConfigurationChain, key: &PublicKey) -> Membership {
+fn find_membership(session: &Session, key: &PublicKey) -> Membership {
+    let chain = session.get_reader().get_chain();
     if chain.get_newest().is_participant(key) {
         return Membership { bank_id: chain.get_newest().find_bank_id(key), last_round: None };
     }
-    let (mut bank_id, mut former_members) = (None, FormerMembers::default());
-    for configuration in chain.iterate_configurations() {
-        bank_id = configuration.find_bank_id(key).or(bank_id);
-        former_members.add_configuration(&configuration);
-    }
-    let last_round = former_members.find_member(key).map(|member| member.last_round);
+    let former_member = FormerMembers::from_chain(&chain).find_member(key, chain.get_newest());
+    let (bank_id, last_round) =
+        (session.find_own_bank_id(), former_member.map(|member| member.last_round));
     Membership { bank_id, last_round }
 }

@@ -29,7 +29,10 @@ impl Arguments {
                 (header.round, Some(header.compute_hash()), response.balances.0)
             }
         };
-        let configuration = reader.get_configuration(round);
+        let configuration = match round {
+            0 => reader.get_configuration(0),
+            _ => reader.fetch_configuration(round).await?,
+        };
         let balances = (0..).zip(&configuration.banks).map(|(bank_id, bank)| Row {
             bank_id,
             bank: bank.name.clone(),

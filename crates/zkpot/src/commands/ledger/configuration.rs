@@ -26,6 +26,7 @@ impl Arguments {
         let latest = accept_read(reader.fetch_latest_header().await?);
         let latest = latest.as_ref().map(|latest| &latest.header);
         let round = latest.map_or(0, |latest| latest.round).saturating_add(1);
+        reader.follow_members(round - 1).await?;
         let [current, next] = [round, round.saturating_add(1)].map(|r| reader.get_configuration(r));
         let find_benchmark = |round| match latest.and_then(|latest| latest.find_benchmark(round)) {
             Some(benchmark) => benchmark.map(|benchmark| benchmark.scheduled),

@@ -81,7 +81,11 @@ impl CheckpointArguments {
         let session = self.config.connect_session().await?;
         let reader = session.get_reader();
         let read = reader.fetch_final_round().await?.require_confirmation()?;
-        let configuration = reader.get_configuration(accept_read(read));
+        let configuration = reader
+            .fetch_configuration(
+                accept_read(read).max(reader.get_chain().get_trusted().activation_round),
+            )
+            .await?;
         prepare_output_path(&self.output)?;
         configuration.write_file(&self.output, IfExists::Fail)?;
         output.print_report(&ConfigurationReport::new(&configuration))

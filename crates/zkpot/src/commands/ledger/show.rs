@@ -42,7 +42,7 @@ impl Arguments {
         }
         let final_record = reader.fetch_record_in_parallel(round).await?.into_inner();
         warn_if_provisional(reader);
-        let record = RecordReport::new(&reader.get_configuration(round), final_record);
+        let record = RecordReport::new(&*reader.fetch_configuration(round).await?, final_record);
         output.print_report(&Report { record, newest_record: reader.get_newest_record() })
     }
 }
