@@ -2,7 +2,8 @@
 //!
 //! There are four validators and one transaction, and time advances in ticks from the deadline. Two
 //! validators are prompt, have voted, and share one state. One is faulty and never votes. The last may be
-//! busy or paused in any tick, and may need witnesses. The model shares no code with the validator.
+//! slow, busy or paused in any tick, and may need witnesses or an upload. The model
+//! shares no code with the validator.
 
 use stateright::{Checker, HasDiscoveries, Model, Property};
 use strum::IntoEnumIterator;
@@ -11,6 +12,10 @@ type Tick = u8;
 
 const VOTE_TIMEOUT: Tick = 3;
 const SUBMITTER_TIMEOUT: Tick = 5;
+/// How long a validator waits for pieces.
+const RELAY_TIMEOUT: Tick = 2;
+/// How many requests of one exchange can each wait for a tick at a slow validator.
+const MAX_WAIT_COUNT: Tick = 2;
 const SETTLEMENT_INTERVAL: Tick = 24;
 /// The last validator's delays end by then, so that the exchange fits before T + S.
 const LAST_SLOW_TICK: Tick = 14;
@@ -26,6 +31,9 @@ enum Rule {
     AttemptKeepsCutoff,
     OwnDelayMovesCutoff,
     PeerDelayMovesCutoff,
+    ShortWaitsMoveCutoff,
+    ShortWaitsHaveLimit,
+    RelayMovesCutoff,
     PauseIsDelay,
     MissingQuorumIsDelay,
     RenewalWaitsForSuspected,
@@ -62,6 +70,8 @@ struct Scenario {
     slow_conditions: &'static [Condition],
     /// Whether it has left an early handshake unanswered, so that the submitter calls it silent.
     is_silent: bool,
+    /// Whether it answers its first request only with `missing_proof`, after the relay's timeout.
+    has_lost_pieces: bool,
     expected: &'static str,
 }
 
@@ -69,6 +79,8 @@ struct Scenario {
 enum Condition {
     #[default]
     Running,
+    /// It reads its requests in the next tick, and so is not behind.
+    Slow,
     /// It sends heartbeats, and reads no request.
     Busy,
     Paused,
@@ -80,6 +92,7 @@ enum Exchange {
     #[default]
     OnTimeRequestSent,
     LateRequestSent,
+    /// With `late` or `missing_proof`, so that a second request must follow.
     AnsweredLate,
     WitnessesSent,
     Voted,
@@ -89,6 +102,7 @@ enum Exchange {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
 struct Validator {
     last_behind_at: Tick,
+    last_short_wait_at: Tick,
     vote_expiry: Tick,
     notice_expiry: Tick,
     renewal_expiry: Tick,
@@ -179,7 +193,13 @@ impl TimeoutModel {
 
     /// Rules S2 and S7.
     fn may_close(&self, validator: &Validator, now: Tick) -> bool {
-        let cutoff = (validator.last_behind_at + SUBMITTER_TIMEOUT).max(validator.renewal_expiry);
+        let mut wait_delay = validator.last_short_wait_at.saturating_sub(validator.last_behind_at);
+        if self.has_rule(Rule::ShortWaitsHaveLimit) {
+            wait_delay = wait_delay.min(MAX_WAIT_COUNT);
+        }
+        let has_relay = self.scenario.has_lost_pieces && self.has_rule(Rule::RelayMovesCutoff);
+        let start = validator.last_behind_at + wait_delay + Tick::from(has_relay) * RELAY_TIMEOUT;
+        let cutoff = (start + SUBMITTER_TIMEOUT).max(validator.renewal_expiry);
         let has_ended = |expiry, rule| now >= expiry || (now >= cutoff && self.has_rule(rule));
         has_ended(validator.vote_expiry, Rule::CutoffEndsVotes)
             && has_ended(validator.notice_expiry, Rule::CutoffEndsNotices)
@@ -211,6 +231,10 @@ impl TimeoutModel {
         if is_behind && self.has_rule(Rule::OwnDelayMovesCutoff) {
             state.last.last_behind_at = state.now;
         }
+        if state.condition == Condition::Slow && self.has_rule(Rule::ShortWaitsMoveCutoff) {
+            (state.last.last_short_wait_at, state.prompt.last_short_wait_at) =
+                (state.now, state.now);
+        }
         let lacks_quorum = self.scenario.fault == Fault::Crashed
             && (state.condition, condition) == (Condition::Paused, Condition::Paused);
         if (is_behind && self.has_rule(Rule::PeerDelayMovesCutoff))
@@ -238,8 +262,8 @@ impl Model for TimeoutModel {
         if state.is_sealed || state.exchange == Exchange::CertificateSent {
             return;
         }
-        let slow_conditions =
-            self.scenario.slow_conditions.iter().filter(|_| state.now < LAST_SLOW_TICK);
+        let may_be_slow = state.now < LAST_SLOW_TICK && state.condition != Condition::Slow;
+        let slow_conditions = self.scenario.slow_conditions.iter().filter(|_| may_be_slow);
         for &condition in slow_conditions.chain(&[Condition::Running]) {
             actions
                 .extend(self.list_messages(state).into_iter().map(|message| (condition, message)));
@@ -262,6 +286,8 @@ impl Model for TimeoutModel {
             message
                 .inspect(|message| self.handle_message(&mut state.last, *message, is_crashed, now));
             match state.exchange {
+                Exchange::LateRequestSent
+                    if self.scenario.has_lost_pieces && now <= RELAY_TIMEOUT => {}
                 Exchange::LateRequestSent => {
                     (state.exchange, state.answered_at) = (Exchange::AnsweredLate, now);
                 }
@@ -298,13 +324,14 @@ impl Model for TimeoutModel {
 }
 
 fn list_scenarios() -> Vec<Scenario> {
-    use Condition::{Busy, Paused};
+    use Condition::{Busy, Paused, Slow};
     use Fault::{ClosedEarly, Crashed};
     let build = |fault, submitter, slow_conditions, is_silent, expected| Scenario {
         fault,
         submitter,
         slow_conditions,
         is_silent,
+        has_lost_pieces: false,
         expected,
     };
     vec![
@@ -314,6 +341,13 @@ fn list_scenarios() -> Vec<Scenario> {
         build(Crashed, Submitter::Prompt, &[Busy, Paused], true, IS_SAVED),
         // Its two steps outlast the submitter timeout, but it makes progress.
         build(Crashed, Submitter::Starved(SUBMITTER_TIMEOUT), &[], false, IS_SAVED),
+        // It needs all of the submitter timeout for itself.
+        build(ClosedEarly, Submitter::Starved(2), &[Slow], false, IS_SAVED),
+        Scenario {
+            has_lost_pieces: true,
+            ..build(ClosedEarly, Submitter::Starved(2), &[Slow], false, IS_SAVED)
+        },
+        build(ClosedEarly, Submitter::Faulty, &[Slow], false, IS_PROMPT),
         build(Crashed, Submitter::Starved(Tick::MAX), &[], false, IS_PROMPT),
         build(ClosedEarly, Submitter::Starved(Tick::MAX), &[], false, IS_PROMPT),
         build(ClosedEarly, Submitter::Faulty, &[], false, IS_PROMPT),

@@ -46,7 +46,7 @@ pub struct Scenario {
     pub over_limit: [Members; CORRECT_COUNT],
     /// How many correct validators no submitter can reach.
     pub unreachable_count: usize,
-    /// How many correct validators relay nothing.
+    /// How many correct validators neither relay nor decode, for lack of a quota or of memory.
     pub over_quota_count: usize,
     /// If set, no correct validator is suspected, submitters renew their votes in time, and the
     /// exchange ends before any clock reaches T + S. Otherwise every timeout can fire at any time.
@@ -258,6 +258,14 @@ pub const LARGE_SCENARIOS: &[NamedScenario] = &[
     (
         "a second, faulty submitter",
         VERIFIED_ON_TIME.set_batches(build_guaranteed_batch(A, A), build_faulty_batch(A)),
+    ),
+    (
+        "relayed, around the deadline, a crash",
+        Scenario {
+            is_fault_a_crash: true,
+            latest_stamps: [Some(WithinSkew); 3],
+            ..VERIFIED_ON_TIME.set_batch(Batch { guaranteed: NONE, ..RELAYED })
+        },
     ),
     ("relayed", ON_TIME.set_batch(RELAYED)),
     (

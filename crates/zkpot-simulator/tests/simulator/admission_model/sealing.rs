@@ -58,10 +58,10 @@ impl AdmissionModel {
         self.iterate_batches().any(|batch| {
             let exchange = &validator.exchanges[batch];
             let has_relay_backlog = exchange.piece == Piece::Queued
-                || !exchange.decoding.is_empty() && can_decode(state, batch, 0);
+                || !exchange.get_undecoded().is_empty() && can_decode(state, batch, 0);
             exchange.request.is_some()
                 || !self.get_verifiable(exchange).is_empty()
-                || self.may_report_missing(exchange, batch)
+                || self.may_report_missing(exchange)
                 || has_relay_backlog && self.has_rule(Rule::RelayBacklogIsBehind)
                 || !self.get_unacked(state, validator, batch).is_empty()
         })

@@ -118,8 +118,10 @@ pub struct Exchange {
     /// The request in the validator's socket or queues, where it can wait arbitrarily long.
     pub request: Option<Request>,
     pub piece: Piece,
-    /// The members that wait for the relayed pieces.
+    /// The members that wait for the relayed pieces, and keep the round open.
     pub decoding: Members,
+    /// Those that still wait after `missing_proof` or a withdrawal.
+    pub overdue: Members,
     /// The members that wait for their verdicts.
     pub verifying: Members,
     /// The members that keep the round open, until they are admitted, withdrawn or expired.
@@ -132,6 +134,10 @@ pub struct Exchange {
 }
 
 impl Exchange {
+    pub fn get_undecoded(&self) -> Members {
+        self.decoding | self.overdue
+    }
+
     pub fn has_on_time_request(&self) -> bool {
         self.request.is_some_and(|request| request.stamp == Clock::BeforeDeadline)
     }

@@ -106,7 +106,7 @@ impl AdmissionModel {
         if exchange.piece == Piece::Queued {
             add_step(&|v| v.exchanges[batch].piece = Piece::Relayed);
         }
-        if self.may_report_missing(&exchange, batch) {
+        if self.may_report_missing(&exchange) {
             add_step(&|v| self.send_missing(v, batch, exchange.decoding));
         }
         let unacked = self.get_unacked(state, &validator, batch);
@@ -125,11 +125,8 @@ impl AdmissionModel {
         select_if(self.is_running(state, batch) && !validator.is_unreachable, unacked)
     }
 
-    /// `Missing` has no effect on a submitter that cannot upload.
-    pub fn may_report_missing(&self, exchange: &Exchange, batch: usize) -> bool {
-        !exchange.decoding.is_empty()
-            && self.scenario.batches[batch].can_upload
-            && self.has_rule(Rule::MissingBeforeCertificate)
+    pub fn may_report_missing(&self, exchange: &Exchange) -> bool {
+        !exchange.decoding.is_empty() && self.has_rule(Rule::MissingBeforeCertificate)
     }
 
     /// Adds the decoding of `batch` from the relayed pieces and `faulty_piece_count` further ones.
@@ -144,7 +141,7 @@ impl AdmissionModel {
             return;
         }
         for (index, validator) in state.validators.iter().enumerate() {
-            let members = validator.exchanges[batch].decoding;
+            let members = validator.exchanges[batch].get_undecoded();
             steps.extend(self.iterate_verdict_choices(members).map(|verified| {
                 state.update_validator(index, |v| self.handle_proofs(v, batch, members, verified))
             }));

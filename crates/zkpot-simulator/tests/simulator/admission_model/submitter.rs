@@ -146,7 +146,8 @@ impl AdmissionModel {
             // A connection that a power loss has broken owes no verdict.
             let awaited = select_if(!state.has_lost_power, vote.stored)
                 | exchange.verifying
-                | exchange.decoding;
+                | exchange.decoding
+                | select_if(!parameters.can_upload, missing);
             let unanswered = feasible - awaited - vote.verified - late - invalid - excluded;
             let witnessed = witnessed & late;
             let proofs = if parameters.is_relayed { missing } else { parameters.members };
@@ -179,7 +180,10 @@ impl AdmissionModel {
         let is_per_member = self.has_rule(Rule::WithdrawalNamesMembers);
         let members = if is_per_member { members } else { ignore_bitmap(members) };
         state.update_validator(index, |validator| {
-            validator.exchanges[batch].open -= members;
+            let exchange = &mut validator.exchanges[batch];
+            exchange.open -= members;
+            exchange.overdue |= exchange.decoding & members;
+            exchange.decoding -= members;
             validator.exchanges[1 - batch].open -=
                 select_if(!self.has_rule(Rule::WithdrawalNamesBatch), members);
         })

@@ -128,8 +128,11 @@ impl AdmissionModel {
         if !self.has_rule(rule) {
             self.send_vote(validator, batch, Vote { stored: members, ..Vote::default() });
         }
-        if parameters.is_relayed {
-            validator.exchanges[batch].decoding |= members;
+        let exchange = &mut validator.exchanges[batch];
+        // It collects the pieces of a batch only if it relays its own.
+        if exchange.piece != Piece::Absent {
+            exchange.decoding |= members - exchange.overdue;
+            self.send_missing(validator, batch, members & validator.exchanges[batch].overdue);
         } else if parameters.is_faulty && !self.has_rule(Rule::MismatchIsNoVerdict) {
             validator.rejected |= members;
         } else {
@@ -139,6 +142,7 @@ impl AdmissionModel {
 
     pub fn send_missing(&self, validator: &mut Validator, batch: usize, members: Members) {
         let exchange = &mut validator.exchanges[batch];
+        exchange.overdue |= exchange.decoding & members;
         exchange.decoding -= members;
         exchange.open |= select_if(self.has_rule(Rule::MissingMemberIsOpen), members);
         self.update_answers(validator, batch, members, |e| e.answers.missing |= members);
@@ -153,6 +157,7 @@ impl AdmissionModel {
         verified_first: Members,
     ) {
         validator.exchanges[batch].decoding -= members;
+        validator.exchanges[batch].overdue -= members;
         let demoted = members & self.scenario.demoted;
         let is_blocked = !demoted.is_empty() && !self.has_rule(Rule::VotesAreCumulative);
         let waiting = if is_blocked { members } else { demoted };
@@ -226,9 +231,10 @@ impl AdmissionModel {
         let ended = if is_per_member { member.into() } else { Members::all() };
         for batch in 0..validator.exchanges.len() {
             let exchange = &mut validator.exchanges[batch];
-            let waiting = (exchange.verifying | exchange.decoding) & member;
+            let waiting = (exchange.verifying | exchange.get_undecoded()) & member;
             exchange.verifying -= waiting;
             exchange.decoding -= waiting;
+            exchange.overdue -= waiting;
             exchange.open -= ended;
             if self.has_rule(Rule::AnswerAdmittedMember) {
                 self.answer_admitted(validator, batch, waiting);
