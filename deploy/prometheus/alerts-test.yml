@@ -330,6 +330,31 @@ tests:
 
   - interval: 1m
     input_series:
+      - {series: 'zkpot_resource_available{job="zkpot-validator", instance="a", resource="open_files"}', values: 8192x14}
+      - {series: 'zkpot_resource_required{job="zkpot-validator", instance="a", resource="open_files"}', values: 8192x4 8195x9}
+    alert_rule_test:
+      - {alertname: ZkpotLimitTooLow, eval_time: 9m}
+      - alertname: ZkpotLimitTooLow
+        eval_time: 10m
+        exp_alerts:
+          - exp_labels: {severity: warning, job: zkpot-validator, instance: a, resource: open_files}
+            exp_annotations:
+              summary: The limit on open_files is below what the consortium needs. zkpot status has both numbers.
+
+  - interval: 1m
+    input_series:
+      - {series: 'zkpot_evictions_total{job="zkpot-validator", instance="a", budget="connections"}', values: 0x4 3x9}
+    alert_rule_test:
+      - {alertname: ZkpotConnectionsEvicted, eval_time: 4m}
+      - alertname: ZkpotConnectionsEvicted
+        eval_time: 5m
+        exp_alerts:
+          - exp_labels: {severity: warning, job: zkpot-validator, instance: a, budget: connections}
+            exp_annotations:
+              summary: The validator closes members' connections for lack of slots. Raise its limit on open files, or find the member that floods it.
+
+  - interval: 1m
+    input_series:
       - {series: 'zkpot_disk_available_bytes{job="zkpot-validator", instance="a"}', values: 11000000000x4 9000000000x9}
     alert_rule_test:
       - {alertname: ZkpotDiskLow, eval_time: 9m}

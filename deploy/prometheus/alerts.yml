@@ -183,6 +183,19 @@ groups:
         annotations:
           summary: A write has hung for over 10 s, so the validator signs nothing.
 
+      - alert: ZkpotLimitTooLow
+        expr: zkpot_resource_available < zkpot_resource_required
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: The limit on {{ $labels.resource }} is below what the consortium needs. zkpot status has both numbers.
+
+      - alert: ZkpotConnectionsEvicted
+        expr: increase(zkpot_evictions_total{budget="connections"}[10m]) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: The validator closes members' connections for lack of slots. Raise its limit on open files, or find the member that floods it.
+
       - alert: ZkpotDiskLow
         expr: zkpot_disk_available_bytes < 10e9
         for: 5m

@@ -28,7 +28,9 @@ pub use reads::{
     EntrySelection, HeaderQuery, MAX_INDEX_COUNT, MAX_PAGE_LENGTH, MAX_WAIT_MS, PageQuery,
     TRANSACTION_PAGE_LENGTH, TransactionQuery, WaitQuery,
 };
-pub use status::{Availability, GatewayStatus, HistoryMargin, HistoryStatus, PeerStatus, Status};
+pub use status::{
+    Availability, GatewayStatus, HistoryMargin, HistoryStatus, LowLimit, PeerStatus, Status,
+};
 pub use stream::{ClientFrame, SPARE_ALPN_ENTRY, STREAM_PROTOCOL, ServerFrame};
 pub use timeline::{
     AckLatency, MAX_OPEN_VOTE_COUNT, MAX_TIMELINE_PAGE_LENGTH, MAX_VIEW_COUNT, OpenVote, PeerTimes,

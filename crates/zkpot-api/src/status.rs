@@ -102,6 +102,30 @@ pub struct Status {
     #[borsh(skip)]
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub history: Option<HistoryStatus>,
+    /// Its limits that are below what the consortium needs.
+    #[borsh(skip)]
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub low_limits: Vec<LowLimit>,
+}
+
+/// A limit of a validator that is below its formula in the operator's manual.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct LowLimit {
+    /// The name of the formula.
+    pub resource: String,
+    /// The unit of both numbers.
+    pub unit: String,
+    /// What the validator has.
+    pub available: u64,
+    /// What the formula gives.
+    pub required: u64,
+}
+
+impl std::fmt::Display for LowLimit {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        let Self { resource, unit, available, required } = self;
+        write!(formatter, "{resource} allows {available} {unit}, expected at least {required}")
+    }
 }
 
 /// What a validator has last learned about its history and the shards of old proofs and holdouts.

@@ -178,10 +178,17 @@ impl Endpoint {
         let body = self.fetch_bytes(request, SMALL_RESPONSE).await?;
         let mut status: Status =
             serde_json::from_slice(&body).map_err(RequestError::from_invalid)?;
-        let Status { name, version, stall_reason, peers, history, .. } = &mut status;
+        let Status { name, version, stall_reason, peers, history, low_limits, .. } = &mut status;
+        let limit_texts =
+            low_limits.iter_mut().flat_map(|limit| [&mut limit.resource, &mut limit.unit]);
         let peer_names = peers.iter_mut().map(|peer| &mut peer.name);
         let retired_names = history.iter_mut().flat_map(|each| &mut each.needed_retired_validators);
-        for text in peer_names.chain(retired_names).chain(name).chain([version]).chain(stall_reason)
+        for text in peer_names
+            .chain(retired_names)
+            .chain(name)
+            .chain([version])
+            .chain(stall_reason)
+            .chain(limit_texts)
         {
             *text = sanitize_text(text);
         }

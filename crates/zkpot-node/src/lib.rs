@@ -32,6 +32,7 @@ mod peers;
 mod process;
 mod relay_service;
 mod signatures;
+mod sizing;
 mod storage_service;
 #[cfg(test)]
 mod tests;

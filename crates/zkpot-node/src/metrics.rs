@@ -59,6 +59,10 @@ define_metrics! {
     behind: Gauge = Gauge::default(),
     /// The free space of the data directory's file system.
     disk_available_bytes: Gauge = Gauge::default(),
+    /// What the consortium needs of each resource, by the formulas and in the units of the operator's manual.
+    resource_required: Family<[(&'static str, &'static str); 1], Gauge> = Family::default(),
+    /// This validator's limit on each resource, in the same units.
+    resource_available: Family<[(&'static str, &'static str); 1], Gauge> = Family::default(),
     /// The validator's wall clock, in Unix time.
     time_seconds: FloatGauge = Gauge::default(),
     /// The time between two deadlines.
@@ -119,6 +123,8 @@ define_metrics! {
     background_handshakes: Counter = Counter::default(),
     /// The API connections that were closed before their handshake, because too many waited.
     refused_connections: Counter = Counter::default(),
+    /// The clients' reservations that were evicted, which closes their connection, by the budget that was full.
+    evictions: Family<[(&'static str, &'static str); 1], Counter> = Family::default(),
     /// The proofs that failed verification.
     invalid_proofs: Counter = Counter::default(),
     /// The proofs of leaders and rewarded banks that were verified again on curve25519-dalek.

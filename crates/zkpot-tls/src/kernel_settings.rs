@@ -2,19 +2,17 @@
 
 use std::os::fd::AsFd;
 
-/// The receive window that a processor's proofs need, in bytes of buffer.
-const MIN_RECEIVE_BUFFER_LENGTH: usize = 6 << 20;
 const IDLE_SETTING: &str = "net.ipv4.tcp_slow_start_after_idle";
 
 /// Returns the last value of the setting `name`, or `None` on other systems.
-fn read_setting(name: &str) -> Option<String> {
+pub fn read_kernel_setting(name: &str) -> Option<String> {
     let text = std::fs::read_to_string(format!("/proc/sys/{}", name.replace('.', "/"))).ok()?;
     text.split_whitespace().next_back().map(str::to_owned)
 }
 
 /// Returns a message for each setting that slows down this host's submissions.
 pub fn check_sender_settings() -> Vec<String> {
-    check_sender(read_setting)
+    check_sender(read_kernel_setting)
 }
 
 fn check_sender(read: impl Fn(&str) -> Option<String>) -> Vec<String> {
@@ -25,27 +23,11 @@ fn check_sender(read: impl Fn(&str) -> Option<String>) -> Vec<String> {
     }))
 }
 
-/// Returns a message for each setting that is too low for a validator of `bank_count` banks.
-pub fn check_validator_settings(bank_count: usize) -> Vec<String> {
-    check_validator(bank_count, read_setting)
-}
-
-fn check_validator(bank_count: usize, read: impl Fn(&str) -> Option<String>) -> Vec<String> {
-    let limits = [
-        ("net.core.somaxconn", bank_count.min(65_535), "handshakes during a pause can be lost"),
-        ("net.ipv4.tcp_rmem", MIN_RECEIVE_BUFFER_LENGTH, "processors' uploads can be slow"),
-    ];
-    let check_limit = |(name, expected, effect): (&str, usize, &str)| {
-        let actual = read(name)?.parse::<usize>().ok().filter(|actual| *actual < expected)?;
-        Some(format!("{name} allows {actual}, expected at least {expected}: {effect}"))
-    };
-    limits.into_iter().filter_map(check_limit).collect()
-}
-
 /// It is read once, because each submission would read it for each validator.
 #[cfg(target_os = "linux")]
-static HAS_SLOW_START_AFTER_IDLE: std::sync::LazyLock<bool> =
-    std::sync::LazyLock::new(|| read_setting(IDLE_SETTING).is_some_and(|value| value != "0"));
+static HAS_SLOW_START_AFTER_IDLE: std::sync::LazyLock<bool> = std::sync::LazyLock::new(|| {
+    read_kernel_setting(IDLE_SETTING).is_some_and(|value| value != "0")
+});
 
 /// Returns whether the kernel resets the congestion window of `socket` whenever it is idle.
 #[cfg(target_os = "linux")]
@@ -82,19 +64,9 @@ mod tests {
         assert!(check_sender(|_| None).is_empty());
     }
 
-    #[test]
-    fn a_validator_needs_a_listen_queue_for_all_banks() {
-        let read =
-            |name: &str| Some(if name.ends_with("rmem") { "6291456" } else { "4096" }.into());
-        assert!(check_validator(4_096, read).is_empty());
-        let [message] = &check_validator(12_000, read)[..] else { panic!("expected one message") };
-        assert!(message.starts_with("net.core.somaxconn allows 4096, expected at least 12000"));
-        assert_eq!(check_validator(1, |_| Some("4096".into())).len(), 1);
-    }
-
     #[cfg(target_os = "linux")]
     #[test]
     fn reads_the_last_value_of_a_setting() {
-        assert!(read_setting("net.ipv4.tcp_rmem").unwrap().parse::<usize>().is_ok());
+        assert!(read_kernel_setting("net.ipv4.tcp_rmem").unwrap().parse::<usize>().is_ok());
     }
 }

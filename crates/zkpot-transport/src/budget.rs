@@ -10,6 +10,7 @@ use std::net::{IpAddr, Ipv6Addr};
 use std::sync::Arc;
 
 use parking_lot::Mutex;
+use prometheus_client::metrics::counter::Counter;
 use tokio_util::sync::CancellationToken;
 use zkpot_ledger::PublicKey;
 
@@ -67,6 +68,7 @@ struct State {
     owners_by_cost: BTreeSet<(usize, Owner)>,
     total_cost: usize,
     last_sequence_number: u64,
+    evictions: Counter,
 }
 
 /// A share of the budget, returned on drop.
@@ -79,7 +81,12 @@ pub struct Reservation {
 impl EvictingBudget {
     /// Returns a budget of `capacity`, in the unit of the costs.
     pub fn new(capacity: usize) -> Self {
-        Self { state: Arc::new(Mutex::new(State { capacity, ..State::default() })) }
+        Self::with_counter(capacity, Counter::default())
+    }
+
+    /// Like [`Self::new`], and counts each evicted reservation in `evictions`.
+    pub fn with_counter(capacity: usize, evictions: Counter) -> Self {
+        Self { state: Arc::new(Mutex::new(State { capacity, evictions, ..State::default() })) }
     }
 
     /// Returns the capacity.
@@ -103,6 +110,7 @@ impl EvictingBudget {
             let (&evicted_key, _) =
                 state.reservations.range(first_key..).next().expect("it has a reservation");
             state.remove_reservation(evicted_key).inspect(|evicted| evicted.cancel());
+            state.evictions.inc();
         }
         Reservation { key, state: Arc::clone(&self.state) }
     }
@@ -179,15 +187,17 @@ mod tests {
 
     /// Acquires a reservation for each address and cost, and returns which holders were evicted.
     fn find_evicted(capacity: usize, requests: &[(&str, usize)]) -> Vec<bool> {
-        let pool = EvictingBudget::new(capacity);
+        let counter = Counter::default();
+        let pool = EvictingBudget::with_counter(capacity, counter.clone());
         let acquire = |&(address, cost): &(&str, usize)| {
             let holder = Holder::new(address.parse().unwrap());
             (pool.acquire_reservation(&holder, cost), holder)
         };
         let reservations: Vec<_> = requests.iter().map(acquire).collect();
         assert!(pool.get_total_cost() <= capacity);
-        let evicted =
+        let evicted: Vec<_> =
             reservations.iter().map(|(_, holder)| holder.evicted.is_cancelled()).collect();
+        assert_eq!(counter.get(), evicted.iter().filter(|is_evicted| **is_evicted).count() as u64);
         drop(reservations);
         assert_eq!(pool.get_total_cost(), 0);
         evicted

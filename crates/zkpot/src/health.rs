@@ -8,7 +8,7 @@ use std::time::Duration;
 use futures::future::{join, join_all};
 use serde::Serialize;
 use tokio::sync::oneshot;
-use zkpot_api::{Availability, ErrorCode, HistoryStatus};
+use zkpot_api::{Availability, ErrorCode, HistoryStatus, LowLimit};
 use zkpot_client::{
     Endpoint, LedgerReader, ReadError, RequestError, RoundSelector, format_time, get_time_ms,
 };
@@ -239,6 +239,7 @@ struct ValidatorRow {
     duplicated_peers: Vec<String>,
     stall_reason: Option<String>,
     history: Option<HistoryStatus>,
+    low_limits: Vec<LowLimit>,
     /// Its latest header and its evidence of a fork, not verified yet.
     #[serde(skip)]
     headers: Vec<FinalHeader>,
@@ -284,6 +285,7 @@ async fn query_validator(endpoint: Arc<Endpoint>) -> ValidatorRow {
                 duplicated_peers,
                 stall_reason: status.stall_reason,
                 history: status.history,
+                low_limits: status.low_limits,
                 headers: latest.into_iter().chain(status.conflicting_headers).collect(),
             }
         }
@@ -367,6 +369,10 @@ impl fmt::Display for Report {
         self.write_statements(formatter, |row| {
             let peers = Some(&row.duplicated_peers).filter(|peers| !peers.is_empty())?;
             Some(format!("Two processes use the key of: {}", peers.join(", ")))
+        })?;
+        self.write_statements(formatter, |row| {
+            let limits = Vec::from_iter(row.low_limits.iter().map(ToString::to_string));
+            (!limits.is_empty()).then(|| format!("Limits that are too low: {}", limits.join("; ")))
         })?;
         if self.stalled_round.or(self.conflicting_round).is_some() || self.final_round.is_none() {
             self.write_statements(formatter, |row| {

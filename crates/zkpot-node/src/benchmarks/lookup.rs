@@ -65,6 +65,14 @@ impl BenchmarkStore {
         summary.filter(|_| !self.inventory.borrow().unavailable.contains(&digest))
     }
 
+    /// Returns the stored and scheduled benchmark with the most cells, and their number. It does not block.
+    pub fn find_largest_scheduled(&self) -> Option<(BenchmarkDigest, u64)> {
+        let summaries = self.summaries.lock();
+        let counts =
+            summaries.iter().map(|(digest, s)| (*digest, (s.row_count * s.feature_count) as u64));
+        counts.max_by_key(|(_, cell_count)| *cell_count)
+    }
+
     /// Like [`Self::is_usable`] as of the last look-up, for a scheduled benchmark. It does not block.
     pub fn is_known_usable(&self, digest: BenchmarkDigest, round: Round) -> bool {
         self.get_summary(digest)

@@ -32,16 +32,13 @@ use crate::intake::arrival::{
     ClientSocket, ClientStream, LagMonitor, SocketTable, accept_until_stopped,
 };
 use crate::intake::quota::Quota;
+use crate::process::descriptors::{CONNECTIONS_PER_BANK, RESERVED_FILE_DESCRIPTOR_COUNT};
 use crate::{ApiAccess, ByteStream, ClientProtocol};
 
 /// The limit on the background connections, and the least one on the others.
 pub(super) const MIN_CONNECTION_LIMIT: usize = 1_024;
 /// Handshakes in the foreground get the slots that the open connections leave, and at least this many.
 const MIN_HANDSHAKE_LIMIT: usize = 256;
-/// A connection can hold about 45 KB, so the limit grows with the number of banks that need one.
-const CONNECTIONS_PER_BANK: usize = 3;
-/// The descriptors of peers, their handshakes, storage, downloads and background connections.
-const RESERVED_FILE_DESCRIPTOR_COUNT: usize = 4_096;
 /// The least limit on the files that requests hold open. It grows by one for two banks.
 pub(super) const MIN_OPEN_FILE_LIMIT: usize = 256;
 /// The part of the reserved descriptors that those files may use.
@@ -122,16 +119,8 @@ pub(super) async fn accept_clients(api: Arc<Api>, router: Router, listener: ApiL
 impl Acceptor {
     fn new(api: Arc<Api>, router: Router, socket_table: Arc<SocketTable>) -> Self {
         let tls_configs = TlsConfigs::new(&api.identity);
-        let limit = api.file_descriptor_limit;
+        let limit = api.limit_monitor.file_descriptor_limit;
         let descriptor_count = limit.saturating_sub(RESERVED_FILE_DESCRIPTOR_COUNT).max(limit / 4);
-        let bank_count = api.view.count_banks();
-        for message in zkpot_tls::check_validator_settings(bank_count) {
-            tracing::warn!("{message}");
-        }
-        if descriptor_count < CONNECTIONS_PER_BANK * bank_count {
-            let expected = RESERVED_FILE_DESCRIPTOR_COUNT + CONNECTIONS_PER_BANK * bank_count;
-            tracing::warn!(limit, expected, "the limit on open files is too low for all banks");
-        }
         api.background_connections.set_capacity(MIN_CONNECTION_LIMIT.min(limit / 4));
         Self {
             api,

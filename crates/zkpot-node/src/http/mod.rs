@@ -66,6 +66,7 @@ use crate::intake::signatures::RequestChecker;
 use crate::maintenance::archive::ArchiveReader;
 use crate::maintenance::states::PeriodStates;
 use crate::metrics::Metrics;
+use crate::sizing::LimitMonitor;
 use crate::storage_service::report_damage;
 use crate::timelines::TimelineStore;
 use crate::verification::WorkerPool;
@@ -90,7 +91,7 @@ pub(crate) struct ApiSettings {
     /// Signs the votes and acks that the replica has released.
     pub signer: Arc<dyn Signer>,
     pub boot_id: BootId,
-    pub file_descriptor_limit: usize,
+    pub limit_monitor: Arc<LimitMonitor>,
     /// Serves the connections that exceed their quota, at a low priority.
     pub background_runtime: Handle,
     pub inbox: Inbox,
@@ -154,21 +155,29 @@ struct ApiDocument;
 
 /// Serves clients until the task is dropped.
 pub(crate) async fn serve_api(settings: ApiSettings, listener: ApiListener) {
+    let evictions = settings.metrics.evictions.clone();
+    let create_budget = |name, capacity| {
+        EvictingBudget::with_counter(capacity, evictions.get_or_create_owned(&[("budget", name)]))
+    };
     let api = Arc::new(Api {
         download_pacer: DownloadPacer::new(settings.uplink_mbit_s),
         record_indexes: RecordIndexes::new(settings.record_index_directory.clone()),
         public_key: PublicKey(settings.identity.get_public_key()),
         settings,
-        connections: EvictingBudget::new(acceptor::MIN_CONNECTION_LIMIT),
-        background_connections: EvictingBudget::new(acceptor::MIN_CONNECTION_LIMIT),
-        handshakes: EvictingBudget::new(acceptor::MIN_CONNECTION_LIMIT),
-        received_request_bytes: [(); 2].map(|()| EvictingBudget::new(MEMORY_BUDGET)),
+        connections: create_budget("connections", acceptor::MIN_CONNECTION_LIMIT),
+        background_connections: create_budget(
+            "background_connections",
+            acceptor::MIN_CONNECTION_LIMIT,
+        ),
+        handshakes: create_budget("handshakes", acceptor::MIN_CONNECTION_LIMIT),
+        received_request_bytes: ["request_bytes", "background_request_bytes"]
+            .map(|name| create_budget(name, MEMORY_BUDGET)),
         queued_request_bytes: [(); 2].map(|()| Arc::new(Semaphore::new(MEMORY_BUDGET))),
         reception_gate: ReceptionGate::default(),
         upload_budgets: UploadBudgets::default(),
-        open_files: EvictingBudget::new(acceptor::MIN_OPEN_FILE_LIMIT),
+        open_files: create_budget("open_files", acceptor::MIN_OPEN_FILE_LIMIT),
         disk_gauge_lock: Arc::default(),
-        response_bytes: EvictingBudget::new(MEMORY_BUDGET),
+        response_bytes: create_budget("response_bytes", MEMORY_BUDGET),
         read_slots: Arc::new(Semaphore::new(MAX_CONCURRENT_READ_COUNT)),
         background_read_slots: Arc::new(Semaphore::new(MAX_BACKGROUND_READ_COUNT)),
         member_quotas: Arc::default(),

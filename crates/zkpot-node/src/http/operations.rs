@@ -149,6 +149,7 @@ pub(super) async fn get_status(State(api): ApiState, responder: Responder) -> Re
         newest_rules_version: zkpot_ledger::NEWEST_RULES_VERSION,
         conflicting_headers,
         history: api.archive.get_status(),
+        low_limits: api.limit_monitor.low_limits.lock().clone(),
     })
 }
 

@@ -28,6 +28,7 @@ use crate::peers::fork_detection::LedgerForkDetector;
 use crate::process::descriptors::raise_file_descriptor_limit;
 use crate::relay_service::RelayContext;
 use crate::signatures::ValidatorScheme;
+use crate::sizing::LimitMonitor;
 use crate::storage_service::StorageService;
 use crate::timelines::{TimelinePublisher, TimelineStore};
 use crate::verification::{TableService, WorkerContext};
@@ -306,7 +307,7 @@ impl Assembly<'_> {
             identity: self.create_tls_identity(),
             signer: self.secret_key.clone(),
             boot_id: self.boot_id,
-            file_descriptor_limit: self.file_descriptor_limit,
+            limit_monitor: self.start_limit_monitor(),
             background_runtime: node.get_runtimes().background_api.handle().clone(),
             inbox: inbox.clone(),
             requests: node.requests.clone(),
@@ -325,6 +326,23 @@ impl Assembly<'_> {
         let runtime = node.get_runtimes().api.handle();
         supervisor.spawn_task(runtime, "API listener", serve_api(settings, listener));
         Ok(())
+    }
+
+    fn start_limit_monitor(&self) -> Arc<LimitMonitor> {
+        let Self { node, config, .. } = self;
+        let monitor = Arc::new(LimitMonitor {
+            view: Arc::clone(&self.view),
+            benchmarks: Arc::clone(&self.benchmarks),
+            metrics: Arc::clone(&node.metrics),
+            file_descriptor_limit: self.file_descriptor_limit,
+            uplink_mbit_s: config.get_uplink_mbit_s(),
+            retention_seconds: config.get_log_retention_seconds(),
+            low_limits: Default::default(),
+        });
+        // The API's threads may be pinned to one core each, and would count only that one.
+        let runtime = node.get_runtimes().peer.handle();
+        node.supervisor.spawn_task(runtime, "limit monitor", Arc::clone(&monitor).monitor_limits());
+        monitor
     }
 
     fn start_verification(&self) -> Result<TableService, NodeError> {

@@ -2,7 +2,11 @@
 
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 
-const MAX_FILE_DESCRIPTOR_COUNT: u64 = 1 << 16;
+pub(crate) const MAX_FILE_DESCRIPTOR_COUNT: u64 = 1 << 16;
+/// A connection can hold about 45 KB, so the limit on them grows with the number of banks that need one.
+pub(crate) const CONNECTIONS_PER_BANK: usize = 3;
+/// The descriptors of peers, their handshakes, storage, downloads and background connections.
+pub(crate) const RESERVED_FILE_DESCRIPTOR_COUNT: usize = 4_096;
 
 /// Raises the soft limit, which is often 1,024, towards the hard one, and returns it.
 ///

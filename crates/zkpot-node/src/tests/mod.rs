@@ -24,6 +24,7 @@ mod relays;
 mod repair;
 mod restore;
 mod saturation;
+mod sizing;
 mod state_sync;
 mod streams;
 mod tables;
