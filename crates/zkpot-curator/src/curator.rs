@@ -13,6 +13,7 @@ use zkpot_ledger::{
     ACTIVATION_DELAY, AnnouncedHoldout, Announcement, BenchmarkDigest, Body, HeaderError,
     HoldoutQueue, MAX_PENDING_HOLDOUT_COUNT, RecordHeader, Release, Round, Signer,
 };
+use zkpot_model::ProofVersion;
 
 use crate::demand::{Activity, Demand};
 use crate::history::Integrity;
@@ -561,6 +562,13 @@ impl Curator {
             // The ledger lacks an upload to a history that the members have abandoned.
             self.store.expose_holdout(&self.store.lock_history()?, &holdout)?;
         };
+        let version = self.session.get_reader().get_configuration(round).get_proof_version();
+        // Later versions admit every benchmark, so its rows need not be read.
+        if version < ProofVersion::V3 {
+            let result = self.store.load_benchmark(&holdout)?.check_size(version);
+            result
+                .map_err(|cause| CuratorError::UnsupportedSize(holdout.file_name.clone(), cause))?;
+        }
         holdout.announcement_round = round.max(holdout.announcement_round);
         self.store.update_holdout(&holdout)?;
         let Holdout { digest, sequence_number, .. } = holdout;

@@ -93,6 +93,8 @@ pub enum CuratorError {
          key; add a new file, after whose release they are announced again"
     )]
     NoHoldoutForActiveBanks,
+    #[error("{0:?} cannot be announced: {1}; withdraw it, or wait for rules version 4")]
+    UnsupportedSize(String, zkpot_model::BenchmarkError),
     #[error(transparent)]
     Header(#[from] HeaderError),
     #[error(transparent)]

@@ -1,6 +1,7 @@
 //! How a holdout benchmark reaches the validators.
 
 mod compression;
+mod fetch_rate;
 
 use std::io::{Read, Write};
 use std::sync::Arc;

@@ -79,7 +79,8 @@ fn combine_codes(benchmark: &Benchmark, weights: &[Field], blocks: &[Field]) -> 
         (std::array::from_fn(|index| low[index]), std::array::from_fn(|index| high[index]))
     };
     let width = benchmark.get_feature_count();
-    let features = weights[..SERIES_PER_FEATURE * width].par_chunks(SERIES_PER_FEATURE);
+    // In parallel, each level of rayon's recursion would hold copies of these 20 KiB on the stack.
+    let features = weights[..SERIES_PER_FEATURE * width].chunks(SERIES_PER_FEATURE);
     let tables: Vec<_> = features.map(build_tables).collect();
     let combine_tile = |cells: &[i16]| {
         let mut sums = vec![Limbs::default(); cells.len() / width];

@@ -8,7 +8,7 @@ use tokio::net::{TcpListener, TcpStream};
 use zkpot_files::{FileFormat, IfExists};
 use zkpot_ledger::{Configuration, Settings};
 
-use crate::cluster::{AUDITOR, Cluster, Workspace, find_entry, select_bank};
+use crate::cluster::{AUDITOR, Cluster, Workspace, find_entry, select_bank, wait_until};
 use crate::governance::approve_change;
 use crate::holdout::CURATOR;
 
@@ -41,6 +41,24 @@ fn status_does_not_count_connecting_as_clock_skew() {
     cluster.write_text("proxy.toml", "genesis = 'proxy.zkc'\nkey = 'bank-0/bank.key'");
     let (Ok(status) | Err(status)) = cluster.run_command("status --config proxy.toml");
     assert_eq!(status["validators"][0]["clock_offset_ms"], 0, "{status}");
+}
+
+#[test]
+fn status_and_the_log_give_both_numbers_of_a_limit_that_is_too_low() {
+    let mut cluster = Cluster::create_with(Workspace::with_generated_data(), 1, |_| {});
+    let path = cluster.devnet.get_layout().get_validator_config_path(0);
+    let text = std::fs::read_to_string(&path).unwrap();
+    std::fs::write(&path, format!("uplink_mbit_s = 1\n{text}")).unwrap();
+    cluster.start_validators();
+    let log_path = cluster.devnet.get_layout().get_log_path(0);
+    wait_until("the validator has logged the limit", || {
+        let log = std::fs::read_to_string(&log_path).unwrap();
+        log.contains("a limit is too low: uplink allows 1 Mbit/s, expected at least ")
+    });
+    let (Ok(status) | Err(status)) = cluster.run_command(format!("status {AUDITOR}"));
+    let limits = status["validators"][0]["low_limits"].as_array().unwrap();
+    let limit = limits.iter().find(|limit| limit["resource"] == "uplink").unwrap();
+    assert!(limit["available"] == 1 && limit["required"].as_u64() > Some(5), "{limit}");
 }
 
 #[test]

@@ -5,7 +5,7 @@
 
 mod ledger;
 mod liar;
-mod link;
+pub(super) mod link;
 mod measures;
 
 use std::ops::{Range, RangeInclusive};
