@@ -117,6 +117,26 @@ fn prints_the_phases_limits_and_shares_of_a_healthy_run() {
 }
 
 #[test]
+fn counts_relays_in_the_limit_and_reports_their_repairs() {
+    let mut observations = Observations { can_relay: true, ..create_observations() };
+    for (index, receipt) in observations.receipts.iter_mut().enumerate() {
+        (receipt.sender.processor, receipt.sender.uplink_mbit_s) = (Some(0), Some(15.0));
+        receipt.phases.as_mut().unwrap().repair_count =
+            [None, Some(0), Some(0), Some(2)][index % 4];
+    }
+    // Three pieces take 10 ms, so the uplink has no queue, and the hop takes 100 ms.
+    assert_contains(
+        &observations,
+        &[
+            "| **Receipt** | 0.310 |",
+            "| Of a proof that was relayed |  | 0.250 |",
+            "750 of 1000 proofs were relayed, and 250 of those were repaired, by 500 uploads.",
+            "on average 37 KB of proofs and pieces for each, instead of 50 KB.",
+        ],
+    );
+}
+
+#[test]
 fn the_limits_include_the_queues_of_a_shared_uplink_and_of_the_running_cores() {
     let get_limit = |observations: &_, name: &str| {
         (build_json(observations)["limits"][name].as_f64().unwrap() * 100.0).round() / 100.0

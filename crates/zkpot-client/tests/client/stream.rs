@@ -2,6 +2,7 @@
 
 mod batches;
 mod overload;
+mod relays;
 
 use std::io;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};

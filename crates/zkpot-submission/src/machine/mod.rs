@@ -42,7 +42,8 @@ pub struct SubmissionMachine {
     schedule: Schedule,
     starvation: StarvationMonitor,
     rng: StdRng,
-    /// The validators of `committee`, in random order, so that none is always last.
+    /// The validators of `committee`, in random order, so that none is always last. Once there is a
+    /// certificate, its voters are first.
     recipients: Vec<Recipient>,
     requests: RequestLog,
     /// By the members of a vote request, and those of them whose proofs it omits.
@@ -202,6 +203,8 @@ impl SubmissionMachine {
         context.undecided = self.undecided;
         self.send_intents(submitter, prospects, &context);
         let repair_time = self.repair_relay(&context);
+        // On a slow uplink, no certificate for a silent validator delays those for the quorum.
+        self.recipients.sort_by_key(|r| (r.stored & context.certified).is_empty());
         self.scan = Some((context, 0));
         if let Some(action) = self.pop_action().or_else(|| self.continue_scan(Some(submitter), now))
         {

@@ -101,6 +101,17 @@ fn a_lone_bank_relays_a_batch_of_one_under_its_own_key() {
 }
 
 #[test]
+fn the_voters_get_the_certificate_before_the_silent_validators() {
+    let run = run_relay(&create_network(3), |call| match call.index {
+        ..FAULT_LIMIT => call.ignore_requests(),
+        _ => call.decode_after(DECODING_TIME),
+    });
+    let recipients = Vec::from_iter(run.requests[31..].iter().map(|(_, index, _)| *index));
+    assert_eq!(recipients.len(), 31);
+    assert!(recipients.is_sorted_by_key(|index| *index < FAULT_LIMIT), "{recipients:?}");
+}
+
+#[test]
 fn liars_get_no_upload_while_the_correct_validators_decode_slowly() {
     let network = create_network(3);
     let run = run_relay(&network, |call| match call.index {
