@@ -1,5 +1,6 @@
 //! Which transactions an audit checks. See `journal/payment-audits.md`.
 
+use std::cell::LazyCell;
 use std::collections::BTreeMap;
 
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -34,21 +35,21 @@ pub(crate) fn select_entries(
     scope: Option<ProofScope>,
     rules: RoundRules,
 ) -> Vec<usize> {
-    let position_count =
-        rules.configuration.reward_rule.count_positions(rules.configuration.get_member_count());
+    let awards = LazyCell::new(|| rules.configuration.list_awards(record));
     let (mut indexes, mut delegate_leaders) = (Vec::new(), BTreeMap::new());
     for (index, entry) in record.entries.iter().enumerate() {
         let is_selected = match (scope, &entry.header.body, entry.outcome) {
             (None, Body::Submission(_) | Body::Change(_), _) => false,
             (Some(ProofScope::Payments), _, Outcome::Scored { bank, rank: Some(rank), .. }) => {
+                let has_weighted_position =
+                    awards.get(&bank).is_some_and(|award| award.has_weighted_position);
                 let bank = rules.next_configuration.banks.get(bank as usize);
                 if let Some(delegate) = bank.and_then(|bank| bank.delegate.as_ref()) {
                     let leader = delegate_leaders.entry(delegate).or_insert((rank, index));
                     *leader = (rank, index).min(*leader);
                 }
-                // Tied banks share the rank of their first position. One without a reward counts too,
-                // because it takes a position or a share from the others.
-                rank as usize <= position_count
+                // One without a reward counts too, because it takes a position or a share from the others.
+                has_weighted_position
             }
             (Some(ProofScope::Payments), Body::Submission(_), _) => false,
             _ => true,

@@ -5,8 +5,8 @@ use std::fmt;
 use serde::Serialize;
 use zkpot_client::{LedgerReader, ReadError, Session, format_time};
 use zkpot_ledger::{
-    ACTIVATION_DELAY, ChangeResult, Entry, FinalRecord, Header, Metric, Outcome, RecordHash,
-    RecordHeader, Round, TransactionId,
+    ACTIVATION_DELAY, ChangeResult, Configuration, Entry, FinalRecord, Header, Metric, Outcome,
+    RecordHash, RecordHeader, Round, TransactionId,
 };
 
 use crate::{PhaseDurations, ScoreReport};
@@ -145,8 +145,16 @@ fn describe_final(
         _ => (None, None),
     };
     let text = explain_outcome(record, entries, header, outcome);
-    let explanation = format!("The final record contains it. {text}");
+    let limit = describe_group_limit(&reader.get_configuration(header.round), outcome);
+    let explanation = format!("The final record contains it. {text}{}", limit.unwrap_or_default());
     Explanation { status: Status::Included, rank, reward, explanation, ..absent }
+}
+
+fn describe_group_limit(configuration: &Configuration, outcome: Outcome) -> Option<String> {
+    let Outcome::Scored { bank, rank: Some(_), .. } = outcome else { return None };
+    let (group, limit) =
+        configuration.get_group(bank).zip(configuration.reward_rule.max_group_positions)?;
+    Some(format!(" The banks of its group {group:?} take at most {limit} of the positions."))
 }
 
 fn describe_score(header: &Header, metric: Metric) -> Option<ScoreReport> {

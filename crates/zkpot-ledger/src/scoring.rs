@@ -5,7 +5,9 @@ use std::collections::BTreeMap;
 use zkpot_model::ConfusionMatrix;
 
 use crate::rewards::Award;
-use crate::{BankId, Configuration, Header, HeaderError, MetricValue, Outcome, TransactionId};
+use crate::{
+    BankId, Configuration, Header, HeaderError, MetricValue, Outcome, Record, TransactionId,
+};
 
 /// The headers of one round by id.
 pub(crate) type Headers<'a> = BTreeMap<TransactionId, &'a Header>;
@@ -36,10 +38,8 @@ impl Ranking {
                 );
             }
         }
-        let scores = Vec::from_iter(
-            ranked.iter().map(|(id, best)| (best.score, configuration.get_group(*id))),
-        );
-        let awards = rule.compute_awards(&scores, configuration.get_member_count());
+        let awards =
+            configuration.compute_awards(ranked.iter().map(|(id, best)| (*id, best.score)));
         ranked.values_mut().zip(awards).for_each(|(submission, award)| submission.award = award);
         Ok(Self(ranked))
     }
@@ -53,5 +53,28 @@ impl Ranking {
 
     pub fn sum_rewards(&self) -> u64 {
         self.0.values().map(|submission| submission.award.reward).sum()
+    }
+}
+
+impl Configuration {
+    /// Returns the award of each bank that `record`, of a round with this configuration, ranks.
+    pub fn list_awards(&self, record: &Record) -> BTreeMap<BankId, Award> {
+        let scores = record.entries.iter().filter_map(|entry| match entry.outcome {
+            Outcome::Scored { bank, rank: Some(_), .. } => {
+                Some((bank, entry.header.get_submission()?.score))
+            }
+            _ => None,
+        });
+        scores.clone().map(|(bank_id, _)| bank_id).zip(self.compute_awards(scores)).collect()
+    }
+
+    fn compute_awards(
+        &self,
+        scores: impl Iterator<Item = (BankId, ConfusionMatrix)>,
+    ) -> Vec<Award> {
+        let is_limited = self.reward_rule.max_group_positions.is_some();
+        let scores =
+            scores.map(|(id, score)| (score, is_limited.then(|| self.get_group(id)).flatten()));
+        self.reward_rule.compute_awards(&Vec::from_iter(scores), self.get_member_count())
     }
 }

@@ -25,6 +25,14 @@ const DELEGATES: [Option<usize>; 7] = [Some(0), None, Some(0), None, Some(2), So
 
 /// Returns a cluster without a final round, and the valid [`SUBMISSIONS`] of round 1.
 async fn start_cluster(rank_weights: Vec<u32>) -> (MockCluster, Vec<Transaction>) {
+    start_with_group(rank_weights, 0).await
+}
+
+/// The first `group_size` banks are a group, which is limited to one position.
+async fn start_with_group(
+    rank_weights: Vec<u32>,
+    group_size: usize,
+) -> (MockCluster, Vec<Transaction>) {
     let population = SyntheticPopulation::new(1, 8).unwrap();
     let benchmark =
         Arc::new(population.generate_benchmark(0, 1000, Benchmark::PUBLIC_SALT).unwrap());
@@ -38,6 +46,8 @@ async fn start_cluster(rank_weights: Vec<u32>) -> (MockCluster, Vec<Transaction>
         settings.schema_digest = benchmark.get_schema().get_digest().into();
         settings.schedule[0].digest = BenchmarkDigest(benchmark.get_digest());
         settings.reward_rule.rank_weights = Some(rank_weights);
+        settings.reward_rule.max_group_positions = (group_size > 0).then_some(1);
+        (0..group_size).for_each(|index| settings.banks[index].group = Some("group".into()));
     })
     .await;
     let (prover, keys) = (Prover::new(Arc::clone(&benchmark)), cluster.get_consortium().bank_keys);
@@ -80,9 +90,14 @@ fn get_id(transaction: &Transaction) -> TransactionId {
 #[tokio::test]
 async fn finds_every_forged_proof_whose_removal_would_change_a_payment_or_the_proposers() {
     // The tie of banks 2 and 3 covers positions 3 and 4. With the second weights, its shares are
-    // rounded down to 0, but either bank alone would be paid.
-    for weights in [vec![3, 2, 1], vec![500_000, 499_999, 1]] {
-        let (cluster, transactions) = start_cluster(weights).await;
+    // rounded down to 0, but either bank alone would be paid. The group leaves those positions to
+    // banks of later ranks.
+    for (weights, group_size, expected_banks) in [
+        (vec![3, 2, 1], 0, &[0, 1, 3, 4, 5][..]),
+        (vec![500_000, 499_999, 1], 0, &[0, 1, 3, 4, 5]),
+        (vec![3, 2, 1], 4, &[0, 4, 5, 6]),
+    ] {
+        let (cluster, transactions) = start_with_group(weights, group_size).await;
         let (keys, mut caught_banks) = (cluster.get_consortium().bank_keys, BTreeSet::new());
         for (index, (bank, _)) in SUBMISSIONS.into_iter().enumerate() {
             let mut recorded = transactions.clone();
@@ -108,7 +123,7 @@ async fn finds_every_forged_proof_whose_removal_would_change_a_payment_or_the_pr
         }
         // The ids decide whether the forged one of bank 2's equal submissions has the rank.
         caught_banks.remove(&2);
-        assert_eq!(Vec::from_iter(caught_banks), [0, 1, 3, 4, 5]);
+        assert_eq!(Vec::from_iter(caught_banks), expected_banks);
     }
 }
 

@@ -6,7 +6,7 @@ use zkpot_model::{Benchmark, ConfusionMatrix};
 /// Returns the function that orders thresholds for `benchmark` by their scores on `validation_rows`.
 ///
 /// [`Metric::RecallAtFpr`] falls to 0 at its limit, which the best threshold on one sample exceeds on
-/// about every second other sample. So that metric is maximized in expectation, unless the validation
+/// up to half of other samples. So that metric is maximized in expectation, unless the validation
 /// rows are the benchmark's own. See `journal/threshold-choice.md`.
 pub(super) fn create_threshold_order(
     metric: Metric,

@@ -2,6 +2,7 @@
 
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
+use std::ops::Range;
 
 use zkpot_ledger::{
     BankId, Body, Configuration, Entry, Metric, Outcome, Record, RewardRule, ScheduledBenchmark,
@@ -96,20 +97,63 @@ fn evaluate_metric(metric: Metric, counts: [u64; 4]) -> Merit {
     }
 }
 
-/// Returns the rank and the reward that `merit` earns among the banks' best `merits`, which are in
-/// descending order.
-fn compute_award(configuration: &Configuration, merits: &[Merit], merit: &Merit) -> (usize, u128) {
-    let RewardRule { reward_pool, rank_weights, .. } = &configuration.reward_rule;
-    let default_count = configuration.get_member_count().div_ceil(10).max(3) as u32;
-    let weights = rank_weights.clone().unwrap_or_else(|| (1..=default_count).rev().collect());
-    let sum_weights = |skip_count, take_count| -> u128 {
-        weights.iter().skip(skip_count).take(take_count).copied().map(u128::from).sum()
-    };
-    let better_count = merits.partition_point(|other| other > merit);
-    let tie_count = merits.partition_point(|other| other >= merit) - better_count;
-    let reward = u128::from(*reward_pool) * sum_weights(better_count, tie_count)
-        / (sum_weights(0, usize::MAX) * tie_count as u128);
-    (better_count + 1, reward)
+/// The banks' best merits. Each list is in descending order.
+struct Standings<'a> {
+    configuration: &'a Configuration,
+    merits: Vec<Merit>,
+    /// Those of each group, if the reward rule limits its positions.
+    group_merits: BTreeMap<&'a str, Vec<Merit>>,
+    /// Those that take a position: all but a group's after its limit.
+    position_merits: Vec<Merit>,
+}
+
+/// Returns the indexes of `merit` in the descending `merits`.
+fn find_tie(merits: &[Merit], merit: &Merit) -> Range<usize> {
+    merits.partition_point(|other| other > merit)..merits.partition_point(|other| other >= merit)
+}
+
+impl<'a> Standings<'a> {
+    fn new(configuration: &'a Configuration, best_merits: &BTreeMap<BankId, Merit>) -> Self {
+        let mut banks = Vec::from_iter(best_merits);
+        banks.sort_by(|left, right| right.1.cmp(left.1));
+        let (mut group_merits, mut position_merits) = (BTreeMap::<_, Vec<_>>::new(), Vec::new());
+        for &(&bank, merit) in &banks {
+            let limit = configuration.reward_rule.max_group_positions;
+            let has_position =
+                configuration.get_group(bank).zip(limit).is_none_or(|(group, limit)| {
+                    let merits = group_merits.entry(group).or_default();
+                    merits.push(merit.clone());
+                    merits.len() <= limit as usize
+                });
+            position_merits.extend(has_position.then(|| merit.clone()));
+        }
+        let merits = banks.into_iter().map(|(_, merit)| merit.clone()).collect();
+        Self { configuration, merits, group_merits, position_merits }
+    }
+
+    /// Returns the rank and the reward that `bank` earns with its best `merit`.
+    fn compute_award(&self, bank: BankId, merit: &Merit) -> (usize, u128) {
+        let RewardRule { reward_pool, rank_weights, max_group_positions, .. } =
+            &self.configuration.reward_rule;
+        let default_count = self.configuration.get_member_count().div_ceil(10).max(3) as u32;
+        let weights = rank_weights.clone().unwrap_or_else(|| (1..=default_count).rev().collect());
+        let sum_weights = |skip_count, take_count| -> u128 {
+            weights.iter().skip(skip_count).take(take_count).copied().map(u128::from).sum()
+        };
+        let affiliates =
+            self.configuration.get_group(bank).and_then(|name| self.group_merits.get(name));
+        let (held_count, sharing_count) =
+            affiliates.zip(*max_group_positions).map_or((1, 1), |(merits, limit)| {
+                let tie = find_tie(merits, merit);
+                (tie.end.min(limit as usize).saturating_sub(tie.start), tie.len())
+            });
+        let positions = find_tie(&self.position_merits, merit);
+        let reward = u128::from(*reward_pool)
+            * sum_weights(positions.start, positions.len())
+            * held_count as u128
+            / (sum_weights(0, usize::MAX) * (positions.len().max(1) * sharing_count) as u128);
+        (find_tie(&self.merits, merit).start + 1, reward)
+    }
 }
 
 /// Returns whether `record` lists each validator of the next round once, in descending order of the
@@ -160,8 +204,7 @@ fn audit_record(
             scores.push((bank, merit, is_eligible, rank, u128::from(reward)));
         }
     }
-    let mut merits: Vec<_> = best_merits.values().cloned().collect();
-    merits.sort_by(|left, right| right.cmp(left));
+    let standings = Standings::new(configuration, &best_merits);
     let mut total = u128::from(header.unallocated);
     for (bank, merit, is_eligible, rank, reward) in scores {
         total += reward;
@@ -171,7 +214,7 @@ fn audit_record(
                 findings.push(format!("bank {bank} is ranked twice, or not by its best score"));
                 continue;
             }
-            let (expected_rank, award) = compute_award(configuration, &merits, &merit);
+            let (expected_rank, award) = standings.compute_award(bank, &merit);
             if rank as usize != expected_rank {
                 findings.push(format!("bank {bank} has rank {rank}, expected {expected_rank}"));
             }
@@ -198,14 +241,17 @@ mod tests {
     /// Has the validators' code settle a round in which bank i has `predictions[i]` as its true and
     /// false positives, and returns the findings about that record.
     fn audit_scores(
-        metric: Metric,
+        (metric, max_group_positions): (Metric, Option<u32>),
         class_counts: (u32, u32),
         predictions: &[(u32, u32)],
     ) -> Vec<String> {
         let mut consortium = TestConsortium::new(1, 4, predictions.len());
         let rank_weights = Some((1..=predictions.len() as u32).rev().collect());
         consortium.settings.reward_rule =
-            RewardRule { metric, reward_pool: u64::MAX, rank_weights, max_group_positions: None };
+            RewardRule { metric, reward_pool: u64::MAX, rank_weights, max_group_positions };
+        for index in (0..predictions.len()).filter(|index| index % 4 > 0) {
+            consortium.settings.banks[index].group = Some(format!("group-{}", index % 3));
+        }
         let build_header = |(bank, &(true_positives, false_positives)): (usize, &(u32, u32))| {
             let mut header =
                 consortium.sign_submission(bank, 1, 0, Default::default()).signed_header.header;
@@ -253,9 +299,13 @@ mod tests {
             let predictions: Vec<_> = (list_counts(class_counts.0).into_iter())
                 .flat_map(|count| std::iter::repeat(count).zip(list_counts(class_counts.1)))
                 .collect();
-            for metric in metrics {
-                let findings = audit_scores(metric.parse().unwrap(), class_counts, &predictions);
-                assert!(findings.is_empty(), "{metric} {class_counts:?}: {findings:?}");
+            for (metric, limit) in metrics
+                .into_iter()
+                .flat_map(|metric| [None, Some(1), Some(4)].map(|limit| (metric, limit)))
+            {
+                let findings =
+                    audit_scores((metric.parse().unwrap(), limit), class_counts, &predictions);
+                assert!(findings.is_empty(), "{metric} {limit:?} {class_counts:?}: {findings:?}");
             }
         }
     }

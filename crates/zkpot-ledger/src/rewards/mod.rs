@@ -52,8 +52,6 @@ pub struct Award {
     pub reward: u64,
     /// Whether the bank takes or shares a position with a weight, even if it earns nothing there.
     pub has_weighted_position: bool,
-    /// Whether `max_group_positions` leaves the bank less than a whole position.
-    pub is_limited_by_group: bool,
 }
 
 impl RewardRule {
@@ -111,7 +109,6 @@ impl RewardRule {
                         reward: u64::try_from(if is_eligible { share } else { 0 })
                             .expect("a share is at most the pool"),
                         has_weighted_position: tie_weight > 0 && position_count > 0,
-                        is_limited_by_group: position_count < banks.len(),
                     };
                 }
             }

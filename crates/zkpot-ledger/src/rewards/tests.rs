@@ -33,16 +33,8 @@ fn compute_rewards(rule: &RewardRule, entrants: &[Entrant]) -> Vec<u64> {
 fn banks_over_the_group_limit_keep_their_ranks_and_yield_their_positions() {
     let entrants = [(9, Some(0)), (8, Some(0)), (7, None), (6, Some(1)), (5, None)];
     let awards = compute_awards(&create_rule(600, &[3, 2, 1], Some(1)), &entrants);
-    let actual = awards.iter().map(|award| {
-        (award.rank, award.reward, award.has_weighted_position, award.is_limited_by_group)
-    });
-    let expected = [
-        (1, 300, true, false),
-        (2, 0, false, true),
-        (3, 200, true, false),
-        (4, 100, true, false),
-        (5, 0, false, false),
-    ];
+    let actual = awards.iter().map(|award| (award.rank, award.reward, award.has_weighted_position));
+    let expected = [(1, 300, true), (2, 0, false), (3, 200, true), (4, 100, true), (5, 0, false)];
     assert_eq!(Vec::from_iter(actual), expected);
 }
 

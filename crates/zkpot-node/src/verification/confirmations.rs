@@ -9,6 +9,7 @@ use zkpot_ledger::{
 };
 
 use super::batch_size::BatchSize;
+use super::group_leaders::GroupLeaders;
 
 /// The rewards of a round are still confirmed while this many later rounds are final.
 const MAX_LAG_ROUND_COUNT: Round = 2;
@@ -49,6 +50,8 @@ pub(crate) struct Candidate {
     value: MetricValue,
     rewarded_position_count: usize,
     member_count: usize,
+    /// The bank's group, and the most positions that it takes, if the reward rule limits them.
+    group_limit: Option<(String, usize)>,
 }
 
 impl Candidate {
@@ -66,6 +69,8 @@ impl Candidate {
             value: rule.metric.compute_value(score),
             rewarded_position_count: rule.count_positions(configuration.get_member_count()),
             member_count: configuration.get_member_count(),
+            group_limit: (rule.max_group_positions)
+                .and_then(|limit| Some((configuration.get_group(bank_id)?.into(), limit as usize))),
         })
     }
 }
@@ -75,6 +80,14 @@ impl Candidate {
 struct Tie {
     banks: HashSet<BankId>,
     queued_jobs: Vec<ConfirmationJob>,
+    /// By how many its banks exceed the limits of their groups.
+    surplus_count: usize,
+}
+
+impl Tie {
+    fn count_positions(&self) -> usize {
+        self.banks.len().saturating_sub(self.surplus_count)
+    }
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -88,7 +101,9 @@ enum JobState {
 #[derive(Default)]
 struct RoundState {
     leaders: BTreeMap<MetricValue, Tie>,
-    leader_count: usize,
+    /// The positions that `leaders` take.
+    position_count: usize,
+    groups: HashMap<String, GroupLeaders>,
     /// The best score of each bank that has submitted. Only that one can be rewarded.
     best_values: HashMap<BankId, MetricValue>,
     /// The candidates whose first verification has not ended. Anyone can claim the best score.
@@ -119,11 +134,38 @@ impl RoundState {
 
     /// Removes the submission of `bank_id` with `value`, if it is still a leader.
     fn remove_leader(&mut self, bank_id: BankId, value: MetricValue) {
+        self.update_tie(value, |tie| {
+            if tie.banks.remove(&bank_id) {
+                tie.queued_jobs.retain(|job| job.bank_id != bank_id);
+            }
+        });
+    }
+
+    /// Applies `update` to the leaders with `value`, if there are any.
+    fn update_tie(&mut self, value: MetricValue, update: impl FnOnce(&mut Tie)) {
         let Some(tie) = self.leaders.get_mut(&value) else { return };
-        if tie.banks.remove(&bank_id) {
-            tie.queued_jobs.retain(|job| job.bank_id != bank_id);
-            self.leader_count -= 1;
+        self.position_count -= tie.count_positions();
+        update(tie);
+        self.position_count += tie.count_positions();
+    }
+
+    /// Applies the limit of its group, once `candidate` has replaced its bank's `previous` score.
+    fn limit_group(&mut self, candidate: &Candidate, previous: Option<MetricValue>) {
+        let Some((name, limit)) = &candidate.group_limit else { return };
+        let group = self.groups.entry(name.clone()).or_default();
+        let old_surplus = group.find_surplus(*limit);
+        let displaced =
+            group.improve_score((candidate.job.bank_id, candidate.value), previous, *limit);
+        let new_surplus = group.find_surplus(*limit);
+        if let Some((value, count)) = old_surplus {
+            self.update_tie(value, |tie| {
+                tie.surplus_count = tie.surplus_count.saturating_sub(count)
+            });
         }
+        if let Some((value, count)) = new_surplus {
+            self.update_tie(value, |tie| tie.surplus_count += count);
+        }
+        displaced.into_iter().for_each(|(bank_id, value)| self.remove_leader(bank_id, value));
     }
 
     /// Returns the number of ties, from the best on, whose proofs are confirmed ahead of the record.
@@ -132,8 +174,8 @@ impl RoundState {
         let position_count = if is_closed { usize::MAX } else { self.stable_position_count };
         let mut position = 0;
         let is_selected = |tie: &&Tie| {
-            position += tie.banks.len();
-            position - tie.banks.len() < position_count
+            position += tie.count_positions();
+            position - tie.count_positions() < position_count
         };
         self.leaders.values().rev().take_while(is_selected).count()
     }
@@ -178,26 +220,30 @@ impl Confirmations {
     fn add_leader(&mut self, candidate: Candidate) {
         let state = self.rounds.entry(candidate.job.round).or_default();
         let bank_id = candidate.job.bank_id;
-        if let Some(&value) = state.best_values.get(&bank_id) {
+        let previous = state.best_values.get(&bank_id).copied();
+        if let Some(value) = previous {
             if value >= candidate.value {
                 return;
             }
             state.remove_leader(bank_id, value);
         }
         state.best_values.insert(bank_id, candidate.value);
-        let tie = state.leaders.entry(candidate.value).or_default();
-        tie.banks.insert(bank_id);
-        tie.queued_jobs.push(candidate.job);
-        state.leader_count += 1;
+        state.leaders.entry(candidate.value).or_default();
+        state.update_tie(candidate.value, |tie| {
+            tie.banks.insert(bank_id);
+            tie.queued_jobs.push(candidate.job);
+        });
+        state.limit_group(&candidate, previous);
         let bank_count = state.best_values.len();
         let expected_count = self.expected_bank_count.unwrap_or(candidate.member_count);
         state.stable_position_count =
             (candidate.rewarded_position_count * bank_count * (100 + POSITION_MARGIN_PERCENT))
                 .div_ceil(100 * expected_count.max(bank_count));
         while let Some(last_tie) = state.leaders.first_entry()
-            && state.leader_count - last_tie.get().banks.len() >= candidate.rewarded_position_count
+            && state.position_count - last_tie.get().count_positions()
+                >= candidate.rewarded_position_count
         {
-            state.leader_count -= last_tie.remove().banks.len();
+            state.position_count -= last_tie.remove().count_positions();
         }
     }
 
@@ -322,6 +368,8 @@ fn start_jobs<'a>(
 
 #[cfg(test)]
 pub(super) mod tests {
+    use rand::rngs::StdRng;
+    use rand::{RngExt, SeedableRng};
     use zkpot_ledger::LedgerState;
     use zkpot_ledger::testing::TestConsortium;
 
@@ -366,6 +414,32 @@ pub(super) mod tests {
         let (mut confirmations, _) = add_candidates(8, &[10, 20, 50, 0, 30, 30, 40, 15]);
         let jobs = std::iter::from_fn(|| confirmations.start_leader());
         assert_eq!(jobs.map(|job| job.bank_id).collect::<Vec<_>>(), [2, 6, 5, 4]);
+    }
+
+    #[test]
+    fn queues_exactly_the_banks_that_a_group_limit_leaves_a_position() {
+        let mut rng = StdRng::seed_from_u64(1);
+        let mut consortium = TestConsortium::new(1, 1, 12);
+        for index in 0..9 {
+            consortium.settings.banks[index].group = Some(format!("group-{}", index / 6));
+        }
+        for limit in (1..=3).cycle().take(90) {
+            consortium.settings.reward_rule.max_group_positions = Some(limit);
+            let (genesis, mut confirmations) =
+                (consortium.build_genesis(), Confirmations::default());
+            let transactions = Vec::from_iter((0..20).map(|_| {
+                let (bank, true_positives) = (rng.random_range(0..12), rng.random_range(1..6));
+                consortium.sign_submission(bank, 1, true_positives, Default::default())
+            }));
+            let headers = transactions.iter().map(|transaction| transaction.get_header());
+            headers.clone().for_each(|header| confirmations.add_valid_submission(header, &genesis));
+            let (record, _) =
+                LedgerState::from_genesis(genesis.clone()).build_record(headers).unwrap();
+            let awards = genesis.list_awards(&record).into_iter();
+            let expected = awards.filter(|(_, award)| award.reward > 0).map(|(bank_id, _)| bank_id);
+            let jobs = std::iter::from_fn(|| confirmations.start_leaders(1, 1).pop());
+            assert_eq!(HashSet::<_>::from_iter(jobs.map(|job| job.bank_id)), expected.collect());
+        }
     }
 
     #[test]

@@ -10,6 +10,7 @@
 mod batch_size;
 mod confirmations;
 mod dispatch;
+mod group_leaders;
 mod proof_queue;
 mod proofs;
 mod queue;
