@@ -11,6 +11,7 @@ from zkpot.errors import (
     PassphraseError,
     ProofError,
     RefusedError,
+    SkippedEditError,
     UnavailableError,
     VerificationError,
     WaitTimeoutError,
@@ -23,15 +24,16 @@ if TYPE_CHECKING:
     from zkpot._agent import Agent
     from zkpot._bank import Bank, Receipt
     from zkpot._benchmark import Benchmark
+    from zkpot._membership import Membership
     from zkpot._model import Model
 else:
 
     def __getattr__(name: str) -> object:
         if name not in __all__:
             raise AttributeError(f"module 'zkpot' has no attribute {name!r}")
-        from zkpot import _agent, _bank
+        from zkpot import _agent, _bank, _membership
 
-        return getattr(_agent if name == "Agent" else _bank, name)
+        return getattr({"Agent": _agent, "Membership": _membership}.get(name, _bank), name)
 
     def __dir__() -> list[str]:
         return __all__
@@ -44,6 +46,7 @@ __all__ = [
     "BrokenPromiseError",
     "FidelityError",
     "InputError",
+    "Membership",
     "Model",
     "NoBenchmarkError",
     "NotFinalError",
@@ -52,6 +55,7 @@ __all__ = [
     "ProofError",
     "Receipt",
     "RefusedError",
+    "SkippedEditError",
     "UnavailableError",
     "VerificationError",
     "WaitTimeoutError",

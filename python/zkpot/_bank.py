@@ -35,6 +35,8 @@ LEADERBOARD_TYPES = {
     "bank_id": "int64",
     "submission_id": "string",
     "commitment": "string",
+    "group": "string",
+    "is_frozen": "bool",
 }
 STATEMENT_TYPES = {
     "round": "int64",
@@ -78,6 +80,11 @@ def check_rounds(**rounds: int | None) -> None:
             raise InputError(f"{name} is {round}, but rounds start at 1")
 
 
+def check_retry_seconds(retry_seconds: int) -> None:
+    if not 0 <= retry_seconds < 2**32:
+        raise InputError(f"retry_seconds is {retry_seconds}, expected 0 to {2**32 - 1}")
+
+
 def disable_core_dumps() -> None:
     """A core dump would contain the secret key."""
     resource.setrlimit(resource.RLIMIT_CORE, (0, resource.getrlimit(resource.RLIMIT_CORE)[1]))
@@ -94,8 +101,7 @@ class Bank:
         `passphrase` decrypts the key, and encrypts the copies of models in the state directory.
         `retry_seconds` is how long a transient refusal is retried.
         """
-        if not 0 <= retry_seconds < 2**32:
-            raise InputError(f"retry_seconds is {retry_seconds}, expected 0 to {2**32 - 1}")
+        check_retry_seconds(retry_seconds)
         disable_core_dumps()
         self._native = _native.Bank(config, passphrase, retry_seconds)
 

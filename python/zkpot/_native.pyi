@@ -10,6 +10,7 @@ __all__ = [
     "Agent",
     "Bank",
     "Benchmark",
+    "Membership",
     "MemoryFile",
     "Model",
     "compare_predictions",
@@ -110,3 +111,14 @@ class Bank:
         time_zone: str,
         bank_name: str | None,
     ) -> bytes: ...
+
+@final
+class Membership:
+    def __new__(
+        cls, config: _Path, key: _Path | None, passphrase: str | None, retry_seconds: int
+    ) -> Membership: ...
+    def fetch_banks(self) -> str: ...
+    def edit_banks(
+        self, operation: str, rows: _Path | list[list[str]], wait: bool, timeout: float | None
+    ) -> str: ...
+    def freeze_all_banks(self, and_registrar: bool, wait: bool, timeout: float | None) -> str: ...

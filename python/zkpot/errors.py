@@ -54,6 +54,17 @@ class OutcomeUnknownError(ZkpotError):
         return f"round {self.round}: {self.args[0]}; the file is {self.submission_file}"
 
 
+class SkippedEditError(ZkpotError):
+    """Another edit took precedence for the banks in `names`. Any other bank's edits apply."""
+
+    def __init__(self, names: list[str]) -> None:
+        super().__init__(names)
+        self.names = names
+
+    def __str__(self) -> str:
+        return f"another edit took precedence for {len(self.names)} banks, from {self.names[0]!r} on"
+
+
 class NotFinalError(ZkpotError):
     """The requested round is not final yet."""
 

@@ -10,6 +10,7 @@ mod former_members;
 mod manifest;
 mod members;
 pub mod paths;
+mod proposals;
 mod reads;
 mod status;
 mod stream;
@@ -23,6 +24,7 @@ pub use conflict::{ClaimSubject, Conflict, InvalidConflict, RoundClaim, SignedCl
 pub use former_members::{FormerMember, FormerMembers};
 pub use manifest::{ChunkLayout, DownloadQuery, DownloadSize, Manifest};
 pub use members::{MembersQuery, MembersUpdate};
+pub use proposals::ProposalStatus;
 pub use reads::{
     AdjacentEntries, BalancesResponse, CONFIGURATION_PAGE_LENGTH, ConfigurationQuery, EntryQuery,
     EntrySelection, HeaderQuery, MAX_INDEX_COUNT, MAX_PAGE_LENGTH, MAX_WAIT_MS, PageQuery,

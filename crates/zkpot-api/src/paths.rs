@@ -36,6 +36,10 @@ pub const TRANSACTIONS: &str = "/v1/records/{round}/transactions";
 pub const ADMITTED_COMMITMENT: &str = "/v1/rounds/{round}/registrations/{bank_id}";
 /// `GET` the commitments of a bank that holdouts after a final round can admit.
 pub const ADMISSIBLE_COMMITMENTS: &str = "/v1/records/{round}/commitments/{bank_id}";
+/// `GET` the hashes of the proposals that are open after a final round or a later one.
+pub const PROPOSALS: &str = "/v1/records/{round}/proposals";
+/// `GET` the optional [`ProposalStatus`](crate::ProposalStatus) of one proposal, likewise.
+pub const PROPOSAL: &str = "/v1/records/{round}/proposals/{hash}";
 /// `GET` with [`PageQuery`](crate::PageQuery) returns a list of
 /// [`BankResult`](zkpot_ledger::BankResult).
 pub const BANK_RESULTS: &str = "/v1/banks/{bank_id}/results";

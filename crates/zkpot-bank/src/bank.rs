@@ -189,8 +189,9 @@ impl Bank {
 
     pub(crate) fn get_id(&self, round: Round) -> Result<BankId, BankError> {
         let key = self.session.get_key()?.get_public_key();
-        let bank_id = self.get_reader().get_configuration(round).find_bank_id(&key);
-        bank_id.ok_or(BankError::UnknownBank { key, round })
+        let configuration = self.get_reader().get_configuration(round);
+        let bank_id = configuration.find_bank_id(&key);
+        bank_id.ok_or_else(|| BankError::from_unusable_key(&configuration, key, round))
     }
 
     pub(crate) fn check_model_size(

@@ -6,7 +6,7 @@ use zkpot_api::ErrorCode;
 use zkpot_client::{ReadError, SessionError};
 use zkpot_files::FileError;
 use zkpot_ledger::{
-    ChainError, Commitment, Digest, HeaderError, PublicKey, Round, ScheduledSchema,
+    ChainError, Commitment, Configuration, Digest, HeaderError, PublicKey, Round, ScheduledSchema,
 };
 use zkpot_proof::ProveError;
 
@@ -15,10 +15,15 @@ use zkpot_proof::ProveError;
 #[allow(missing_docs, reason = "the messages document the variants")]
 pub enum BankError {
     #[error(
-        "key {key} is not a member bank's in round {round}; it has been rotated or removed, or has \
-         not been added yet"
+        "key {key} is not a member bank's in round {round}; it has been rotated, frozen or removed, \
+         or has not been added yet"
     )]
     UnknownBank { key: PublicKey, round: Round },
+    #[error(
+        "key {key} is frozen in round {round}; the bank's recovery key or its registrar can replace \
+         or unfreeze it"
+    )]
+    FrozenKey { key: PublicKey, round: Round },
     /// Nothing was sent, because a read failed. `code` is `None` if no validator answered.
     #[error("{message}")]
     Unavailable { round: Round, code: Option<ErrorCode>, message: String },
@@ -42,8 +47,8 @@ pub enum BankError {
     )]
     ReplacedRegistration(Round),
     #[error(
-        "the record of round {0} lacks this bank's saved registration, as it can after a restore of \
-         the validators; registering again"
+        "the record of round {0} does not count this bank's saved registration, because the key was \
+         frozen or the validators were restored; registering again"
     )]
     LostRegistration(Round),
     #[error("the bank had registered no model by cut-off round {0}")]
@@ -108,6 +113,18 @@ pub enum BankError {
 }
 
 impl BankError {
+    /// Returns why `key` is no bank's in `round`, as far as its `configuration` is known.
+    pub(crate) fn from_unusable_key(
+        configuration: &Configuration,
+        key: PublicKey,
+        round: Round,
+    ) -> Self {
+        match configuration.find_frozen_bank_id(&key) {
+            Some(_) => Self::FrozenKey { key, round },
+            None => Self::UnknownBank { key, round },
+        }
+    }
+
     /// Returns whether a submission ended because the validators lack the benchmark's rows.
     pub fn is_benchmark_unavailable(&self) -> bool {
         matches!(self, Self::Unavailable { code: Some(ErrorCode::BenchmarkUnavailable), .. })
@@ -128,7 +145,7 @@ impl BankError {
             !matches!(cause, ReadError::Failed { cause, .. } if cause.get_code().is_none());
         let (round, message) = match self {
             Self::Unavailable { round, message, .. } => (round, format!("{message}; {cause}")),
-            Self::UnknownBank { round, .. } => {
+            Self::UnknownBank { round, .. } | Self::FrozenKey { round, .. } => {
                 (round, format!("the key's membership cannot be checked: {cause}"))
             }
             Self::ModelTooLarge { .. } | Self::WrongSchema { .. } | Self::NoBenchmark(_) => (

@@ -17,16 +17,24 @@ pub struct SubmissionRow {
     /// The proven score.
     #[serde(flatten)]
     pub score: ScoreReport,
-    /// `None` if another submission of the bank is at least as good.
+    /// `None` if another submission of the bank is at least as good, or if `is_frozen`.
     pub rank: Option<u32>,
     /// In minor currency units.
     pub reward: u64,
+    /// The bank's group of affiliated banks.
+    pub group: Option<String>,
+    /// Whether it does not count, because the bank's key was frozen.
+    pub is_frozen: bool,
 }
 
 /// Lists the submissions of `record`, which `configuration` governs, by rank and then by bank.
 pub fn build_leaderboard(configuration: &Configuration, record: &Record) -> Vec<SubmissionRow> {
     let build_row = |Entry { header, outcome }: &Entry| {
-        let Outcome::Scored { bank, rank, reward } = *outcome else { return None };
+        let (bank, rank, reward) = match *outcome {
+            Outcome::Scored { bank, rank, reward } => (bank, rank, reward),
+            Outcome::Frozen { bank } => (bank, None, 0),
+            _ => return None,
+        };
         let submission = header.get_submission()?;
         Some(SubmissionRow {
             submission_id: header.compute_id(),
@@ -36,6 +44,8 @@ pub fn build_leaderboard(configuration: &Configuration, record: &Record) -> Vec<
             score: ScoreReport::new(record.header.metric, submission.score),
             rank,
             reward,
+            group: configuration.get_group(bank).map(str::to_owned),
+            is_frozen: matches!(outcome, Outcome::Frozen { .. }),
         })
     };
     let mut rows: Vec<_> = record.entries.iter().filter_map(build_row).collect();

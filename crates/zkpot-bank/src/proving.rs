@@ -284,7 +284,11 @@ impl Bank {
             && cause.get_code() == Some(ErrorCode::Unauthorized)
             && let Ok(key) = self.session.get_key().map(Signer::get_public_key)
         {
-            return BankError::UnknownBank { key, round };
+            return BankError::from_unusable_key(
+                &self.get_reader().get_configuration(round),
+                key,
+                round,
+            );
         }
         error.into()
     }

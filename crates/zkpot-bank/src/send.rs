@@ -24,11 +24,7 @@ pub struct SendOptions {
 }
 
 /// Signs a transaction without a proof.
-pub(crate) fn sign_body(
-    session: &Session,
-    round: Round,
-    body: Body,
-) -> Result<Transaction, SessionError> {
+pub fn sign_body(session: &Session, round: Round, body: Body) -> Result<Transaction, SessionError> {
     let (key, chain_id) = (session.get_key()?, session.get_genesis().chain_id);
     let transaction = Transaction::sign(key, chain_id, round, body, Default::default());
     key.check_signature(&transaction.signed_header.signature)?;

@@ -28,8 +28,10 @@ pub enum OutcomeName {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, strum::Display)]
 #[serde(rename_all = "snake_case")]
 #[strum(serialize_all = "snake_case")]
-enum FailureCode {
+pub enum FailureCode {
+    /// No validator answered.
     Unreachable,
+    /// The validators' answer.
     #[serde(untagged)]
     #[strum(transparent)]
     Refusal(ErrorCode),
@@ -45,7 +47,8 @@ pub struct SendReport {
     pub outcome: OutcomeName,
     round: Round,
     submission_id: TransactionId,
-    submission_file: PathBuf,
+    /// The stored transaction.
+    pub submission_file: PathBuf,
     #[serde(flatten)]
     receipt: Option<ReceiptReport>,
     #[serde(skip_serializing_if = "Option::is_none")]
@@ -132,6 +135,16 @@ impl SendReport {
         if let Some(FailureCode::Refusal(code)) = self.error_code { Some(code) } else { None }
     }
 
+    /// Returns the error code and the message, unless it is saved.
+    pub fn get_failure(&self) -> Option<(FailureCode, &str)> {
+        self.error_code.zip(self.message.as_deref())
+    }
+
+    /// Returns the receipt's file, if it is saved.
+    pub fn get_receipt_path(&self) -> Option<&Path> {
+        self.receipt.as_ref().map(|receipt| receipt.receipt_file.as_path())
+    }
+
     /// Returns whether sending it again cannot change the outcome.
     pub(crate) fn is_final(&self) -> bool {
         let is_final =
@@ -141,7 +154,7 @@ impl SendReport {
 
     /// Returns whether it was refused because the round closed before validators accepted it. For a
     /// transaction that started on time, the code is then `overloaded`.
-    pub(crate) fn has_missed_deadline(&self, session: &Session) -> bool {
+    pub fn has_missed_deadline(&self, session: &Session) -> bool {
         let timing = session.get_reader().get_configuration(self.round).timing;
         let remaining_ms = timing.get_deadline_ms(self.round).saturating_sub(get_time_ms());
         match self.get_error_code() {
@@ -186,7 +199,7 @@ impl ModelRefusal {
     /// Returns the refusal that `error` stands for, if validators have a code for it.
     pub fn from_error(error: &BankError) -> Option<Self> {
         let (round, error_code) = match *error {
-            BankError::UnknownBank { round, .. } => {
+            BankError::UnknownBank { round, .. } | BankError::FrozenKey { round, .. } => {
                 (round, FailureCode::Refusal(ErrorCode::UnknownBank))
             }
             BankError::ModelTooLarge { round, .. } => {

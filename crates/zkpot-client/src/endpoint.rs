@@ -1,6 +1,7 @@
 //! The HTTP API of one validator. Nothing that it returns is verified.
 
 mod direct;
+mod proposals;
 mod responsiveness;
 
 use std::fmt::{self, Display};

@@ -117,6 +117,17 @@ impl Session {
         Self::from_config(config, key, keyring)
     }
 
+    /// Like [`Session::open_with_keyring`], with the key at `location` in place of the configured one.
+    pub fn open_with_key(
+        path: &Path,
+        location: KeyLocation,
+        keyring: Keyring,
+    ) -> Result<Self, SessionError> {
+        let key = location.open_key(&keyring)?;
+        let config = ClientConfig { key: Some(location), ..ClientConfig::read_file(path)? };
+        Self::from_config(config, Some(key), keyring)
+    }
+
     /// Returns the content of the configuration file.
     pub fn get_config(&self) -> &ClientConfig {
         &self.config

@@ -6,8 +6,8 @@ use std::time::Duration;
 use zkpot_client::get_time_ms;
 use zkpot_ledger::{
     Bank, BenchmarkDigest, ChainId, Configuration, ConfigurationError, Digest, Domain, Evaluation,
-    ModelLimit, NEWEST_RULES_VERSION, Participant, RewardRule, Round, ScheduledBenchmark,
-    SecretKey, Settings, Signer, Timing, Validator, compute_hash,
+    ModelLimit, NEWEST_RULES_VERSION, Participant, Registrar, RewardRule, Round,
+    ScheduledBenchmark, SecretKey, Settings, Signer, Timing, Validator, compute_hash,
 };
 use zkpot_model::Benchmark;
 
@@ -80,6 +80,10 @@ pub struct Consortium {
     pub auditor_key: SecretKey,
     /// The key that releases holdout benchmarks.
     pub curator_key: SecretKey,
+    /// The key that [`Self::appoint_registrar`] uses.
+    pub registrar_key: SecretKey,
+    /// The banks' recovery keys by bank id, once [`Self::add_recovery_keys`] has made them.
+    pub recovery_keys: Vec<SecretKey>,
 }
 
 impl Consortium {
@@ -144,7 +148,17 @@ impl Consortium {
             predecessor: None,
         };
         let curator_key = key_source.create_key("curator", 0);
-        Self { settings, public_benchmark, validator_keys, bank_keys, auditor_key, curator_key }
+        let (registrar_key, recovery_keys) = (key_source.create_key("registrar", 0), Vec::new());
+        Self {
+            settings,
+            public_benchmark,
+            validator_keys,
+            bank_keys,
+            auditor_key,
+            curator_key,
+            registrar_key,
+            recovery_keys,
+        }
     }
 
     /// Schedules the salted `benchmark` from `first_round` on, for the commitments that are
@@ -168,6 +182,38 @@ impl Consortium {
     pub fn appoint_curator(&mut self) {
         let public_key = self.curator_key.get_public_key();
         self.settings.curators = vec![Participant { name: "curator".into(), public_key }];
+    }
+
+    /// Lets `registrar_key` add banks, and manage those of the genesis.
+    pub fn appoint_registrar(&mut self) {
+        let registrar = Registrar::new("registrar".into(), self.registrar_key.get_public_key());
+        self.update_banks(|_, bank| Bank { registrar: Some(registrar.name.clone()), ..bank });
+        self.settings.registrars = vec![registrar];
+    }
+
+    /// Gives each bank a recovery key.
+    pub fn add_recovery_keys(&mut self, key_source: KeySource) {
+        let keys = Vec::from_iter(
+            (0..self.bank_keys.len()).map(|index| key_source.create_key("recovery", index)),
+        );
+        self.update_banks(|index, bank| Bank {
+            recovery_key: Some(keys[index].get_public_key()),
+            ..bank
+        });
+        self.recovery_keys = keys;
+    }
+
+    /// Puts bank i into the group `group-J`, where J is i divided by `group_size`.
+    pub fn assign_groups(&mut self, group_size: usize) {
+        self.update_banks(|index, bank| Bank {
+            group: Some(format!("group-{}", index / group_size)),
+            ..bank
+        });
+    }
+
+    fn update_banks(&mut self, update: impl Fn(usize, Bank) -> Bank) {
+        let banks = self.settings.banks.iter().cloned().enumerate();
+        self.settings.banks = banks.map(|(index, bank)| update(index, bank)).collect();
     }
 
     /// Validates the settings.

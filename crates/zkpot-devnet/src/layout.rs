@@ -5,9 +5,10 @@
 //! benchmark.zkb
 //! validator-I/   validator.toml, validator.key, validator.log, data/
 //! operator-I/    operator.toml, operator.key
-//! bank-I/        bank.toml, bank.key
+//! bank-I/        bank.toml, bank.key, and any recovery.key
 //! auditor/       auditor.toml, auditor.key
 //! curator/       curator.toml, curator.key
+//! registrar/     registrar.toml, registrar.key
 //! ```
 
 use std::fs;
@@ -158,12 +159,19 @@ impl Layout {
         self.write_client(&self.get_operator_config_path(index), &keys.operator_key)
     }
 
-    /// Writes the files of the banks, the auditor and the curator.
+    /// Writes the files of the banks, the auditor, the curator and the registrar.
     pub fn write_clients(&self, consortium: &Consortium) -> Result<(), DevnetError> {
         self.write_client(&self.get_auditor_config_path(), &consortium.auditor_key)?;
         self.write_client(&self.get_curator_config_path(), &consortium.curator_key)?;
-        let banks = consortium.bank_keys.par_iter().enumerate();
-        banks.try_for_each(|(index, key)| self.write_client(&self.get_bank_config_path(index), key))
+        self.write_client(&self.get_config_path("registrar", None), &consortium.registrar_key)?;
+        consortium.bank_keys.par_iter().enumerate().try_for_each(|(index, key)| {
+            let path = self.get_bank_config_path(index);
+            self.write_client(&path, key)?;
+            let write_key = |key: &SecretKey| {
+                key.write_file(&path.with_file_name("recovery.key"), IfExists::Fail)
+            };
+            Ok(consortium.recovery_keys.get(index).map_or(Ok(()), write_key)?)
+        })
     }
 
     /// Writes a client's configuration to `config_path`, and its key beside it. The file's

@@ -9,8 +9,8 @@ use zkpot_client::{get_directory, get_time_ms};
 use zkpot_files::{FileFormat, FormatVersion, read_toml};
 use zkpot_ledger::{
     Bank, BenchmarkDigest, ChainId, Change, Configuration, Digest, Edit, Evaluation, ModelLimit,
-    NEWEST_RULES_VERSION, Participant, PublicKey, RewardRule, Round, ScheduledBenchmark, Settings,
-    Timing, Validator,
+    NEWEST_RULES_VERSION, Participant, PublicKey, Registrar, RewardRule, Round, ScheduledBenchmark,
+    Settings, Timing, Validator,
 };
 use zkpot_model::{Benchmark, ProofVersion};
 
@@ -43,6 +43,8 @@ struct GenesisFile {
     auditors: Vec<Participant>,
     #[serde(default)]
     curators: Vec<Participant>,
+    #[serde(default)]
+    registrars: Vec<Registrar>,
     max_benchmark_age_seconds: Option<u32>,
     settlement_interval_seconds: Option<u32>,
     period_round_count: Option<u32>,
@@ -66,6 +68,9 @@ struct BankEntry {
     name: String,
     public_key: PublicKey,
     delegate: Option<String>,
+    recovery_key: Option<PublicKey>,
+    registrar: Option<String>,
+    group: Option<String>,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, Deserialize)]
@@ -159,9 +164,12 @@ pub fn create_genesis(path: &Path) -> Result<Configuration, GovernanceError> {
     schedule.sort_by_key(|entry| entry.first_round);
     let mut default_delegates =
         file.validators.iter().cycle().map(|validator| validator.name.clone());
-    let banks = file.banks.into_iter().map(|BankEntry { name, public_key, delegate }| Bank {
-        delegate: delegate.or_else(|| default_delegates.next()),
-        ..Bank::new(name, public_key)
+    let banks = file.banks.into_iter().map(|entry| Bank {
+        delegate: entry.delegate.or_else(|| default_delegates.next()),
+        recovery_key: entry.recovery_key,
+        registrar: entry.registrar,
+        group: entry.group,
+        ..Bank::new(entry.name, entry.public_key)
     });
     let settings = Settings {
         chain_id: ChainId(rand::rng().random()),
@@ -179,7 +187,7 @@ pub fn create_genesis(path: &Path) -> Result<Configuration, GovernanceError> {
         settlement_interval_seconds: file.settlement_interval_seconds,
         period_round_count: file.period_round_count,
         submitter_timeout_seconds: file.submitter_timeout_seconds,
-        registrars: Vec::new(),
+        registrars: file.registrars,
         committee_round: None,
         schema_changes: Vec::new(),
         predecessor: None,
@@ -226,6 +234,15 @@ pub fn create_change(
     if edits.is_empty() {
         return Err(GovernanceError::NoEdits);
     }
+    build_change(edits, parent, activation_round)
+}
+
+/// Returns the change of `parent` with `edits`, if it would be valid from `activation_round` on.
+pub(crate) fn build_change(
+    edits: Vec<Edit>,
+    parent: &Configuration,
+    activation_round: Round,
+) -> Result<Change, GovernanceError> {
     let change = Change { parent_hash: parent.get_hash(), edits: edits.into() };
     check_change_length(&change, parent)?;
     let child = change.apply_to(parent, activation_round)?;

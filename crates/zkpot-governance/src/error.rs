@@ -3,7 +3,7 @@
 use zkpot_client::ReadError;
 use zkpot_files::FileError;
 use zkpot_ledger::{
-    BenchmarkDigest, ChangeError, ConfigurationError, Digest, MAX_HEADER_LENGTH, Round,
+    BenchmarkDigest, ChangeError, ConfigurationError, Digest, MAX_HEADER_LENGTH, PublicKey, Round,
 };
 
 /// Why a description is invalid, or why operators should not approve a change.
@@ -71,6 +71,12 @@ pub enum GovernanceError {
          upgrade more of them first"
     )]
     TooManyExceptions { actual: usize, fault_limit: usize },
+    #[error("key {0} is not an operator's key, so its approval would not count")]
+    NotOperator(PublicKey),
+    #[error("there is no registrar named {0:?}")]
+    UnknownRegistrar(String),
+    #[error("key {0} is the registrar's present key; generate a new one")]
+    UnchangedRegistrarKey(PublicKey),
     #[error("--except {0:?} is not the name of a validator")]
     UnknownException(String),
     #[error("benchmark {digest} was scheduled for round {first_round}, so its rows are no holdout")]
@@ -106,4 +112,11 @@ pub enum GovernanceError {
     Configuration(#[from] ConfigurationError),
     #[error(transparent)]
     Change(#[from] ChangeError),
+}
+
+impl GovernanceError {
+    /// Returns whether it may end once more validators run.
+    pub fn is_transient(&self) -> bool {
+        matches!(self, Self::NoRunningQuorum { .. } | Self::NoCurrentQuorum { .. })
+    }
 }

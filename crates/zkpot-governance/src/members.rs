@@ -74,11 +74,12 @@ fn iterate_names(settings: &Settings) -> impl Iterator<Item = (&'static str, &st
     let banks = settings.banks.iter().map(|entry| ("bank", entry.name.as_str()));
     let auditors = settings.auditors.iter().map(|entry| ("auditor", entry.name.as_str()));
     let curators = settings.curators.iter().map(|entry| ("curator", entry.name.as_str()));
-    validators.chain(banks).chain(auditors).chain(curators)
+    let registrars = settings.registrars.iter().map(|entry| ("registrar", entry.name.as_str()));
+    validators.chain(banks).chain(auditors).chain(curators).chain(registrars)
 }
 
 /// Removes differences of case, of the kind and amount of whitespace, and of zero-width spaces.
-fn normalize_name(name: &str) -> String {
+pub(crate) fn normalize_name(name: &str) -> String {
     let visible = name.replace(['\u{200b}', '\u{2060}', '\u{feff}'], "").to_lowercase();
     Vec::from_iter(visible.split_whitespace()).join(" ")
 }

@@ -6,8 +6,8 @@ use futures::future::join_all;
 use zkpot_client::LedgerReader;
 use zkpot_ledger::{
     ACTIVATION_DELAY, Approval, BenchmarkDigest, Body, Change, Configuration, ConfigurationChain,
-    Edit, Header, MAX_HEADER_LENGTH, Round, ScheduledBenchmark, Signature, SignedChange, Validator,
-    get_fault_limit,
+    Edit, Header, MAX_HEADER_LENGTH, Proposal, Round, ScheduledBenchmark, Signature, SignedChange,
+    SignedProposal, Validator, get_fault_limit,
 };
 
 use crate::GovernanceError;
@@ -23,7 +23,13 @@ pub(crate) fn check_change_length(
     let sender = parent.validators[0].operator_key;
     let approval = Approval { operator_key: sender, signature: Signature([0; 64]) };
     let approvals = vec![approval; parent.validators.len()];
-    let body = Body::Change(Box::new(SignedChange { change: change.clone(), approvals }));
+    let body = match parent.has_version_4_rules() {
+        true => {
+            let proposal = Proposal::new(parent, Round::MAX, change.edits.clone());
+            Body::Proposal(Box::new(SignedProposal { proposal, approvals }))
+        }
+        false => Body::Change(Box::new(SignedChange { change: change.clone(), approvals })),
+    };
     let header = Header { chain_id: parent.chain_id, round: 1, sender, body };
     let length = borsh::object_length(&header).unwrap_or(usize::MAX);
     if length > MAX_HEADER_LENGTH {

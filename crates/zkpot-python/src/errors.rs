@@ -8,6 +8,7 @@ use zkpot_bank::creation::CreationError;
 use zkpot_bank::{BankError, RangeError, ScopeError};
 use zkpot_client::{ReadError, SessionError};
 use zkpot_files::{FileError, FileErrorKind};
+use zkpot_governance::BankEditError;
 
 /// The command's options that messages name, and the corresponding Python parameters.
 const PARAMETER_NAMES: [(&str, &str); 19] = [
@@ -35,6 +36,7 @@ const PARAMETER_NAMES: [(&str, &str); 19] = [
 /// The name of an exception class, without its suffix `Error`.
 #[derive(Clone, Copy, Debug)]
 pub enum ErrorKind {
+    BrokenPromise,
     Input,
     Fidelity,
     NoBenchmark,
@@ -166,5 +168,19 @@ impl From<BankError> for Error {
             _ => ErrorKind::Input,
         };
         Self::new(kind, error)
+    }
+}
+
+impl From<BankEditError> for Error {
+    fn from(error: BankEditError) -> Self {
+        let message = error.to_string();
+        let kind = match error {
+            BankEditError::Session(error) => return error.into(),
+            BankEditError::Interrupted { cause, .. } => Self::from(*cause).kind,
+            BankEditError::UnsettledRound(_) => ErrorKind::NotFinal,
+            BankEditError::BrokenPromise(_) => ErrorKind::BrokenPromise,
+            _ => ErrorKind::Input,
+        };
+        Self::new(kind, message)
     }
 }

@@ -8,6 +8,7 @@ mod benchmark;
 mod comparison;
 mod errors;
 mod execution;
+mod membership;
 mod memory_file;
 mod model;
 mod rows;
@@ -26,7 +27,8 @@ mod _native {
 
     #[pymodule_export]
     use crate::{
-        agent::Agent, bank::Bank, benchmark::Benchmark, memory_file::MemoryFile, model::Model,
+        agent::Agent, bank::Bank, benchmark::Benchmark, membership::Membership,
+        memory_file::MemoryFile, model::Model,
     };
 
     #[pymodule_export]

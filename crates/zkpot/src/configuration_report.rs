@@ -8,7 +8,7 @@ use zkpot_ledger::{
     Configuration, ConfigurationHash, Predecessor, ScheduledSchema, get_quorum_size,
 };
 
-use crate::format::{format_benchmark, format_reward_rule, format_table};
+use crate::format::{format_benchmark, format_registrar, format_reward_rule, format_table};
 
 #[derive(Serialize)]
 pub struct ConfigurationReport<'a> {
@@ -35,11 +35,21 @@ impl fmt::Display for ConfigurationReport<'_> {
         writeln!(formatter, "{}\n", format_table(header, validators))?;
         let banks = (0..).zip(&configuration.banks).map(|(id, bank)| {
             let key = bank.public_key.map_or("former member".to_owned(), |key| key.to_string());
+            let notes = [
+                (bank.is_frozen && bank.public_key.is_some()).then(|| "frozen".to_owned()),
+                bank.recovery_key.map(|key| format!("recovery key {key}")),
+                bank.registrar.as_ref().map(|name| format!("registrar {name:?}")),
+                configuration.get_group(id).map(|name| format!("group {name:?}")),
+            ];
+            let key = notes.into_iter().flatten().fold(key, |text, note| format!("{text}, {note}"));
             [format!("{id}"), bank.name.clone(), bank.delegate.clone().unwrap_or_default(), key]
         });
         writeln!(formatter, "{}\n", format_table(["Id", "Bank", "Delegate", "Key"], banks))?;
         for auditor in &configuration.auditors {
             writeln!(formatter, "Auditor:    {} with key {}", auditor.name, auditor.public_key)?;
+        }
+        for registrar in &configuration.registrars {
+            writeln!(formatter, "Registrar:  {}", format_registrar(registrar))?;
         }
         for curator in &configuration.curators {
             writeln!(formatter, "Curator:    {} with key {}", curator.name, curator.public_key)?;

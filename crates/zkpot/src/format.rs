@@ -135,7 +135,7 @@ fn format_key(key: &Option<PublicKey>) -> String {
     key.map_or_else(|| "none".to_owned(), |key| key.to_string())
 }
 
-fn format_registrar(registrar: &Registrar) -> String {
+pub fn format_registrar(registrar: &Registrar) -> String {
     let Registrar { name, public_key, max_bank_count, group, is_frozen } = registrar;
     let limit =
         max_bank_count.map_or_else(|| "no limit".to_owned(), |max| format!("at most {max} banks"));

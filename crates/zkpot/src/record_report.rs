@@ -126,7 +126,9 @@ impl fmt::Display for RecordReport {
         let rows = self.entries.iter().map(|row| {
             let [ranking_score, precision, recall] = row.score.format_values();
             [
-                row.rank.map_or("-".to_owned(), |rank| rank.to_string()),
+                row.rank.map_or(if row.is_frozen { "frozen" } else { "-" }.to_owned(), |rank| {
+                    rank.to_string()
+                }),
                 row.bank.clone(),
                 ranking_score,
                 precision,

@@ -75,6 +75,13 @@ pub enum Event {
         /// The cut-off round of its holdout.
         cutoff_round: Round,
     },
+    /// The bank's key is frozen, so the agent skips the round.
+    KeyFrozen {
+        /// The round.
+        round: Round,
+        /// The key.
+        public_key: PublicKey,
+    },
     /// A hosted bank's files have been read, and it takes part from now on.
     BankAdded {
         /// Its key.
@@ -116,6 +123,9 @@ impl fmt::Display for Event {
                 "[awaiting holdout] round {round} admits only models that were registered by round \
                  {cutoff_round}"
             ),
+            &Self::KeyFrozen { round, public_key: key } => {
+                write!(formatter, "[key frozen] {}", BankError::FrozenKey { key, round })
+            }
             Self::BankAdded { public_key } => write!(formatter, "[bank added] key {public_key}"),
             Self::BankRemoved => write!(formatter, "[bank removed]"),
             Self::DeadlineWarning(warning) => {

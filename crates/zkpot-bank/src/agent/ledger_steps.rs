@@ -49,7 +49,9 @@ pub(super) async fn synchronize_configuration(
                 state.identities.add_refused_key(key);
                 state.identities.select_key()?;
                 tried_key = state.identities.get_unrefused_key();
-                tried_key.ok_or(BankError::UnknownBank { key, round })?;
+                tried_key.ok_or_else(|| {
+                    BankError::from_unusable_key(&reader.get_configuration(round), key, round)
+                })?;
             }
             (read, _) => break read?,
         }

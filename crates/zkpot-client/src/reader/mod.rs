@@ -6,6 +6,7 @@
 mod bank_results;
 mod finality;
 mod members;
+mod proposals;
 mod record_pages;
 mod records;
 mod round_benchmark;

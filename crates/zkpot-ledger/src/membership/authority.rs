@@ -53,7 +53,8 @@ impl MemberRole {
         }
     }
 
-    fn controls_bank(&self, id: BankId, bank: &Bank) -> bool {
+    /// Returns whether this role has authority over `bank`, which has `id`.
+    pub fn controls_bank(&self, id: BankId, bank: &Bank) -> bool {
         match self {
             Self::Registrar(name) => bank.registrar.as_ref() == Some(name),
             Self::RecoveryKey(own_id) | Self::BankKey(own_id) => *own_id == id,

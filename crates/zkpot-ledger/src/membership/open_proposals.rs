@@ -72,6 +72,11 @@ impl Proposals {
         self.open.values().map(Arc::as_ref)
     }
 
+    /// Iterates over the hashes of the open proposals, in ascending order.
+    pub fn iterate_open_hashes(&self) -> impl Iterator<Item = Digest> {
+        self.open.keys().copied()
+    }
+
     /// Returns the open proposal with `hash`.
     pub fn find_open(&self, hash: &Digest) -> Option<&OpenProposal> {
         self.open.get(hash).map(Arc::as_ref)

@@ -12,6 +12,7 @@ mod ledger;
 mod members;
 mod operations;
 mod parse_failure;
+mod proposals;
 mod record_indexes;
 mod registrations;
 mod request;
@@ -210,6 +211,8 @@ fn build_router(api: &Arc<Api>) -> Router {
         .routes(routes!(states::get_state))
         .routes(routes!(states::get_state_hash))
         .routes(routes!(ledger::list_transitions))
+        .routes(routes!(proposals::list_proposals))
+        .routes(routes!(proposals::get_proposal))
         .routes(routes!(registrations::get_admitted_commitment))
         .routes(routes!(registrations::list_admissible_commitments))
         .routes(routes!(benchmarks::get_benchmark, benchmarks::put_benchmark))

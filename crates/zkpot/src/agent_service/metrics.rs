@@ -92,6 +92,8 @@ impl AgentMetrics {
             }
             Event::Registration(report) => count(&self.registrations, "outcome", &report.outcome),
             Event::Error { step, .. } => count(&self.errors, "step", step),
+            // The alert on errors must fire, and replacing the key file is the remedy.
+            Event::KeyFrozen { .. } => count(&self.errors, "step", &Step::ReadKey),
             Event::MissedRound { round } => {
                 self.missed_rounds.get_or_create(labels).inc();
                 raise(&self.last_missed_round, *round);

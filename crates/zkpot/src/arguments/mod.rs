@@ -6,6 +6,7 @@ mod config;
 mod passphrase;
 mod range;
 mod send;
+mod since_round;
 mod table;
 
 pub use self::config::ConfigArgument;
@@ -15,3 +16,4 @@ pub use self::table::TableArguments;
 pub use audit::{AuditArguments, ScopeArgument, StartArgument};
 pub use comparison::ComparisonArgument;
 pub use send::SendArguments;
+pub use since_round::SinceRoundArgument;

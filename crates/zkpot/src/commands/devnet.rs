@@ -46,6 +46,18 @@ pub struct Arguments {
     /// Appoint the curator, so that `zkpot curator` can supply rolling holdouts.
     #[arg(long)]
     curator: bool,
+    /// Appoint the registrar in registrar/, which then manages all banks.
+    #[arg(long)]
+    registrar: bool,
+    /// Give each bank a recovery key, in recovery.key beside its bank.toml.
+    #[arg(long)]
+    recovery_keys: bool,
+    /// Put each N consecutive banks into one group of affiliated banks.
+    #[arg(long, value_name = "N", value_parser = value_parser!(u32).range(1..))]
+    group_size: Option<u32>,
+    /// The most paid positions of one group [default: no limit].
+    #[arg(long, value_name = "N", value_parser = value_parser!(u32).range(1..=MAX_BANK_COUNT as i64))]
+    max_group_positions: Option<u32>,
     /// The number of validators [default: 31].
     #[arg(long, value_name = "N", value_parser = value_parser!(u16).range(1..=MAX_VALIDATOR_COUNT as i64))]
     validators: Option<u16>,
@@ -145,6 +157,16 @@ impl Arguments {
         if self.curator {
             consortium.appoint_curator();
         }
+        if self.registrar {
+            consortium.appoint_registrar();
+        }
+        if self.recovery_keys {
+            consortium.add_recovery_keys(KeySource::Random);
+        }
+        if let Some(group_size) = self.group_size {
+            consortium.assign_groups(group_size as usize);
+        }
+        consortium.settings.reward_rule.max_group_positions = self.max_group_positions;
         Ok(consortium)
     }
 
@@ -163,7 +185,35 @@ impl Arguments {
             self.first_port.is_none_or(|port| api_url.ends_with(&format!(":{port}"))),
             "--first-port differs from the port of {api_url}"
         );
-        ensure!(!self.curator || genesis.has_curators(), "--curator was not given");
+        for (option, is_given, was_given) in [
+            ("--curator", self.curator, genesis.has_curators()),
+            ("--registrar", self.registrar, !genesis.registrars.is_empty()),
+            (
+                "--recovery-keys",
+                self.recovery_keys,
+                genesis.banks.iter().any(|bank| bank.recovery_key.is_some()),
+            ),
+        ] {
+            ensure!(!is_given || was_given, "{option} was not given");
+        }
+        let first_group =
+            genesis.banks.iter().filter(|bank| bank.group.as_deref() == Some("group-0"));
+        let group_size = Some(first_group.count() as u32).filter(|count| *count > 0);
+        for (option, given, stored) in [
+            (
+                "--group-size",
+                self.group_size.map(|size| size.min(genesis.banks.len() as u32)),
+                group_size,
+            ),
+            (
+                "--max-group-positions",
+                self.max_group_positions,
+                genesis.reward_rule.max_group_positions,
+            ),
+        ] {
+            let text = stored.map_or("not given".to_owned(), |value| value.to_string());
+            ensure!(given.is_none() || given == stored, "{option} was {text}");
+        }
         let holdouts = self.holdout.iter().map(|entry| (entry.first_round, &entry.path));
         for (round, path) in self.benchmark.iter().map(|path| (1, path)).chain(holdouts) {
             let digest = Benchmark::read_file(path)?.get_digest();

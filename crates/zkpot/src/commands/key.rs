@@ -1,4 +1,4 @@
-//! `zkpot key`: creates and shows the key of a bank, validator, operator, auditor or curator.
+//! `zkpot key`: creates and shows the key of any member, or a recovery key.
 
 use std::fmt;
 use std::path::PathBuf;

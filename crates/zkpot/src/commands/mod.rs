@@ -12,6 +12,7 @@ mod explorer;
 mod genesis;
 mod key;
 mod ledger;
+mod member;
 mod model;
 mod prove;
 mod receipt;
@@ -72,6 +73,9 @@ pub enum Command {
     /// Propose, approve and submit a configuration change.
     #[command(subcommand)]
     Change(change::Arguments),
+    /// List, add, freeze or remove banks, or replace their keys, without the operators.
+    #[command(subcommand)]
+    Member(member::Arguments),
     /// Run a consortium on this machine, one process per validator.
     Devnet(devnet::Arguments),
 }
@@ -98,6 +102,7 @@ impl Command {
             Self::Decrypt(arguments) => arguments.run(output),
             Self::Genesis(arguments) => arguments.run(output),
             Self::Change(arguments) => arguments.run(output),
+            Self::Member(arguments) => arguments.run(output),
             Self::Devnet(arguments) => arguments.run(output),
         }
     }

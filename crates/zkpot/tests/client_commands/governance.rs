@@ -5,7 +5,10 @@ use std::os::unix::fs::PermissionsExt;
 
 use zkpot_devnet::{KeySource, Launcher, Layout, PortLease, Supervisor};
 use zkpot_files::{FileFormat, IfExists};
-use zkpot_ledger::{Change, Edit, ModelLimit, SignedChange, Validator, get_quorum_size};
+use zkpot_governance::ChangeDraft;
+use zkpot_ledger::{
+    Approval, Change, Edit, ModelLimit, SecretKey, SignedChange, Signer, Validator, get_quorum_size,
+};
 
 use crate::cluster::{
     AUDITOR, Cluster, PROGRAM, Workspace, find_entry, run_concurrently, select_bank, wait_until,
@@ -104,7 +107,11 @@ fn twenty_of_31_approvals_are_too_few() {
 }
 
 fn check_change_results(validator_count: usize) {
-    let cluster = Cluster::start_with(Workspace::with_generated_data(), validator_count, |_| {});
+    // Under later rules, a change does not supersede another of the same round.
+    let cluster =
+        Cluster::start_with(Workspace::with_generated_data(), validator_count, |consortium| {
+            consortium.settings.rules_version = 3
+        });
     let quorum_size = get_quorum_size(validator_count);
     for (name, limit, approval_count) in
         [("short", 32, quorum_size - 1), ("first", 33, quorum_size), ("second", 34, quorum_size)]
@@ -239,7 +246,11 @@ fn a_change_of_the_metric_ranks_later_rounds_by_cost() {
 fn an_approval_by_another_key_is_dropped() {
     let cluster = Cluster::start_with(Workspace::with_generated_data(), 1, |_| {});
     approve_change(&cluster, "change", "[[edits]]\nset_max_hidden_units = 64", 1);
-    cluster.run_command("change sign change --key bank-0/bank.key --output extra").unwrap();
+    let mut draft = ChangeDraft::load_file(&cluster.get_path("change")).unwrap();
+    let key = SecretKey::read_file(&cluster.get_path("bank-0/bank.key")).unwrap();
+    let signature = key.sign_digest(&draft.subject.compute_hash());
+    draft.merge_approvals([Approval { operator_key: key.get_public_key(), signature }]);
+    draft.create_file(&cluster.get_path("extra")).unwrap();
     let report = cluster.run_command(format!("change inspect extra {OPERATOR}")).unwrap();
     assert!(report["refusal"].is_null(), "{report}");
     assert_eq!(report["dropped_keys"].as_array().unwrap().len(), 1);

@@ -14,7 +14,7 @@ use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, sleep_until};
 use zkpot_client::tasks::spawn_task;
 use zkpot_client::{ReadError, SessionError};
-use zkpot_ledger::{BankId, ConfigurationHash, Round, TransactionId};
+use zkpot_ledger::{BankId, ConfigurationHash, PublicKey, Round, TransactionId};
 
 use super::bank_files::{FileChange, FileWatcher, OpenedBank};
 use super::bank_tasks::BankTasks;
@@ -55,6 +55,8 @@ struct RoundActivity {
     retry_times: BTreeMap<Step, Instant>,
     /// The submissions whose outcome is final.
     reported_ids: BTreeSet<TransactionId>,
+    /// The frozen key that has been reported.
+    frozen_key: Option<PublicKey>,
 }
 
 /// Takes part in every round with the model in one file.
@@ -341,5 +343,6 @@ fn is_denial(error: &BankError) -> bool {
         error,
         BankError::Session(SessionError::Read(ReadError::Denied(_)))
             | BankError::UnknownBank { .. }
+            | BankError::FrozenKey { .. }
     )
 }

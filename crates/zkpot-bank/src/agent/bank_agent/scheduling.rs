@@ -1,11 +1,11 @@
 //! Starts the steps of a bank that are due.
 
 use tokio::time::Instant;
-use zkpot_ledger::Round;
+use zkpot_ledger::{PublicKey, Round, Signer};
 
 use super::{BankAgent, Completion};
-use crate::agent::Step;
 use crate::agent::steps::{StepContext, StepReport};
+use crate::agent::{Event, Step};
 use crate::{BankError, Phase};
 
 /// With this many events unwritten, and one for each hosted bank, no round is checked. Its result then waits
@@ -65,11 +65,35 @@ impl BankAgent {
         }
     }
 
+    /// Returns whether the key is frozen in the open round or the next one. Nothing that it sends in the
+    /// open round counts then.
+    fn report_frozen_key(&mut self) -> bool {
+        let (bank, round) = (&self.context.bank, self.open_round.round);
+        let is_frozen = |key: &PublicKey| {
+            let configurations =
+                [round, round + 1].map(|round| bank.get_reader().get_configuration(round));
+            configurations
+                .iter()
+                .any(|configuration| configuration.find_frozen_bank_id(key).is_some())
+        };
+        let Some(public_key) =
+            bank.session.get_key().ok().map(Signer::get_public_key).filter(is_frozen)
+        else {
+            return false;
+        };
+        if self.open_round.frozen_key.replace(public_key) != Some(public_key) {
+            self.missed_rounds.settle_round(round);
+            self.report_event(round, Event::KeyFrozen { round, public_key });
+        }
+        true
+    }
+
     /// Starts the open round's registration and submission, unless they are complete.
     fn start_sending(&mut self) {
         let round = self.open_round.round;
         if self.context.bank.get_reader().get_open_round() == 0
             || self.progress.attempted_round != round
+            || self.report_frozen_key()
         {
             return;
         }

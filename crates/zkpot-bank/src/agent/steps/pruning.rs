@@ -3,7 +3,7 @@
 use std::sync::atomic::Ordering;
 
 use zkpot_client::TransactionKind;
-use zkpot_ledger::Round;
+use zkpot_ledger::{Outcome, Round};
 
 use super::{StepContext, StepReport};
 use crate::BankError;
@@ -26,8 +26,8 @@ impl StepContext {
         Ok(StepReport { refused_cutoff_round, ..StepReport::complete(event) })
     }
 
-    /// Returns the last round up to `final_round` with a saved registration, if its record lacks that.
-    /// A restore of the validators can lose a receipt's transaction. Each round is looked up once.
+    /// Returns the last round up to `final_round` with a saved registration, if its record does not count
+    /// that, after a freeze or a restore of the validators. Each round is looked up once.
     async fn find_lost_registration(&self, final_round: Round) -> Result<Option<Round>, BankError> {
         let (reader, send_log) = (self.bank.get_reader(), self.bank.session.get_send_log());
         let first_round = (self.checked_registration_round.load(Ordering::Relaxed) + 1)
@@ -39,7 +39,9 @@ impl StepContext {
                 if send_log.has_receipt_file(&header)? {
                     has_receipt = true;
                     let _permit = self.acquire_result_permit(round).await?;
-                    is_lost |= reader.fetch_result(&header).await?.is_none();
+                    let result = reader.fetch_result(&header).await?;
+                    is_lost |= result
+                        .is_none_or(|proof| matches!(proof.entry.outcome, Outcome::Frozen { .. }));
                 }
             }
             if is_lost {

@@ -1,0 +1,73 @@
+//! The edits that undo what a stolen registrar key did.
+
+use zkpot_ledger::{BankId, Change, Configuration, Edit, PublicKey, Registrar, Round};
+
+use crate::GovernanceError;
+use crate::descriptions::build_change;
+
+/// The first pass frees the keys that banks have swapped, and the second one assigns them.
+const MAX_PASS_COUNT: usize = 3;
+
+/// The operators' change that gives a registrar a new key, and undoes its edits since an earlier round.
+#[derive(Clone, Debug)]
+pub struct RegistrarRepair {
+    /// The change of the newest configuration.
+    pub change: Change,
+    /// Whether it also restores the banks' keys. If those edits do not fit, it freezes all the banks.
+    pub restores_banks: bool,
+}
+
+impl RegistrarRepair {
+    /// `earlier` is the last configuration that has no edit of the thief's.
+    pub fn new(
+        (earlier, newest): (&Configuration, &Configuration),
+        name: &str,
+        public_key: PublicKey,
+        activation_round: Round,
+    ) -> Result<Self, GovernanceError> {
+        let registrar = newest.find_registrar(name);
+        let registrar = registrar.ok_or_else(|| GovernanceError::UnknownRegistrar(name.into()))?;
+        if registrar.public_key == public_key {
+            return Err(GovernanceError::UnchangedRegistrarKey(public_key));
+        }
+        let replacement = [
+            Edit::DiscardBanks { registrar: name.into(), first_id: earlier.banks.len() as BankId },
+            Edit::ReplaceRegistrar(Registrar { public_key, is_frozen: false, ..registrar.clone() }),
+        ];
+        let mut edits = replacement.to_vec();
+        for _ in 0..MAX_PASS_COUNT {
+            let change = Change { parent_hash: newest.get_hash(), edits: edits.clone().into() };
+            let result = change.apply_to(newest, activation_round)?;
+            edits.extend(list_repairing_edits(&result, earlier, name));
+        }
+        match build_change(edits, newest, activation_round) {
+            Err(GovernanceError::ChangeTooLarge { .. }) => {
+                let edits = [Edit::FreezeBanks { registrar: name.into() }].into_iter();
+                let edits = edits.chain(replacement).collect();
+                let change = build_change(edits, newest, activation_round)?;
+                Ok(Self { change, restores_banks: false })
+            }
+            result => Ok(Self { change: result?, restores_banks: true }),
+        }
+    }
+}
+
+/// Returns [`Configuration::list_restoring_edits`], with a freeze of each key that they replace.
+pub(crate) fn list_repairing_edits(
+    current: &Configuration,
+    earlier: &Configuration,
+    registrar: &str,
+) -> Vec<Edit> {
+    let add_freeze = |edit: Edit| {
+        let name = match &edit {
+            Edit::RotateBankKey { name, .. } | Edit::RemoveBank { name } => Some(name.clone()),
+            _ => None,
+        };
+        let is_active = |name: &String| {
+            let id = current.find_bank_by_name(name);
+            id.is_some_and(|id| current.banks[id as usize].get_active_key().is_some())
+        };
+        name.filter(is_active).map(|name| Edit::FreezeBank { name }).into_iter().chain([edit])
+    };
+    current.list_restoring_edits(earlier, registrar).into_iter().flat_map(add_freeze).collect()
+}

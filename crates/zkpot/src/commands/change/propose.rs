@@ -1,0 +1,142 @@
+//! Turns edits into a proposal on the ledger, or into a change file.
+
+use std::path::PathBuf;
+use std::process::ExitCode;
+use std::time::Duration;
+
+use anyhow::ensure;
+use clap::{Args, value_parser};
+use zkpot_client::Session;
+use zkpot_governance::{
+    ChangeDraft, RegistrarRepair, Subject, create_change, settle_previous_round,
+};
+use zkpot_ledger::{ACTIVATION_DELAY, Change, Proposal, PublicKey, Round};
+use zkpot_output::Output;
+
+use super::draft::Draft;
+use super::list::fetch_open_proposals;
+use super::report::Report;
+use super::review::{Readiness, review_draft};
+use super::send::{ChangeSender, SendMode};
+use super::{DeliveryArguments, create_draft_file};
+use crate::arguments::SinceRoundArgument;
+
+#[derive(Args)]
+pub struct ProposalArguments {
+    #[command(flatten)]
+    delivery: DeliveryArguments,
+    /// For how many rounds it can collect approvals [default: the limit, which is 30 days].
+    #[arg(long, value_name = "N", value_parser = value_parser!(u64).range(1..))]
+    open_rounds: Option<Round>,
+    /// Send nothing, and create this change file for `change sign`.
+    #[arg(long, value_name = "FILE", conflicts_with = "wait")]
+    output: Option<PathBuf>,
+}
+
+#[derive(Args)]
+pub struct RepairArguments {
+    /// The registrar's name.
+    #[arg(long, value_name = "NAME")]
+    registrar: String,
+    #[command(flatten)]
+    since: SinceRoundArgument,
+    /// The registrar's new public key.
+    #[arg(long, value_name = "KEY")]
+    public_key: PublicKey,
+}
+
+pub enum EditSource {
+    File(PathBuf),
+    Repair(RepairArguments),
+}
+
+impl EditSource {
+    async fn create_change(&self, session: &Session) -> anyhow::Result<Change> {
+        let (chain, round) = (session.get_reader().get_chain(), session.get_next_round());
+        let parent = chain.get_newest();
+        // A change waits for its parent to become active, and a proposal does not.
+        let first_round =
+            if parent.has_version_4_rules() { round } else { parent.activation_round };
+        let activation_round = round.max(first_round) + ACTIVATION_DELAY;
+        let RepairArguments { registrar, since, public_key } = match self {
+            Self::File(path) => return Ok(create_change(path, parent, activation_round)?),
+            Self::Repair(arguments) => arguments,
+        };
+        let earlier = since.fetch_configuration(session).await?;
+        let repair =
+            RegistrarRepair::new((&earlier, parent), registrar, *public_key, activation_round)?;
+        let command = format!(
+            "the new key must run `zkpot member restore --since-round {}`",
+            since.since_round
+        );
+        if !repair.restores_banks {
+            eprintln!(
+                "The banks' keys do not fit one proposal, so it freezes them; afterwards {command}"
+            );
+        } else if parent.find_registrar(registrar).is_some_and(|entry| !entry.is_frozen) {
+            eprintln!(
+                "The old key is not frozen, so it can make further edits; afterwards {command}"
+            );
+        }
+        Ok(repair.change)
+    }
+}
+
+impl ProposalArguments {
+    pub async fn propose_edits(
+        self,
+        source: EditSource,
+        output: Output,
+    ) -> anyhow::Result<ExitCode> {
+        let Some(path) = &self.output else { return self.send_proposal(source, output).await };
+        let session = self.delivery.config.connect_session().await?;
+        let draft = self.create_draft(source.create_change(&session).await?, &session);
+        let review = review_draft(&draft, &session, &self.delivery.exceptions).await;
+        let review = match review {
+            // Validators need to run only once the change is submitted.
+            Err(error) if !error.is_transient() => return Err(error.into()),
+            result => result,
+        };
+        let readiness = Readiness::new(&draft, &session, None, review);
+        create_draft_file(&draft, path)?;
+        output.print_report(&Report::new(draft.into(), Some(readiness)))?;
+        Ok(ExitCode::SUCCESS)
+    }
+
+    async fn send_proposal(&self, source: EditSource, output: Output) -> anyhow::Result<ExitCode> {
+        let sender = ChangeSender::open(&self.delivery, SendMode::Propose, output)?;
+        let session = &sender.session;
+        settle_previous_round(session, Duration::ZERO).await?;
+        ensure!(
+            session.get_reader().get_chain().get_newest().has_version_4_rules(),
+            "the ledger collects approvals only under rules version 4; pass --output, and use `change \
+             sign` and `change submit`"
+        );
+        let change = source.create_change(session).await?;
+        // A repeated command must not split the approvals between two proposals.
+        let mut proposals = fetch_open_proposals(session).await?.into_iter();
+        match proposals.find(|open| open.signed.proposal.edits == change.edits) {
+            Some(open) => {
+                let sender = sender.into_approver();
+                sender.send_draft(Draft::from_open_proposal(open, &sender.session)).await
+            }
+            None => sender.send_draft(self.create_draft(change, session).into()).await,
+        }
+    }
+
+    fn create_draft(&self, change: Change, session: &Session) -> ChangeDraft {
+        let (chain, round) = (session.get_reader().get_chain(), session.get_next_round());
+        let parent = chain.get_newest();
+        if !parent.has_version_4_rules() {
+            return ChangeDraft::new(Subject::Change(change), parent);
+        }
+        let expiry_round = match self.open_rounds {
+            Some(round_count) => round.saturating_add(round_count),
+            None => parent.get_max_expiry_round(round),
+        };
+        ChangeDraft::new(
+            Subject::Proposal(Proposal::new(parent, expiry_round, change.edits)),
+            parent,
+        )
+    }
+}
