@@ -13,6 +13,7 @@ mod agent_service;
 mod arguments;
 mod commands;
 mod configuration_report;
+mod edit_report;
 mod event_queue;
 mod format;
 mod health;

@@ -6,12 +6,12 @@ use serde::Serialize;
 use zkpot_bank::{SubmissionRow, build_leaderboard};
 use zkpot_client::format_time;
 use zkpot_ledger::{
-    AdvanceRegistration, AnnouncedHoldout, BankId, Body, ChangeResult, Commitment, Configuration,
-    Digest, Ed25519, Edit, Entry, FinalRecord, Outcome, RecordHash, RecordHeader, SignatureScheme,
-    TransactionId,
+    AnnouncedHoldout, Commitment, Configuration, Entry, FinalRecord, Outcome, RecordHash,
+    RecordHeader, TransactionId,
 };
 
-use crate::format::{describe_edit, format_benchmark, format_table};
+use crate::edit_report::EditReport;
+use crate::format::{format_benchmark, format_table};
 
 #[derive(Serialize)]
 pub struct RecordReport {
@@ -23,7 +23,8 @@ pub struct RecordReport {
     /// The submissions, best first.
     entries: Vec<SubmissionRow>,
     registrations: Vec<RegistrationRow>,
-    changes: Vec<ChangeRow>,
+    #[serde(flatten)]
+    edits: EditReport,
 }
 
 #[derive(Serialize)]
@@ -34,67 +35,27 @@ struct RegistrationRow {
     is_current: bool,
 }
 
-#[derive(Serialize)]
-struct ChangeRow {
-    submission_id: TransactionId,
-    change_hash: Digest,
-    result: ChangeResult,
-    edits: Vec<Edit>,
-    /// The validators whose operators approved it.
-    approvers: Vec<String>,
-}
-
 impl RecordReport {
     pub fn new(
         configuration: &Configuration,
         FinalRecord { record, certificate }: FinalRecord,
     ) -> Self {
-        let get_name = |id: BankId| configuration.banks[id as usize].name.clone();
+        let build_registration = |Entry { header, outcome }: &Entry| {
+            let (bank, is_current) = match *outcome {
+                Outcome::Registered { bank, is_current } => (bank, is_current),
+                Outcome::Frozen { bank } => (bank, false),
+                _ => return None,
+            };
+            Some(RegistrationRow {
+                commitment: header.body.get_registration()?.commitment,
+                submission_id: header.compute_id(),
+                bank: configuration.banks[bank as usize].name.clone(),
+                is_current,
+            })
+        };
         let entries = build_leaderboard(configuration, &record);
-        let (mut registrations, mut changes) = (Vec::new(), Vec::new());
-        for Entry { header, outcome } in record.entries {
-            let submission_id = header.compute_id();
-            match (header.body, outcome) {
-                (
-                    Body::Registration(body)
-                    | Body::AdvanceRegistration(AdvanceRegistration { registration: body, .. }),
-                    Outcome::Registered { bank, is_current },
-                ) => {
-                    let (bank, commitment) = (get_name(bank), body.commitment);
-                    registrations.push(RegistrationRow {
-                        submission_id,
-                        bank,
-                        commitment,
-                        is_current,
-                    });
-                }
-                (Body::Change(body), Outcome::Change(result)) => {
-                    let change_hash = body.change.compute_hash();
-                    let has_approved = |key| {
-                        let mut approvals = body.approvals.iter();
-                        approvals.find(|approval| approval.operator_key == key).is_some_and(
-                            |approval| Ed25519.is_valid(&change_hash, &key, &approval.signature),
-                        )
-                    };
-                    let approvers = (configuration.validators.iter())
-                        .filter(|validator| has_approved(validator.operator_key))
-                        .map(|validator| validator.name.clone())
-                        .collect();
-                    let edits = body.change.edits.into();
-                    changes.push(ChangeRow {
-                        submission_id,
-                        change_hash,
-                        result,
-                        edits,
-                        approvers,
-                    });
-                }
-                // The header lists the resulting holdouts, and `entries` the submissions.
-                (_, Outcome::Curated { .. } | Outcome::Scored { .. }) => {}
-                (_, Outcome::Edited { .. } | Outcome::Proposal(_) | Outcome::Frozen { .. }) => {}
-                _ => unreachable!("a quorum recomputed the record, so each outcome fits its body"),
-            }
-        }
+        let registrations = record.entries.iter().filter_map(build_registration).collect();
+        let edits = EditReport::new(configuration, &record.header, &record.entries);
         Self {
             record_hash: certificate.claim.record_hash,
             deadline: format_time(configuration.timing.get_deadline_ms(record.header.round)),
@@ -102,7 +63,7 @@ impl RecordReport {
             signature_count: certificate.signatures.len(),
             entries,
             registrations,
-            changes,
+            edits,
         }
     }
 }
@@ -161,14 +122,7 @@ impl fmt::Display for RecordReport {
         for withdrawal in self.header.get_withdrawals() {
             writeln!(formatter, "Holdout {:.16}: withdrawn", withdrawal.digest)?;
         }
-        for ChangeRow { change_hash, result, edits, approvers, .. } in &self.changes {
-            writeln!(formatter, "Change {change_hash}: {result:?}")?;
-            for (number, edit) in (1..).zip(edits) {
-                writeln!(formatter, "  {number}. {}", describe_edit(edit))?;
-            }
-            writeln!(formatter, "  Approved by the operators of {}", approvers.join(", "))?;
-        }
-        Ok(())
+        self.edits.fmt(formatter)
     }
 }
 

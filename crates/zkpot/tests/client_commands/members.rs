@@ -195,6 +195,8 @@ fn an_offline_recovery_key_replaces_a_stolen_key_and_the_agent_continues() {
     cluster.wait_for_next_round();
     let sent = cluster.run_command(format!("member submit signed {bank}")).unwrap();
     let submitted = submit_model(&cluster, "--config thief.toml").unwrap();
+    let edits = &cluster.read_record(&sent["round"])["member_edits"][0];
+    assert_eq!((&edits["role"], &edits["applied_count"]), (&json!("recovery key"), &json!(2)));
     let record = cluster.read_record(&submitted["round"]);
     let entry = find_entry(&record, &submitted).unwrap();
     assert_eq!(
