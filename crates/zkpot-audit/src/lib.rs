@@ -238,6 +238,9 @@ impl Audit {
             scope,
             transaction_count: 0,
             proof_count: 0,
+            member_edit_count: 0,
+            applied_proposal_count: 0,
+            frozen_count: 0,
             total_rewards: 0,
             trusted: Trust {
                 genesis_hash: genesis.get_hash(),

@@ -1,11 +1,13 @@
 //! What a passed audit has confirmed, and what it has taken on trust.
 
+use std::collections::BTreeSet;
 use std::fmt;
 
 use serde::Serialize;
 use zkpot_client::RecordReference;
 use zkpot_ledger::{
-    ConfigurationHash, Entry, Outcome, PublicKey, Record, RecordHash, Round, TransactionId,
+    Body, ConfigurationHash, Entry, Outcome, ProposalResult, PublicKey, Record, RecordHash, Round,
+    TransactionId,
 };
 
 use crate::ProofScope;
@@ -25,6 +27,12 @@ pub struct AuditSummary {
     pub transaction_count: u64,
     /// The proofs among them.
     pub proof_count: u64,
+    /// The applied edits of registrars, recovery keys and banks.
+    pub member_edit_count: u64,
+    /// The applied proposals of operators.
+    pub applied_proposal_count: u64,
+    /// The submissions and registrations that did not count, because their key was frozen.
+    pub frozen_count: u64,
     /// The rewards of the range, in minor currency units.
     pub total_rewards: u128,
     /// What these results rest on.
@@ -41,7 +49,23 @@ impl AuditSummary {
     /// `checked_indexes` are the entries whose transactions were checked, in ascending order.
     pub(crate) fn add_record(&mut self, record: &Record, checked_indexes: &[usize]) {
         self.transaction_count += checked_indexes.len() as u64;
-        for (index, Entry { outcome, .. }) in record.entries.iter().enumerate() {
+        let applied_proposal = record.header.get_applied_proposal();
+        let mut applied_hashes =
+            BTreeSet::from_iter(applied_proposal.map(|signed| signed.proposal.compute_hash()));
+        for (index, Entry { header, outcome }) in record.entries.iter().enumerate() {
+            match (&header.body, outcome) {
+                (_, Outcome::Edited { applied_count, .. }) => {
+                    self.member_edit_count += u64::from(*applied_count)
+                }
+                (_, Outcome::Frozen { .. }) => self.frozen_count += 1,
+                (Body::Proposal(signed), Outcome::Proposal(ProposalResult::Applied)) => {
+                    applied_hashes.insert(signed.proposal.compute_hash());
+                }
+                (Body::Approvals(body), Outcome::Proposal(ProposalResult::Applied)) => {
+                    applied_hashes.insert(body.proposal_hash);
+                }
+                _ => {}
+            }
             let Outcome::Scored { reward, .. } = outcome else { continue };
             self.total_rewards += u128::from(*reward);
             match checked_indexes.binary_search(&index) {
@@ -49,6 +73,7 @@ impl AuditSummary {
                 Err(_) => *self.trusted.unverified_proof_count.get_or_insert(0) += 1,
             }
         }
+        self.applied_proposal_count += applied_hashes.len() as u64;
     }
 }
 
@@ -97,7 +122,7 @@ pub struct Trust {
     /// The genesis, from which the audit followed the operators' approvals.
     pub genesis_hash: ConfigurationHash,
     /// The certified record whose state the audit started from, or `None` for the genesis. The
-    /// balances and registrations in that state were not recomputed.
+    /// members, open proposals, balances and registrations in that state were not recomputed.
     pub state: Option<RecordReference>,
     /// The first round of this auditor's consecutive earlier full audits, which end just before the range.
     pub audited_since_round: Option<Round>,
@@ -115,7 +140,10 @@ impl fmt::Display for Trust {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         writeln!(formatter, "Trusted:\n  the genesis {}", self.genesis_hash)?;
         if let Some(record) = self.state {
-            writeln!(formatter, "  the balances and registrations after the record {record}")?;
+            writeln!(
+                formatter,
+                "  the members, balances and registrations after the record {record}"
+            )?;
         }
         if let Some(round) = self.audited_since_round {
             writeln!(formatter, "  earlier audits of all rounds from {round} up to this range")?;

@@ -14,6 +14,8 @@ use zkpot_ledger::{
 const STATEMENT_COLUMNS: [&str; 7] =
     ["round", "deadline", "bank_id", "bank", "submission_id", "rank", "reward"];
 const PAYOUT_COLUMNS: [&str; 3] = ["bank_id", "bank", "payout"];
+/// They follow if any bank has a registrar, a group or a frozen key.
+const MEMBERSHIP_COLUMNS: [&str; 3] = ["status", "registrar", "group"];
 
 /// Why a report was not written.
 #[derive(Debug, thiserror::Error)]
@@ -67,9 +69,10 @@ pub async fn write_report(
     let mut writer = ReportWriter::new(kind, None, output)?;
     if let Some(bank_id) = selected_bank {
         writer.selection = Some(BankSelection::Id(bank_id));
-        // It has the names of all earlier banks.
-        let configuration = reader.fetch_configuration(*rounds.end()).await?;
         let bank_rounds = reader.fetch_bank_rounds(bank_id, rounds, report_progress).await?;
+        let Some(last) = bank_rounds.last() else { return writer.finish_report() };
+        // It has the names of all earlier banks.
+        let configuration = reader.fetch_header_configuration(&last.header).await?;
         for BankRound { header, ranked_entry, .. } in bank_rounds {
             writer.add_entries(&configuration, &header, &ranked_entry)?;
         }
@@ -104,17 +107,16 @@ pub struct ReportWriter<W: Write> {
 }
 
 impl<W: Write> ReportWriter<W> {
-    /// Writes the CSV header of a report on one bank or all.
+    /// Starts a report on one bank or all.
     pub fn new(
         kind: ReportKind,
         bank_name: Option<String>,
         output: W,
     ) -> Result<Self, TreasuryError> {
         let mut writer = csv::Writer::from_writer(output);
-        writer.write_record(match kind {
-            ReportKind::Statement => &STATEMENT_COLUMNS[..],
-            ReportKind::Payouts => &PAYOUT_COLUMNS[..],
-        })?;
+        if kind == ReportKind::Statement {
+            writer.write_record(STATEMENT_COLUMNS)?;
+        }
         let (totals, payouts, last_configuration) = Default::default();
         let selection = bank_name.map(BankSelection::Name);
         Ok(Self { kind, selection, writer, totals, payouts, last_configuration })
@@ -164,15 +166,39 @@ impl<W: Write> ReportWriter<W> {
     /// Writes the remaining rows, and returns the sums.
     pub fn finish_report(mut self) -> Result<Totals, TreasuryError> {
         self.totals.total_reported = self.payouts.iter().sum();
-        let banks = self.last_configuration.iter().flat_map(|configuration| &configuration.banks);
-        for ((id, bank), payout) in (0..).zip(banks).zip(&self.payouts) {
-            if self.kind == ReportKind::Payouts && self.is_selected(id, &bank.name) {
-                self.writer.serialize((id, escape_text(&bank.name), payout))?;
-                self.totals.row_count += 1;
-            }
+        if self.kind == ReportKind::Payouts {
+            self.write_payouts()?;
         }
         self.writer.flush().map_err(csv::Error::from)?;
         Ok(self.totals)
+    }
+
+    fn write_payouts(&mut self) -> Result<(), csv::Error> {
+        let Some(configuration) = self.last_configuration.take() else {
+            return self.writer.write_record(PAYOUT_COLUMNS);
+        };
+        let has_membership = (configuration.banks.iter())
+            .any(|bank| bank.is_frozen || bank.registrar.is_some() || bank.group.is_some());
+        let column_count =
+            PAYOUT_COLUMNS.len() + if has_membership { MEMBERSHIP_COLUMNS.len() } else { 0 };
+        self.writer
+            .write_record(PAYOUT_COLUMNS.iter().chain(&MEMBERSHIP_COLUMNS).take(column_count))?;
+        for ((id, bank), payout) in (0..).zip(&configuration.banks).zip(&self.payouts) {
+            if self.is_selected(id, &bank.name) {
+                let status = match (bank.is_frozen, bank.public_key) {
+                    (true, _) => "frozen",
+                    (false, Some(_)) => "member",
+                    (false, None) => "former",
+                };
+                let [registrar, group] = [bank.registrar.as_deref(), configuration.get_group(id)]
+                    .map(|name| name.map(escape_text).unwrap_or_default());
+                let (name, payout) = (escape_text(&bank.name), payout.to_string());
+                let cells = [id.to_string(), name, payout, status.to_owned(), registrar, group];
+                self.writer.write_record(&cells[..column_count])?;
+                self.totals.row_count += 1;
+            }
+        }
+        Ok(())
     }
 
     fn is_selected(&self, bank_id: BankId, bank_name: &str) -> bool {

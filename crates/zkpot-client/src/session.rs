@@ -23,7 +23,7 @@ use zkpot_files::{
 };
 use zkpot_ledger::{
     BankId, BenchmarkDigest, ChainError, Configuration, ConfigurationChain, ConfigurationHistory,
-    Ed25519, PublicKey, Round, Signer,
+    Ed25519, PublicKey, Round, Signer, TrustedConfiguration,
 };
 use zkpot_model::Benchmark;
 use zkpot_proof::{BenchmarkTable, TableError, TableKind};
@@ -184,7 +184,7 @@ impl Session {
         key: Option<MemberKey>,
         keyring: Keyring,
     ) -> Result<Self, SessionError> {
-        let genesis = Arc::new(Configuration::read_file(&config.genesis)?);
+        let TrustedConfiguration(genesis) = TrustedConfiguration::read_file(&config.genesis)?;
         let connector = ProxyConnector::new(config.proxy.as_ref(), &config.no_proxy);
         let identity = key.as_ref().map(MemberKey::create_identity).transpose()?;
         let connections = ConnectionSet::with_identity(identity, Arc::new(connector));
@@ -222,7 +222,7 @@ impl Session {
         };
         let chain = load_from(Arc::clone(&self.genesis));
         let Some(path) = &self.config.checkpoint else { return Ok(chain) };
-        let checkpoint = Configuration::read_file(path)?;
+        let TrustedConfiguration(checkpoint) = TrustedConfiguration::read_file(path)?;
         if chain.contains_configuration(checkpoint.get_hash()) {
             return Ok(chain);
         } else if checkpoint.chain_id != self.genesis.chain_id
@@ -230,7 +230,7 @@ impl Session {
         {
             return Err(SessionError::ForeignCheckpoint(path.clone()));
         }
-        Ok(load_from(Arc::new(checkpoint)))
+        Ok(load_from(checkpoint))
     }
 
     /// Returns the configuration in the file that `genesis` names, which may be a checkpoint.

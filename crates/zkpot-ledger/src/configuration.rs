@@ -178,13 +178,6 @@ impl Configuration {
         Ok(Self::from_valid(settings, index, base))
     }
 
-    /// Performs the check that [`Self::from_certified`] skips.
-    pub fn check_bank_keys(&self) -> Result<(), ConfigurationError> {
-        let mut keys = self.banks.iter().flat_map(crate::Bank::iterate_keys);
-        keys.find(|key| !key.is_well_formed())
-            .map_or(Ok(()), |key| Err(ConfigurationError::MalformedKey(key)))
-    }
-
     /// Returns this configuration with the members of `other`, which may be those of another round. Their
     /// delegates are not checked, so the result is only for look-ups.
     pub fn attach_members(self: &Arc<Self>, other: &Arc<Self>) -> Arc<Self> {
@@ -485,11 +478,9 @@ impl Deref for Configuration {
     }
 }
 
-/// A decoded configuration is trusted, or is compared with a certified hash. A validator also checks the
-/// banks' keys in its genesis.
 impl BorshDeserialize for Configuration {
     fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
-        Self::from_certified(Settings::deserialize_reader(reader)?, None)
+        Self::try_from(Settings::deserialize_reader(reader)?)
             .map_err(|error| io::Error::new(io::ErrorKind::InvalidData, error))
     }
 }

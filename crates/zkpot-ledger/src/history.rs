@@ -9,7 +9,7 @@ use std::sync::{Arc, Mutex};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
-use crate::{ChainError, Change, Configuration, ConfigurationHash, Round};
+use crate::{ChainError, Change, Configuration, ConfigurationHash, Round, TrustedConfiguration};
 
 /// Covers the last final round and the two open ones.
 const WHOLE_CONFIGURATION_COUNT: usize = 3;
@@ -24,6 +24,7 @@ struct Step {
     parent_hash: Option<ConfigurationHash>,
     /// The change that made it, once its approvals have been checked.
     change: Option<Arc<Change>>,
+    #[borsh(deserialize_with = "TrustedConfiguration::decode_option")]
     configuration: Option<Arc<Configuration>>,
 }
 

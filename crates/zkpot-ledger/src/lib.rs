@@ -60,6 +60,7 @@ mod tally;
 #[cfg(feature = "test-support")]
 pub mod testing;
 mod transaction;
+mod trusted;
 mod validator_set;
 mod verified;
 mod withdrawal;
@@ -129,6 +130,7 @@ pub use snapshot::{CertifiedState, CommitteeChange, SnapshotError, StateSnapshot
 pub use state::{LedgerState, RecordError};
 pub use tally::{Tally, Threshold};
 pub use transaction::{Header, MAX_HEADER_LENGTH, SignedHeader, Transaction};
+pub use trusted::TrustedConfiguration;
 pub use validator_set::ValidatorSet;
 pub use verified::Verified;
 pub use withdrawal::{MAX_WITHDRAWN_DIGEST_COUNT, Withdrawal};

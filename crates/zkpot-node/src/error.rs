@@ -5,7 +5,7 @@ use std::net::SocketAddr;
 use std::path::PathBuf;
 
 use zkpot_files::FileError;
-use zkpot_ledger::{ConfigurationError, UnsupportedRules};
+use zkpot_ledger::UnsupportedRules;
 use zkpot_proof::SelfTestError;
 
 use crate::StorageError;
@@ -23,8 +23,6 @@ pub enum NodeError {
         path.display()
     )]
     NotGenesis { path: PathBuf, activation_round: u64 },
-    #[error("{}: {cause}", path.display())]
-    InvalidGenesis { path: PathBuf, cause: ConfigurationError },
     #[error(
         "{}: a holdout benchmark cannot be listed in `benchmarks`; its curator releases it",
         path.display()

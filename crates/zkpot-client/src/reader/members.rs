@@ -80,7 +80,7 @@ impl LedgerReader {
     }
 
     /// Returns the configuration of `round` with that round's members. The round is final, or one of the
-    /// two after a final one.
+    /// two after a final one, and the reader has synchronized or read a record since the round before last.
     pub async fn fetch_configuration(&self, round: Round) -> Result<Arc<Configuration>, ReadError> {
         let chain = self.get_chain();
         let known = Arc::clone(chain.get_committee(round)?.get_configuration());
@@ -150,7 +150,12 @@ impl LedgerReader {
         let header =
             self.records.verify_header_from(endpoint, final_header).await?.into_inner().header;
         let final_round = header.round;
-        if self.has_retired_quorum(final_round) {
+        // Retired keys can certify any members, for their own rounds or under a configuration that they hide.
+        let configurations = &self.configurations;
+        if self.has_retired_quorum(final_round)
+            || !configurations.is_chain_confirmed(&self.get_chain())
+            || !configurations.is_synchronized_since(self.get_open_round().saturating_sub(1).max(1))
+        {
             let hash = Box::pin(self.fetch_record_hash(final_round)).await;
             check_answer(hash.ok() == Some(header.compute_hash()), UNLINKED_RECORD)?;
         }

@@ -9,7 +9,9 @@ use std::sync::{Arc, Mutex};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use zkpot_files::{Access, FileError, FileFormat, write_without_sync};
-use zkpot_ledger::{ConfigurationChain, Digest, KnownMembers, MembersDelta, Round, Settings};
+use zkpot_ledger::{
+    ConfigurationChain, ConfigurationHash, Digest, KnownMembers, MembersDelta, Round, Settings,
+};
 
 use crate::files::{create_directory, get_directory};
 
@@ -24,6 +26,8 @@ struct StoredMembers {
     /// The versions are those of the rounds after this one.
     final_round: Round,
     versions: Vec<(MembersDelta, Digest)>,
+    /// The configuration of the last version.
+    configuration_hash: ConfigurationHash,
 }
 
 impl FileFormat for StoredMembers {
@@ -43,11 +47,8 @@ impl StoredMembers {
             let delta = version.compute_members_delta(std::mem::replace(&mut base, version));
             (delta, version.get_members_hash())
         };
-        Self {
-            base_hash,
-            final_round,
-            versions: versions.into_iter().map(describe_version).collect(),
-        }
+        let versions = versions.into_iter().map(describe_version).collect();
+        Self { base_hash, final_round, versions, configuration_hash: base.compute_hash() }
     }
 
     /// Returns `base` with each version of the members.
@@ -97,6 +98,8 @@ impl MemberFiles {
                 Arc::new(delta.apply_certified(&previous, &rules, members.get_members_hash())?);
             configurations.push(Arc::clone(&previous));
         }
+        // Another process may have stored the members before the configuration.
+        (previous.get_hash() == recent.configuration_hash).then_some(())?;
         let configurations = configurations.try_into().ok()?;
         chain.update_members(KnownMembers { final_round: recent.final_round, configurations });
         Some(())
@@ -112,8 +115,9 @@ impl MemberFiles {
         let base = stored.as_ref().and_then(|stored| self.load_base(chain, stored.base_hash));
         if stored.filter(|_| base.is_some()).is_some_and(|stored| {
             let hashes = stored.versions.iter().map(|(_, hash)| *hash);
-            stored.final_round >= *final_round
-                || hashes.eq(versions.map(Settings::get_members_hash))
+            stored.final_round > *final_round
+                || (stored.configuration_hash == configurations[1].get_hash()
+                    && hashes.eq(versions.map(Settings::get_members_hash)))
         }) {
             return Ok(());
         }

@@ -24,8 +24,8 @@ use crate::{
     Balances, BankId, BenchmarkDigest, Body, BodyKind, Committee, Configuration, Digest, Entry,
     Header, HeaderCommitments, HeaderError, HoldoutQueue, MAX_VALIDATOR_COUNT, MetricValue,
     Outcome, RankedBanks, Record, RecordHash, RecordHeader, Registration, Round, RoundBenchmark,
-    RoundContext, SignatureScheme, TransactionId, UnsupportedRules, UpcomingBenchmarks,
-    ValidatorIndex, Withdrawal,
+    RoundContext, SignatureScheme, TransactionId, TrustedConfiguration, UnsupportedRules,
+    UpcomingBenchmarks, ValidatorIndex, Withdrawal,
 };
 
 /// The most cut-off rounds, or feature schemas, in a decoded state. Each has a table of registrations,
@@ -389,7 +389,7 @@ impl BorshSerialize for LedgerState {
 
 impl BorshDeserialize for LedgerState {
     fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
-        let (round, record_hash, configuration): (_, _, Arc<Configuration>) = decode_value(reader)?;
+        let (round, record_hash, TrustedConfiguration(configuration)) = decode_value(reader)?;
         let (membership, next_byte) = MembershipState::decode_marked(reader)?;
         let (withdrawn_digests, scheduled): (_, Option<ScheduledSettings>) =
             decode_marked_list(&mut io::Read::chain(&[next_byte][..], &mut *reader))?;

@@ -230,7 +230,8 @@ fn a_stored_history_grows_by_its_edits_and_rebuilds_every_configuration() {
             let committee = restored.get_committee(configuration.activation_round + 1).unwrap();
             assert_eq!(committee.get_configuration(), configuration);
         }
-        assert_eq!(Vec::from_iter(restored.iterate_configurations()), expected[trusted_index..]);
+        let rebuilt = restored.iterate_configurations().map(|rebuilt| rebuilt.get_hash());
+        assert!(rebuilt.eq(expected[trusted_index..].iter().map(|each| each.get_hash())));
     }
     let mut foreign =
         ConfigurationChain::new(TestLedger::new(4, 1).consortium.build_genesis(), &Ed25519);

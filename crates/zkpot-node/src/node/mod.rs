@@ -153,9 +153,6 @@ impl Credentials {
             let (path, activation_round) = (config.genesis.clone(), genesis.activation_round);
             return Err(NodeError::NotGenesis { path, activation_round });
         }
-        if let Err(cause) = genesis.check_bank_keys() {
-            return Err(NodeError::InvalidGenesis { path: config.genesis.clone(), cause });
-        }
         let secret_key = environment.keyring.read_file(&config.secret_key)?;
         Ok(Self { genesis: Arc::new(genesis), secret_key })
     }
