@@ -6,7 +6,6 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use bytes::Bytes;
 use zkpot_ledger::{RELAY_TIMEOUT, RelayId, Round, SignedHeader, Transaction, TransactionId};
 
 use crate::context::Context;
@@ -16,6 +15,9 @@ use crate::{Effect, MAX_CLIENT_WAIT, Priority};
 
 /// How long after its start a relay is abandoned, even while this validator is behind.
 const MAX_RELAY_DURATION: Duration = Duration::from_secs(10);
+/// Overdue relays and retained proofs may never be used, so each kind gets only this fraction of
+/// `max_pending_proof_bytes`.
+const IDLE_MEMORY_DIVISOR: usize = 8;
 
 #[derive(Debug)]
 pub(crate) struct Relay {
@@ -60,15 +62,15 @@ pub(crate) struct Relays {
     overdue: BTreeMap<RelayKey, Relay>,
     members: BTreeSet<(TransactionId, DecodingState, RelayId)>,
     retained_proofs: BTreeMap<(Round, TransactionId), Transaction>,
-    /// The bytes of all payloads and retained proofs.
-    byte_count: usize,
+    payload_byte_count: usize,
+    retained_byte_count: usize,
     /// When this validator was last behind.
     last_behind_at: Duration,
 }
 
 impl Relays {
     pub fn get_byte_count(&self) -> usize {
-        self.byte_count
+        self.payload_byte_count + self.retained_byte_count
     }
 
     pub fn count_buffered_items(&self) -> usize {
@@ -82,7 +84,7 @@ impl Relays {
 
     pub fn insert_relay(&mut self, relay: Relay, now: Duration) {
         self.members.extend(relay.iterate_ids().map(|id| (id, DecodingState::Expected, relay.id)));
-        self.byte_count += relay.payload_length;
+        self.payload_byte_count += relay.payload_length;
         self.start_times.insert(relay.id, now);
         self.expected.insert((now, relay.id), relay);
     }
@@ -94,23 +96,13 @@ impl Relays {
             self.members.remove(&(id, DecodingState::Expected, relay_id));
             self.members.remove(&(id, DecodingState::Overdue, relay_id));
         }
-        self.byte_count -= relay.payload_length;
+        self.payload_byte_count -= relay.payload_length;
         Some(relay)
-    }
-
-    /// Keeps the decoded `transaction` for a request with witnesses or an admission.
-    pub fn retain_proof(&mut self, id: TransactionId, transaction: Transaction) {
-        let key = (transaction.get_header().round, id);
-        self.retained_proofs.entry(key).or_insert_with(|| {
-            self.byte_count += transaction.proof.len();
-            // A slice would keep the whole payload in memory.
-            Transaction { proof: Bytes::copy_from_slice(&transaction.proof), ..transaction }
-        });
     }
 
     pub fn take_retained(&mut self, round: Round, id: TransactionId) -> Option<Transaction> {
         let transaction = self.retained_proofs.remove(&(round, id))?;
-        self.byte_count -= transaction.proof.len();
+        self.retained_byte_count -= transaction.proof.len();
         Some(transaction)
     }
 
@@ -118,7 +110,8 @@ impl Relays {
     pub fn drain_retained(&mut self, round: Round) -> Vec<(TransactionId, Transaction)> {
         let proofs = self.retained_proofs.extract_if(.., |(other, _), _| *other == round);
         let proofs: Vec<_> = proofs.map(|((_, id), transaction)| (id, transaction)).collect();
-        self.byte_count -= proofs.iter().map(|(_, entry)| entry.proof.len()).sum::<usize>();
+        self.retained_byte_count -=
+            proofs.iter().map(|(_, entry)| entry.proof.len()).sum::<usize>();
         proofs
     }
 }
@@ -127,8 +120,19 @@ impl Context {
     /// Returns whether relays may hold `length` more bytes. They get half of the limit, so that payloads
     /// whose pieces never come cannot get a direct upload refused.
     pub fn has_relay_capacity(&self, length: usize) -> bool {
-        self.relays.byte_count + length <= self.get_max_proof_bytes(Priority::Demoted)
+        self.relays.get_byte_count() + length <= self.get_max_proof_bytes(Priority::Demoted)
             && self.has_proof_capacity(length, Priority::Receipt)
+    }
+
+    /// Keeps the decoded `transaction` for a request with witnesses or an admission, if there is room.
+    pub fn retain_proof(&mut self, id: TransactionId, transaction: Transaction) {
+        let Relays { retained_proofs, retained_byte_count, .. } = &mut self.relays;
+        let byte_count = *retained_byte_count + transaction.proof.len();
+        if byte_count <= self.parameters.max_pending_proof_bytes / IDLE_MEMORY_DIVISOR
+            && retained_proofs.insert((transaction.get_header().round, id), transaction).is_none()
+        {
+            *retained_byte_count = byte_count;
+        }
     }
 
     /// Returns the next timeout of a relay that is due, or sets the timer.
@@ -138,7 +142,8 @@ impl Context {
             relays.last_behind_at = clock.get_time();
         }
         if let Some(&(started_at, relay_id)) = relays.overdue.keys().next() {
-            let needs_memory = relays.byte_count > parameters.max_pending_proof_bytes / 8;
+            let needs_memory = relays.payload_byte_count
+                > parameters.max_pending_proof_bytes / IDLE_MEMORY_DIVISOR;
             if needs_memory || clock.is_past(started_at + MAX_RELAY_DURATION) {
                 let relay = relays.remove_relay(relay_id)?;
                 effects.emit_effect(Effect::EndRelay(relay.round, relay_id));

@@ -1,6 +1,6 @@
 #!/usr/bin/env bash
-# Applies each patch to a scratch copy of the workspace, and fails unless the tests of the simulator
-# or of the submission machine detect it. Arguments select patches; the default is all of them.
+# Applies each patch to a scratch copy of the workspace, and fails unless the tests of the simulator,
+# the replica or the submission machine detect it. Arguments select patches; the default is all of them.
 set -euo pipefail
 readonly MAX_JOB_COUNT=3
 mutant_directory=$(dirname "$(realpath "$0")")
@@ -19,7 +19,7 @@ export CARGO_PROFILE_RELEASE_{INCREMENTAL=true,LTO=off,DEBUG=false,CODEGEN_UNITS
 # Builds the tests in the directory ../results/$1. A patch that does not compile ends the script.
 build_tests() {
   local output
-  output=$(cargo test --release -p zkpot-simulator -p zkpot-submission --test simulator --test submission --no-run 2>&1) ||
+  output=$(cargo test --release -p zkpot-{simulator,consensus,submission} --test={simulator,scenarios,submission} --no-run 2>&1) ||
     { echo "$output" >&2; exit 2; }
   mkdir "../results/$1"
   sed -n 's/^ *Executable .*(\(.*\))$/\1/p' <<<"$output" | xargs cp --target-directory "../results/$1"

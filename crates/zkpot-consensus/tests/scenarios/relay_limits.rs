@@ -114,6 +114,35 @@ fn a_length_that_the_header_does_not_imply_brings_no_quota() {
 }
 
 #[test]
+fn decoded_proofs_of_late_requests_take_an_eighth_of_the_memory_until_their_round_is_final() {
+    let mut cluster = Cluster::start(4);
+    cluster.parameters.max_pending_proof_bytes = 4 << 20;
+    cluster.restart(0);
+    for round in [1, 2] {
+        let mut batches =
+            [0, 1].map(|bank| build_batch(&cluster, 0, bank..bank + 1, round, 300 << 10));
+        cluster.run_to(round as u32 * ROUND_DURATION - seconds(1));
+        for batch in &mut batches {
+            batch.witnesses =
+                [1, 2].map(|i| request_vote(&mut cluster, i, batch).vote.unwrap()).into();
+        }
+        cluster.run_for(seconds(2));
+        for batch in &batches {
+            let batch = &mut batch.clone();
+            batch.witnesses.clear();
+            send_plan(&mut cluster, 0, batch, build_plan(batch, 0));
+            end_relay(&mut cluster, 0, batch, 1);
+        }
+        // The first proof stays retained in round 1, and is used in round 2.
+        for (index, batch) in batches.iter().enumerate().skip(2 - round as usize) {
+            send_plan(&mut cluster, 0, batch, build_plan(batch, 0));
+            let response = expect_response(&mut cluster, milliseconds(20));
+            assert_eq!(response.vote.is_some(), index == 0, "round {round}: {response:?}");
+        }
+    }
+}
+
+#[test]
 fn undecoded_payloads_take_half_of_the_memory_and_lose_it_when_they_are_overdue() {
     let mut cluster = Cluster::start(4);
     cluster.parameters.max_pending_proof_bytes = 4 << 20;

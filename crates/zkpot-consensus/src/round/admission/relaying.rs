@@ -36,7 +36,7 @@ impl Admitter {
             Err(Refusal::Late { .. }) => scope.is_within_skew(arrival, round.context),
             result => result.is_ok(),
         };
-        if !is_open {
+        if !is_open || members.is_empty() {
             return Ok(());
         }
         self.has_relayed_request = true;
@@ -199,10 +199,8 @@ impl Admitter {
     ) {
         if round.store.is_admitted(&id) {
             self.transactions.verify_admitted(id, transaction, round);
-        } else if !self.transactions.has_proof(&id, round)
-            && round.context.has_relay_capacity(transaction.proof.len())
-        {
-            round.context.relays.retain_proof(id, transaction);
+        } else if !self.transactions.has_proof(&id, round) {
+            round.context.retain_proof(id, transaction);
         }
     }
 
