@@ -9,7 +9,6 @@ from direct import Attempt
 from formats import (
     BATCH_ATTEMPT_DOMAIN,
     BATCH_AUTHORIZATION_DOMAIN,
-    BATCH_REQUEST_DOMAIN,
     ERROR_CODES,
     build_levels,
     compute_batch_id,
@@ -23,6 +22,11 @@ from formats import (
     list_siblings,
 )
 from nacl.signing import SigningKey
+from relays import build_relays, compute_request_digest
+
+RELAY_LABELS = ("relayed", "inconsistent_pieces")
+# How long a relayed request may take before the proofs without a vote are uploaded.
+RELAY_WAIT_SECONDS = 0.5
 
 
 class BatchAttempt(Attempt):
@@ -38,6 +42,9 @@ class BatchAttempt(Attempt):
         self.batch_id = compute_batch_id(attempt_id, len(self.ids), build_levels(self.ids)[-1][0])
         self.all_votes, self.acks, self.late_indices = [], [], {}
         self.certificates, self.configuration_hash = {}, None
+        proofs, self.relays = [transaction["proof"] for _, transaction in members], None
+        if label in RELAY_LABELS:
+            self.relays = build_relays(self.batch_id, proofs, len(self.committee), label == "inconsistent_pieces")
 
     def encode_member(self, index, has_proof):
         key, transaction = self.members[index]
@@ -67,6 +74,7 @@ class BatchAttempt(Attempt):
 
     async def send_batch_request(self, validator, request, indices):
         times, body = {"start": time.time()}, encode_value("DirectRequest", ["batch", request])
+        has_proofs = all(member["proof"] is not None for member in request[1].get("members", ()))
         async for kind, content in self.iterate_answers(validator, body, times, False):
             answers = [(index, kind, content) for index in indices]
             for index, answer, value in self.split_response(content, indices) if kind == "batch" else answers:
@@ -74,7 +82,7 @@ class BatchAttempt(Attempt):
                     "direct", validator=validator.key.public_key, id=self.ids[index], round=self.round,
                     request=request[0], has_witnesses=bool(request[1].get("witnesses")), batch_id=self.batch_id,
                     label=self.label if self.is_authorized(index) else "unauthorized", client=self.key.public_key,
-                    is_stream=self.is_stream, answer=answer, content=value, **times,
+                    is_stream=self.is_stream, has_proofs=has_proofs, answer=answer, content=value, **times,
                 )  # fmt: skip
                 self.handle_member_answer(validator, index, answer, value)
 
@@ -95,9 +103,9 @@ class BatchAttempt(Attempt):
         votes = sorted(self.all_votes, key=lambda vote: (vote["signer"], has_member(vote["verified"], index)))
         return list({vote["signer"]: vote for vote in votes if has_member(vote["stored"], index)}.values())
 
-    async def request_votes(self, validator, indices, witnesses=(), has_proofs=True):
+    async def request_votes(self, validator, indices, witnesses=(), has_proofs=True, relay=None):
         public_key = validator.key.public_key
-        digest = compute_hash(BATCH_REQUEST_DOMAIN, bytes.fromhex(self.batch_id + public_key))
+        digest = compute_request_digest(self.batch_id, public_key, relay)
         request = {
             "round": self.round,
             "attempt": {**self.batch, "submitter": self.public_key, "nonce": self.nonce},
@@ -105,8 +113,18 @@ class BatchAttempt(Attempt):
             "signature": self.submitter.sign(bytes.fromhex(digest)).signature.hex(),
             "witnesses": witnesses,
             "members": [self.encode_member(index, has_proofs) for index in indices],
+            "relay": relay,
         }
         await self.send_batch_request(validator, ["vote", request], indices)
+
+    async def request_relay(self, validator, indices):
+        """Sends `validator` its piece, and then the proofs that it has not voted for."""
+        signer = self.committee.index(validator)
+        task = asyncio.create_task(self.request_votes(validator, indices, has_proofs=False, relay=self.relays[signer]))
+        await asyncio.wait([task], timeout=RELAY_WAIT_SECONDS)
+        if missing := [i for i in indices if all(vote["signer"] != signer for vote in self.select_votes(i))]:
+            await self.request_votes(validator, missing)
+        await task
 
     async def collect_votes(self, get_send_time):
         indices, witness_count = range(len(self.ids)), compute_fault_limit(len(self.committee)) + 1
@@ -115,7 +133,7 @@ class BatchAttempt(Attempt):
             await sleep_until(get_send_time())
             if self.label == "headers_first":
                 await self.request_votes(validator, indices, has_proofs=False)
-            await self.request_votes(validator, indices)
+            await (self.request_relay if self.relays else self.request_votes)(validator, indices)
             for index in sorted(self.late_indices.get(validator, ())):
                 for _ in range(20):
                     if len(witnesses := self.select_votes(index)) >= witness_count:

@@ -18,7 +18,6 @@ from dataclasses import dataclass, field
 from formats import (
     BATCH_ATTEMPT_DOMAIN,
     BATCH_AUTHORIZATION_DOMAIN,
-    BATCH_REQUEST_DOMAIN,
     CLAIM_DOMAINS,
     ERROR_CODES,
     build_levels,
@@ -33,6 +32,7 @@ from formats import (
 from harness import AUDITOR, Consortium
 from harness.consortium import create_tls_context
 from nacl.signing import SigningKey
+from relays import build_relays, compute_request_digest
 
 BANK_COUNT, PROVING_BANK_COUNT, RUNNING_COUNT, ROUND_SECONDS = 60, 6, 3, 12
 BATCH_INTENT_DOMAIN = 55
@@ -53,6 +53,7 @@ class Batch:
     attempt: dict
     content: dict
     id: str
+    relays: list | None = None
     votes: list = field(default_factory=list)
     configuration_hash: str = "00" * 32
 
@@ -151,19 +152,35 @@ class Trial:
         proof = self.random.choice([transaction["proof"]] * 12 + [None, "", transaction["proof"] + "00"])
         return {**transaction, "index": index, "authorization": authorization, "proof": proof}
 
+    def draw_relay(self, batch, validator):
+        """Returns the piece of `validator`, under a plan that may be malformed."""
+        ids = batch.content["member_ids"][:64]
+        proofs = [self.transactions[i][1]["proof"] if i in self.transactions else "" for i in ids]
+        batch.relays = batch.relays or build_relays(batch.id, proofs, RUNNING_COUNT + 1, self.is_drawn(0.5))
+        if not batch.relays:
+            return None
+        keys = [self.consortium.public_keys[f"validator-{index}"] for index in range(RUNNING_COUNT)]
+        relay = batch.relays[keys.index(validator) if validator in keys else 0]
+        lengths = [self.random.choice([0, 1, length + 1, 2**32 - 1]) for length in relay["plan"]["proof_lengths"]]
+        edits = [{"members": self.draw_bitmap(batch)}, {"proof_lengths": lengths}, {"root": self.draw_hex(32)}]
+        return {**relay, "plan": {**relay["plan"], **self.random.choice(edits + [{}] * 12)}}
+
     def build_vote_request(self, batch, validator, authorized_indices):
         bitmap = self.draw_bitmap(batch)
         indices = [index for index in range(len(batch.content["member_ids"])) if has_member(bitmap, index)]
         members = [self.build_member(batch, index, authorized_indices) for index in indices]
         if members and self.is_drawn(0.04):
             members.append({**members[-1], "index": self.random.choice([members[-1]["index"], 0, 63, 64, 255])})
+        if relay := self.is_drawn(0.3) and self.draw_relay(batch, validator) or None:
+            members = [{**member, "proof": None} for member in members]
         request = {
             "round": batch.round if self.is_drawn(0.97) else self.random.choice([0, batch.round + 1, 2**64 - 1]),
             "attempt": batch.attempt,
             "validator": validator,
-            "signature": sign_digest(batch.submitter, compute_hash(BATCH_REQUEST_DOMAIN, bytes.fromhex(batch.id + validator))),
+            "signature": sign_digest(batch.submitter, compute_request_digest(batch.id, validator, relay)),
             "witnesses": self.select_votes(batch, self.random.randint(1, 3)) if batch.votes and self.is_drawn(0.2) else [],
             "members": members,
+            "relay": relay,
         }  # fmt: skip
         return encode_value("DirectRequest", ["batch", ["vote", request]])
 

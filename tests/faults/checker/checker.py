@@ -494,7 +494,7 @@ class HistoryCheck(LedgerCheck):
         if not is_client_retired and (event["label"], code) != ("unauthorized", "invalid_signature"):
             self.check_error_code(code, event["id"], event["time"], case)
         if code == "missing_proof":
-            self.require("AD-7,AD-12 true_error_codes", event["label"] == "headers_first", case)
+            self.require("AD-7,AD-12 true_error_codes", not event.get("has_proofs", True), case)
         min_offset, max_offset = self.get_offset_range(key, event["start"], event["time"])
         if code == "late":
             # By rule S4, a quorum of faster clocks can finalize the round without this validator.
@@ -533,7 +533,7 @@ class HistoryCheck(LedgerCheck):
             number, start = header["round"], event["start"]
             if (
                 number <= self.end_round
-                and event["label"] in ("plain", "headers_first")
+                and event["label"] in ("plain", "headers_first", "relayed", "inconsistent_pieces")
                 and self.get_deadline(number - 1) + self.clock_error + CLOCK_TOLERANCE_SECONDS < start
                 and self.get_deadline(number) - start > LEAD_SECONDS + self.clock_error + 8 * self.latency_seconds
                 and not self.is_key_retired(event["client"], event["time"])

@@ -45,7 +45,9 @@ STRUCTS = {
     "BatchCertificate": "round:u64 configuration_hash batch:Batch votes:[BatchVote]",
     "BatchAdmission": "certificate:BatchCertificate headers:[Header]",
     "BatchVoteRequest": "round:u64 attempt:BatchAttempt validator signature:b64 witnesses:[BatchVote]"
-    " members:[BatchMember]",
+    " members:[BatchMember] relay:Relay?",
+    "Relay": "plan:RelayPlan piece:bytes path:[b32]",
+    "RelayPlan": "batch_id members:u64 proof_lengths:[u32] root",
     "BatchAdmissionRequest": "round:u64 batch:Batch admissions:[BatchAdmission]",
     "BatchResponse": "configuration_hash:b32? vote:BatchVote? ack:BatchAck? certificates:[BatchCertificate]"
     " inclusion:InclusionProof? refusals:[MemberRefusal] pending:u64",
@@ -161,6 +163,7 @@ ERROR_CODES = [
 CLAIM_DOMAINS = {"Vote": 32, "Ack": 33, "Finalize": 38, "MemberVotes": 49, "MemberAcks": 50}
 UNVERIFIED_VOTE_DOMAIN = 48
 BATCH_ATTEMPT_DOMAIN, BATCH_DOMAIN, BATCH_REQUEST_DOMAIN, BATCH_AUTHORIZATION_DOMAIN = 51, 52, 53, 56
+RELAY_PLAN_DOMAIN, RELAY_PIECE_DOMAIN, RELAY_REQUEST_DOMAIN = 57, 58, 59
 
 
 @lru_cache(None)

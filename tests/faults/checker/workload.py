@@ -67,6 +67,7 @@ DIRECT_KINDS = [
     "lapsed_notice",
 ]
 BATCH_KINDS = ["plain", "plain", "plain", "headers_first", "straddle", "straddle", "partial", "withhold", "late"]
+BATCH_KINDS += ["relayed", "relayed", "inconsistent_pieces"]
 FORGERY_KINDS = ["copied", "replayed", "inflated", "corrupt", "chain", "benchmark", "stranger", "signature"]
 
 
