@@ -232,6 +232,33 @@ fn an_unread_request_or_admission_delays_closing() {
     assert_eq!(cluster.wait_for_report(1, AGREEMENT_TIME), [bank.id]);
 }
 
+#[test]
+fn a_vote_whose_verdict_and_write_together_take_a_second_restarts_the_submitter_timeout() {
+    let (mut cluster, bank) = start_before_deadline(4, milliseconds(1));
+    let requests = [0, 1, 2, 3].map(|index| {
+        let request = bank.build_request(&cluster, index);
+        let (arrival, [request]) = cluster.check_requests(index, [request]);
+        cluster.get_replica(index).set_request_backlog(Some(arrival));
+        (index, arrival, request)
+    });
+    // The notices were on time, and the bank uploads slowly.
+    cluster.run_to(ROUND_DURATION + seconds(8));
+    (cluster.write_time, cluster.verification_time) = (milliseconds(600), milliseconds(600));
+    let request_ids = requests.map(|(index, arrival, (request_id, event))| {
+        cluster.get_replica(index).set_request_backlog(None);
+        cluster.deliver_checked(index, arrival, event);
+        request_id
+    });
+    let votes = request_ids.map(|id| extract_vote(&cluster.wait_for_response(id)).unwrap());
+    (cluster.write_time, cluster.verification_time) = (WRITE_TIME, VERIFICATION_TIME);
+    for _ in 0..3 {
+        bank.send_intent(&mut cluster, 0..4, Intent::Renew);
+        cluster.run_for(seconds(3));
+    }
+    let admission = bank.build_admission(&cluster.get_committee(1), votes.into()).unwrap();
+    assert_eq!(count_acks(&mut cluster, &admission, 0..4), 4);
+}
+
 /// No single wait lasts `MAX_CLIENT_WAIT`, but their sum exceeds the default submitter timeout.
 #[test]
 fn consecutive_short_waits_in_validators_cost_no_submission() {
