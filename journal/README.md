@@ -34,6 +34,7 @@ its writing, so [the manual](../README.md#manual) is the authority on today's be
 - [The submitter of a batch](batching-submitter.md)
 - [Overload adds no work](overload.md)
 - [The submitter timeout](submitter-timeout.md)
+- [The rules of relays](relays.md)
 
 ## Admission in releases 0.1 and 0.2
 

@@ -32,7 +32,7 @@ The test `consecutive_short_waits_in_validators_cost_no_submission` got no ack b
 | A sum of all waits since T | Not built. The next round's traffic keeps a healthy disk busy, so a stalling bank would cost S again. |
 | **Time each vote from its request to its release** | Only this round's requests count. Six waits remain, by calculation, which leaves a bank 4 s of the default U for its network. |
 
-The least U of 5 s is below those 6 s. Closing that takes a higher minimum, or a cutoff that moves by the measured waits.
+The least U of 5 s is below those 6 s. Closing that takes a higher minimum, or a cutoff that moves by the measured waits. [The second was built](submitter-timeout.md#short-waits).
 
 ## Over-limit members in a spike
 

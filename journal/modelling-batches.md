@@ -45,7 +45,7 @@ The first three were found on paper, and the model confirms each as the removal 
 | A member whose call times out is `refused`. | Its batch continues, A's certificate includes B, and the liar admits B. | It is `unknown`. |
 | Relays: the submitter withdraws once a quorum has answered with at most f votes. | One validator has voted, one is late, and the liar says `late`. The third was on time but has not decoded, and has closed or answered `Missing`. The withdrawal ends the last open vote, and the round seals. | A validator that is decoding or has answered `Missing` counts as a voter in that test. So it must tell the submitter at once that it has accepted the member. |
 
-`rule.rs` has 61 rules, each with a scenario that fails without it. Ten are for relays, which are not built:
+`rule.rs` has 61 rules, each with a scenario that fails without it. Ten are for relays, which [were built later](relays.md):
 
 - A validator relays a request that is late within the skew, and one with an excluded member. A piece sets no arrival.
 - It votes only after decoding, and says `Missing` without a certificate.

@@ -51,6 +51,27 @@ By the same quota, about 28 banks can keep four cores busy for 1 s, which counts
 A bank stopped renewing when a validator had been silent for 10 s, so that a bank without a quorum would not cost S. If that validator was first reached after T and answered slowly, the guarantee of admission failed.
 Under rules version 4 a bank always renews, because the cutoff bounds it, and the slow validator's `Behind` moves that. The price is that a correct bank that has long lacked a quorum costs 10 s instead of at most 7.
 
+## Short waits
+
+A wait below 1 s made no validator behind, and a certificate can have six of them in a row. With U = 5 s, slow validators alone could thus cost a bank its round. Relays add three more waits, and so reach the default U.
+
+| Option | Result |
+| --- | --- |
+| A higher minimum of U | Not built. Ten waits of 1 s exceed even the default. |
+| A fixed allowance of 10 s | Not built. A stalling bank beside healthy validators would cost 20 s, against a target of 15. |
+| A threshold in proportion to U | Not built. Validators could still use up most of U, and one ordinary write would restart it. |
+| The cutoff moves by ten times the longest wait | Not built by itself. A backlog that drains passes through waits of nearly 1 s, so each would add 10 s. |
+| **A short wait restarts U, by at most ten times the longest** | Either bound covers the submitter, so the lower one does. A draining backlog adds 1 s, and a steady load of 200 ms adds 2 s. |
+
+`Behind` now carries the wait's length. Short waits are announced only from T + 2 s on, so a round that no submitter delays has no new message. Waits below 100 ms are ignored, and can take 1 s of U together.
+The first threshold was 50 ms. In the simulator one verdict of 50 ms then added 0.5 s to a stalling bank's delay.
+
+A failed relay is a wait too, and liars can lengthen its repair by answering `missing_proof` and ignoring the upload. So the submitter stops rationing uploads at T + 4 s, and a round with relays adds those 4 s.
+Adding them only at validators that have answered `missing_proof` loses a bank: the voters decode and close, while a late validator, which has closed already, still needs the upload. That was found on paper.
+
+In the simulator, waits of 400 to 950 ms at every stage now cost no submission at U = 5 s, and do without the rule. Its random seeds used to excuse up to four waits of 1 s, and now excuse 1 s.
+Timing each vote as a whole had no mutant, and the new rule hid its removal from the existing test. `s8-slow-vote` has a test of its own.
+
 ## Measurements
 
 Each row is one run of real processes: `stalling-bank` with four validators, round trips of 250 ms and S = 60 s. Every honest submission was saved, and the history check found no violation.
