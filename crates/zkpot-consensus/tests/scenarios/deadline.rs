@@ -255,7 +255,7 @@ fn a_vote_whose_verdict_and_write_together_take_a_second_restarts_the_submitter_
         bank.send_intent(&mut cluster, 0..4, Intent::Renew);
         cluster.run_for(seconds(3));
     }
-    let admission = bank.build_admission(&cluster.get_committee(1), votes.into()).unwrap();
+    let admission = bank.build_admission(&cluster.get_committee(1), votes).unwrap();
     assert_eq!(count_acks(&mut cluster, &admission, 0..4), 4);
 }
 
