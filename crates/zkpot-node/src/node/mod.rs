@@ -52,7 +52,7 @@ pub struct Node {
     pub(crate) requests: RequestBacklog,
     pub(crate) metrics: Arc<Metrics>,
     pub(crate) workers: WorkerPool,
-    relays: RelayService,
+    pub(crate) relays: RelayService,
     mailbox: Arc<Mailbox>,
     supervisor: Supervisor,
     /// Unlocked last.

@@ -20,6 +20,7 @@ mod limits;
 mod peer_addresses;
 mod reads;
 mod record_indexes;
+mod relay_load;
 mod relays;
 mod repair;
 mod restore;
