@@ -2,12 +2,21 @@
 
 mod engine;
 
-use reed_solomon_simd::rate::{DefaultRateDecoder, RateDecoder};
+use std::cell::Cell;
+
+use reed_solomon_simd::rate::{DecoderWork, DefaultRateDecoder, RateDecoder};
 
 use self::engine::ShortCodeEngine;
 
 /// The most pieces of a code.
 pub const MAX_PIECE_COUNT: usize = 256;
+
+/// A thread keeps the decoder's memory after data of up to this length.
+const MAX_REUSED_LENGTH: usize = 1 << 20;
+
+thread_local! {
+    static DECODER_WORK: Cell<Option<DecoderWork>> = const { Cell::new(None) };
+}
 
 /// A code whose first `data_count` pieces are the data itself. Any `data_count` pieces restore it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -74,9 +83,9 @@ impl ErasureCode {
         if let Some(data_pieces) = data_slots.iter().copied().collect::<Option<Vec<_>>>() {
             return Some(data_pieces.concat());
         }
-        let engine = ShortCodeEngine::default();
+        let (engine, work) = (ShortCodeEngine::default(), DECODER_WORK.take());
         let mut decoder =
-            DefaultRateDecoder::new(data_count, recovery_count, piece_length, engine, None).ok()?;
+            DefaultRateDecoder::new(data_count, recovery_count, piece_length, engine, work).ok()?;
         for (index, piece) in enumerate_present(data_slots) {
             decoder.add_original_shard(index, piece).ok()?;
         }
@@ -85,7 +94,12 @@ impl ErasureCode {
         }
         let restored = decoder.decode().ok()?;
         let get_piece = |index: usize| data_slots[index].or(restored.restored_original(index));
-        Some((0..data_count).map(get_piece).collect::<Option<Vec<_>>>()?.concat())
+        let data = (0..data_count).map(get_piece).collect::<Option<Vec<_>>>()?.concat();
+        drop(restored);
+        if data.len() <= MAX_REUSED_LENGTH {
+            DECODER_WORK.set(Some(decoder.into_parts().1));
+        }
+        Some(data)
     }
 }
 

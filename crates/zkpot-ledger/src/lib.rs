@@ -74,8 +74,8 @@ pub use batch::{
     Batch, BatchAck, BatchAdmission, BatchAdmissionRequest, BatchAttempt, BatchCertificate,
     BatchError, BatchMember, BatchReceipt, BatchRequest, BatchResponse, BatchVote,
     BatchVoteRequest, MAX_BATCH_LENGTH, MAX_MEMBER_COUNT, MAX_RELAY_PROOF_COST, MemberRefusal,
-    MemberSet, Piece, RELAY_BASE_COST, RELAY_QUOTA, RELAY_TIMEOUT, RelayPlan, RelayedProofs,
-    SignedBatchIntent, get_required_piece_count,
+    MemberSet, Piece, PieceVerifier, RELAY_BASE_COST, RELAY_QUOTA, RELAY_TIMEOUT, RelayPlan,
+    RelayedProofs, SignedBatchIntent, get_required_piece_count,
 };
 pub use body::{AdvanceRegistration, Body, BodyKind, Registration, Submission};
 pub use certificate::{Certificate, Claim, QuorumCollector, Signed, ValidatorSignature};

@@ -267,6 +267,12 @@ impl Driver {
                     Event::WriteCompleted => {
                         workers.add_candidates(mem::take(&mut self.candidates))
                     }
+                    // It continues a client's request.
+                    Event::RelayEnded { .. } => {
+                        let now = self.inbox.get_clock().get_timestamp().monotonic;
+                        workers.observe_request_wait(now.saturating_sub(arrival_time.monotonic));
+                        self.has_unpublished_request = true;
+                    }
                     Event::RewardsConfirmed(round) => _ = self.unconfirmed_rounds.remove(&round),
                     _ => {}
                 }

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use zkpot_ledger::{Piece, Round, get_required_piece_count};
+use zkpot_ledger::{Piece, PieceVerifier, Round, get_required_piece_count};
 
 use crate::{RelayJob, RelayPriority, check_piece, decode};
 
@@ -21,7 +21,7 @@ pub struct Task {
 pub(crate) enum Work {
     /// Check the job's piece, which has this index.
     CheckOwnPiece(usize),
-    /// Check `unchecked` until k pieces are valid, and then decode those.
+    /// Check `unchecked`, which have the right length, until k pieces are valid, and then decode those.
     Decode { checked: BTreeMap<usize, Bytes>, unchecked: Vec<(usize, Piece)> },
 }
 
@@ -55,21 +55,21 @@ impl Task {
     pub fn run(self) -> TaskResult {
         let Self { job, priority, work, .. } = self;
         let (validator_count, mut hashed_count) = (job.committee.get_validator_count(), 0);
-        let mut is_valid = |index, piece: &Piece| {
-            hashed_count += 1;
-            check_piece(&job.plan, validator_count, index, piece)
-        };
         let outcome = match work {
             Work::CheckOwnPiece(index) => {
-                Outcome::OwnPieceChecked { index, is_valid: is_valid(index, &job.piece) }
+                hashed_count += 1;
+                let is_valid = check_piece(&job.plan, validator_count, index, &job.piece);
+                Outcome::OwnPieceChecked { index, is_valid }
             }
             Work::Decode { mut checked, unchecked } => {
                 let required_count = get_required_piece_count(validator_count);
                 let (mut unchecked, mut invalid_indices) = (unchecked.into_iter(), Vec::new());
+                let mut verifier = PieceVerifier::new(job.plan.root, validator_count);
                 while checked.len() < required_count
                     && let Some((index, piece)) = unchecked.next()
                 {
-                    match is_valid(index, &piece) {
+                    hashed_count += 1;
+                    match verifier.verify_piece(index, &piece) {
                         true => drop(checked.insert(index, piece.bytes)),
                         false => invalid_indices.push(index),
                     }

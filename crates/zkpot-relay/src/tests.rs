@@ -5,8 +5,8 @@ use std::time::Duration;
 use bytes::Bytes;
 use zkpot_ledger::testing::TestConsortium;
 use zkpot_ledger::{
-    AttemptId, Committee, Digest, Domain, Ed25519, MAX_VALIDATOR_COUNT, Piece, PublicKey,
-    compute_hash, get_quorum_size, get_required_piece_count,
+    AttemptId, Committee, Digest, Domain, Ed25519, MAX_VALIDATOR_COUNT, Piece, PieceVerifier,
+    PublicKey, compute_hash, get_quorum_size, get_required_piece_count,
 };
 use zkpot_model::MAX_PROOF_LENGTH;
 
@@ -168,6 +168,28 @@ fn a_piece_is_valid_only_with_its_own_bytes_path_and_index() {
         assert!(!check_piece(&plan, 7, 1, piece));
     }
     assert!(!check_piece(&plan, 7, 7, &pieces[6]));
+}
+
+#[test]
+fn a_shared_verifier_accepts_exactly_the_true_bytes_in_any_order() {
+    for count in 1..=40 {
+        let (plan, pieces) = encode_proofs(&[create_proof(1, 5_000)], count);
+        let forged_bytes = Vec::from_iter(pieces.iter().map(|piece| corrupt_piece(piece).bytes));
+        let (_, forged_pieces) = Piece::commit_all(forged_bytes);
+        let mut verifier = PieceVerifier::new(plan.root, count);
+        for index in (0..count).map(|step| step * 41 % count) {
+            // A refused path must leave no node behind, or the second pass would accept it.
+            for other in (0..count).chain(0..count) {
+                assert!(!verifier.verify_piece(other, &forged_pieces[other]));
+            }
+            let piece = &pieces[index];
+            assert!(
+                !verifier.verify_piece(index, &Piece { path: Vec::new(), ..corrupt_piece(piece) })
+            );
+            assert!(!verifier.verify_piece(count, piece));
+            assert!(verifier.verify_piece(index, piece), "piece {index} of {count}");
+        }
+    }
 }
 
 #[test]

@@ -143,6 +143,7 @@ struct Context {
     last_refusal_log: Mutex<Option<Instant>>,
     /// The bytes per second for which each relay connection opens its window, at every change.
     relay_rate: watch::Sender<usize>,
+    piece_queued: Notify,
 }
 
 /// The validators to keep links to.
@@ -235,11 +236,13 @@ impl Transport {
             endpoints: Mutex::default(),
             last_refusal_log: Mutex::default(),
             relay_rate: watch::Sender::new(0),
+            piece_queued: Notify::new(),
         });
         let accept_peers = inbound::accept_peers(Arc::clone(&context), listener);
         (context.spawn_task)("peer listener", accept_peers.boxed());
         let comparisons = comparison::repeat_former_comparisons(Arc::clone(&context));
         (context.spawn_task)("fork detection", comparisons.boxed());
+        (context.spawn_task)("relay flushes", relay::repeat_flushes(Arc::clone(&context)).boxed());
         Self { context }
     }
 

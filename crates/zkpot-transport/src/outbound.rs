@@ -36,7 +36,7 @@ const MAX_OTHER_ADDRESS_COUNT: usize = 7;
 /// The most buffers in one vectored write.
 const MAX_SLICE_COUNT: usize = 256;
 
-type Connection = TlsStream<Box<dyn ByteStream>>;
+pub(crate) type Connection = TlsStream<Box<dyn ByteStream>>;
 
 /// Keeps the link to `peer` connected until the task is aborted.
 pub(crate) async fn maintain_link(context: Arc<Context>, peer: Arc<Peer>) {
@@ -179,8 +179,8 @@ async fn try_host_addresses<T, F: Future<Output = Result<T, ConnectionError>>>(
 
 /// Sends the queued frames until a connection fails.
 async fn run_link(
-    context: &Context,
-    peer: &Peer,
+    context: &Arc<Context>,
+    peer: &Arc<Peer>,
     address: &str,
     connections: Vec<(Connection, BootId)>,
     connector: &TlsConnector,

@@ -23,8 +23,8 @@ use zkpot_model::{MAX_PROOF_LENGTH, decode_bounded};
 pub use self::acks::{BatchAck, BatchReceipt};
 pub use self::member_set::{MAX_MEMBER_COUNT, MemberSet};
 pub use self::relay::{
-    MAX_RELAY_PROOF_COST, Piece, RELAY_BASE_COST, RELAY_QUOTA, RELAY_TIMEOUT, RelayPlan,
-    RelayedProofs, get_required_piece_count,
+    MAX_RELAY_PROOF_COST, Piece, PieceVerifier, RELAY_BASE_COST, RELAY_QUOTA, RELAY_TIMEOUT,
+    RelayPlan, RelayedProofs, get_required_piece_count,
 };
 pub use self::requests::{
     BatchAdmissionRequest, BatchMember, BatchRequest, BatchVoteRequest, MAX_BATCH_LENGTH,

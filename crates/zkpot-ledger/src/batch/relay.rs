@@ -103,6 +103,50 @@ impl Piece {
     }
 }
 
+/// Checks many pieces against one root. It remembers the nodes of the valid paths, so all n pieces together
+/// cost fewer than n hashes of inner nodes.
+#[derive(Clone, Debug)]
+pub struct PieceVerifier {
+    validator_count: usize,
+    /// The proven nodes of the tree, in the order of a [`MerkleTree`].
+    nodes: Vec<Option<Digest>>,
+}
+
+impl PieceVerifier {
+    /// Returns the verifier of a tree with `root` and `validator_count` leaves, which must be positive.
+    pub fn new(root: Digest, validator_count: usize) -> Self {
+        let mut nodes = vec![None; MerkleTree::count_nodes(validator_count) - 1];
+        nodes.push(Some(root));
+        Self { validator_count, nodes }
+    }
+
+    /// Returns whether `piece` has the bytes of the leaf at `index`. It reads the path only up to a proven node.
+    pub fn verify_piece(&mut self, index: usize, piece: &Piece) -> bool {
+        let (mut index, mut level_start, mut level_length) = (index, 0, self.validator_count);
+        if index >= level_length {
+            return false;
+        }
+        let (mut node, mut siblings) = (compute_leaf(&piece.bytes), piece.path.iter());
+        let mut new_nodes = Vec::with_capacity(2 * MAX_PATH_LENGTH);
+        while self.nodes[level_start + index].is_none() {
+            new_nodes.push((level_start + index, node));
+            if index ^ 1 < level_length {
+                let Some(sibling) = siblings.next() else { return false };
+                new_nodes.push((level_start + (index ^ 1), *sibling));
+                node = merkle::compute_root_from_path(node, index as u32 % 2, 2, &[*sibling])
+                    .expect("a tree of two leaves has paths of one node");
+            }
+            level_start += level_length;
+            (index, level_length) = (index / 2, level_length.div_ceil(2));
+        }
+        let is_valid = self.nodes[level_start + index] == Some(node);
+        if is_valid {
+            new_nodes.into_iter().for_each(|(position, node)| self.nodes[position] = Some(node));
+        }
+        is_valid
+    }
+}
+
 fn compute_leaf(bytes: &Bytes) -> Digest {
     compute_hash(Domain::RelayPiece, &bytes[..])
 }

@@ -229,11 +229,12 @@ impl Assembly<'_> {
             transport: transport.clone(),
             decorator: self.environment.message_decorator.clone(),
             lag: lag.clone(),
+            workers: node.workers.clone(),
             view: Arc::clone(&self.view),
             metrics: Arc::clone(&node.metrics),
         };
         let (thread_count, runtime) =
-            (config.get_api_thread_count().div_ceil(4), node.get_runtimes().peer.handle());
+            (config.get_api_thread_count().div_ceil(2), node.get_runtimes().peer.handle());
         node.relays.start_threads(thread_count, context, runtime, &node.supervisor)
     }
 

@@ -23,11 +23,15 @@ use crate::intake::arrival::LagMonitor;
 use crate::intake::inbox::Inbox;
 use crate::metrics::Metrics;
 use crate::process::supervisor::Supervisor;
+use crate::verification::WorkerPool;
 use crate::view::ReplicaView;
 use crate::{MessageDecorator, NodeError};
 
 /// The interval at which stale pieces are dropped, and the backlog is measured.
 const CHECK_INTERVAL: Duration = Duration::from_millis(250);
+
+/// While relays are open, the delay of the network threads is sampled at this interval.
+const SAMPLING_INTERVAL: Duration = Duration::from_millis(25);
 
 /// Clones share the state.
 #[derive(Clone)]
@@ -50,6 +54,7 @@ pub(crate) struct RelayContext {
     pub transport: Transport,
     pub decorator: Option<Arc<dyn MessageDecorator>>,
     pub lag: LagMonitor,
+    pub workers: WorkerPool,
     pub view: Arc<ReplicaView>,
     pub metrics: Arc<Metrics>,
 }
@@ -138,7 +143,7 @@ impl RelayService {
                 }
                 let result = MutexGuard::unlocked(&mut state, || {
                     let wait = self.get_time().saturating_sub(task.get_queue_time());
-                    context.lag.record_wait(wait);
+                    context.report_thread_wait(wait);
                     self.0.recorder.record_wait(task.get_round(), wait);
                     task.run()
                 });
@@ -168,17 +173,33 @@ impl RelayService {
         }
     }
 
-    /// Runs on a network thread, so its own delay is also that of the unread pieces.
+    /// Sleeps for [`CHECK_INTERVAL`]. It runs on a network thread, so its own delays are also those of the
+    /// unread pieces. Returns the longest one.
+    async fn sample_reading_waits(&self, context: &RelayContext) -> Duration {
+        let has_relays = || self.0.state.lock().assembler.get_status().open_count > 0;
+        let (end_time, mut max_wait) = (self.get_time() + CHECK_INTERVAL, Duration::ZERO);
+        while self.get_time() < end_time {
+            let interval = if has_relays() { SAMPLING_INTERVAL } else { CHECK_INTERVAL };
+            let due_time = self.get_time() + interval;
+            tokio::time::sleep(interval).await;
+            if has_relays() {
+                let wait = self.get_time().saturating_sub(due_time);
+                context.report_thread_wait(wait);
+                max_wait = max_wait.max(wait);
+            }
+        }
+        max_wait
+    }
+
     async fn repeat_checks(self, context: Arc<RelayContext>) {
         let mut windows = WindowSchedule::default();
         loop {
-            let due_time = self.get_time() + CHECK_INTERVAL;
-            tokio::time::sleep(CHECK_INTERVAL).await;
+            let reading_wait = self.sample_reading_waits(&context).await;
             let (now, ledger) =
                 (self.0.inbox.get_clock().get_timestamp(), context.view.get_ledger_view().ledger);
             let configuration = ledger.get_newest_configuration();
             let fault_limit = get_fault_limit(configuration.validators.len());
-            self.check_backlog(&context, now.monotonic.saturating_sub(due_time), fault_limit);
+            self.check_backlog(&context, reading_wait, fault_limit);
             if configuration.has_version_4_rules()
                 && windows.check_due(&configuration.timing, now.wall_ms)
             {
@@ -198,7 +219,6 @@ impl RelayService {
         sending_waits.sort_unstable_by_key(|wait| Reverse(*wait));
         // Up to f slow readers are no sign of a slow uplink.
         let sending_wait = sending_waits.get(fault_limit).copied().unwrap_or_default();
-        let reading_wait = if status.open_count > 0 { reading_wait } else { Duration::ZERO };
         let wait = task_wait.max(sending_wait).max(reading_wait);
         context.lag.record_wait(wait);
         let metrics = &context.metrics;
@@ -209,6 +229,12 @@ impl RelayService {
 }
 
 impl RelayContext {
+    /// Reports that a piece has waited for a thread, which the verifiers must then leave a core.
+    fn report_thread_wait(&self, wait: Duration) {
+        self.lag.record_wait(wait);
+        self.workers.observe_request_wait(wait);
+    }
+
     fn send_piece(&self, job: &RelayJob, priority: RelayPriority) {
         let piece = match &self.decorator {
             Some(decorator) => decorator.decorate_piece(job.piece.clone()),

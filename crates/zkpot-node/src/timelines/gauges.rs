@@ -46,7 +46,8 @@ pub(super) fn update_round_gauges(
         let (label, delay) = (create_peer_label(&validator.name), delays.get_worst());
         metrics.peer_late.get_or_create(&label).set(delay.is_late.into());
         metrics.peer_delay_seconds.get_or_create(&label).set(convert_to_seconds(delay.duration_ms));
-        // An alert on an increase needs the series from before it.
+        // An alert on an increase needs each series from before it.
         metrics.peer_conflicts.get_or_create(&label).inc_by(0);
+        metrics.peer_invalid_pieces.get_or_create(&label).inc_by(0);
     }
 }

@@ -11,11 +11,18 @@ use std::thread::{self, Thread};
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
+use zkpot_consensus::TokenBucket;
 
 use super::queue::{Batch, JobClass, JobQueue};
 
 /// A burst's batches leave gaps, and a batch of another pool that starts in one takes far longer.
 const SATURATION_DURATION: Duration = Duration::from_millis(50);
+
+/// Pauses take at most one part in this many of the time, because a vote also needs verdicts.
+const PAUSE_DIVISOR: u32 = 4;
+/// They may exceed that share by this much, which covers a spike.
+const MAX_PAUSE_BURST: Duration = Duration::from_secs(1);
+const PAUSE_MARGIN: Duration = Duration::from_millis(2);
 
 type Edit<R> = Box<dyn FnOnce(&mut JobQueue<R>) + Send>;
 
@@ -30,6 +37,10 @@ pub(super) struct Dispatcher<R> {
     throttle_end_ms: AtomicU64,
     /// Likewise, until when the workers count as saturated.
     saturation_end_ms: AtomicU64,
+    /// Likewise, until when no worker starts a batch.
+    pause_end_ms: AtomicU64,
+    /// No worker locks it.
+    pause_budget: Mutex<TokenBucket>,
 }
 
 struct State<R> {
@@ -57,6 +68,8 @@ impl<R> Dispatcher<R> {
             creation_time: Instant::now(),
             throttle_end_ms: 0.into(),
             saturation_end_ms: 0.into(),
+            pause_end_ms: 0.into(),
+            pause_budget: Mutex::default(),
         }
     }
 
@@ -79,6 +92,16 @@ impl<R> Dispatcher<R> {
     /// Lets only half of the workers start batches for `duration`. It never blocks.
     pub fn throttle_workers(&self, duration: Duration) {
         self.set_end(&self.throttle_end_ms, duration);
+    }
+
+    /// Lets no worker start a batch for `duration`, unless they are paused or have been too often.
+    pub fn pause_workers(&self, duration: Duration) {
+        let (now, capacity) = (self.creation_time.elapsed(), MAX_PAUSE_BURST * PAUSE_DIVISOR);
+        if !self.is_before(&self.pause_end_ms)
+            && self.pause_budget.lock().try_charge(duration * PAUSE_DIVISOR, capacity, now)
+        {
+            self.set_end(&self.pause_end_ms, duration);
+        }
     }
 
     /// Returns whether the workers are throttled, or over half of them have run at once within
@@ -106,6 +129,12 @@ impl<R> Dispatcher<R> {
         worker.thread.get_or_init(thread::current);
         let mut finished_batch = None;
         loop {
+            let pause_end = Duration::from_millis(self.pause_end_ms.load(Ordering::Relaxed));
+            if let Some(duration) = pause_end.checked_sub(self.creation_time.elapsed()) {
+                // The margin lets a backlog that persists renew the pause before the next batch starts.
+                thread::sleep(duration + PAUSE_MARGIN);
+                continue;
+            }
             // A swap acquires the edits of every sender that has found this worker busy.
             worker.is_idle.swap(true, Ordering::AcqRel);
             let mut guard = self.state.lock();
@@ -202,6 +231,30 @@ mod tests {
         drop(release_senders);
         dispatcher.stop_workers();
         threads.into_iter().for_each(|thread| thread.join().unwrap());
+    }
+
+    #[test]
+    fn no_batch_starts_in_a_pause_but_endless_pauses_do_not_starve_the_workers() {
+        let dispatcher = Arc::new(Dispatcher::<()>::new(1));
+        let (start_sender, starts) = mpsc::channel();
+        let pause_time = Instant::now();
+        dispatcher.pause_workers(MAX_PAUSE_BURST / 2);
+        dispatcher.send_edit(|queue| queue.push_request(0, ()));
+        let worker = Arc::clone(&dispatcher);
+        let thread = thread::spawn(move || {
+            worker.run_worker(0, |_, _| start_sender.send(Instant::now()).unwrap());
+        });
+        let start_time = loop {
+            dispatcher.pause_workers(MAX_PAUSE_BURST / 10);
+            assert!(pause_time.elapsed() < TIMEOUT);
+            if let Ok(time) = starts.try_recv() {
+                break time;
+            }
+            thread::yield_now();
+        };
+        assert!(start_time - pause_time >= MAX_PAUSE_BURST / 2);
+        dispatcher.stop_workers();
+        thread.join().unwrap();
     }
 
     /// Each request occupies its worker until all have started, so a lost wake-up is a timeout.

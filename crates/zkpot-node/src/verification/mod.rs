@@ -44,8 +44,10 @@ const BACKGROUND_NICENESS_OFFSET: u8 = 9;
 /// waits is also postponed while most foreground workers are busy, in steps and up to a limit.
 const POSTPONEMENT_STEP: Duration = Duration::from_millis(10);
 const MAX_POSTPONEMENT: Duration = Duration::from_secs(2);
-/// A request that waits longer than this for the replica throttles the workers for [`THROTTLE_DURATION`].
+/// A request or a piece that waits longer than this for a thread throttles the workers for [`THROTTLE_DURATION`].
 const MAX_REQUEST_WAIT: Duration = Duration::from_millis(20);
+/// One that waits longer than this pauses them: a receipt needs a quorum's votes, but only f + 1 verdicts.
+const MAX_THROTTLED_WAIT: Duration = Duration::from_millis(100);
 const THROTTLE_DURATION: Duration = Duration::from_millis(50);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -133,11 +135,14 @@ impl WorkerPool {
         receiver
     }
 
-    /// Leaves half of the cores to the requests while those queue. A nice value alone does not, and every
+    /// Leaves half or all of the cores to requests and pieces while those queue. A nice value alone does not, and every
     /// admission that is late makes all validators verify more. See `journal/verification-order.md`.
     pub fn observe_request_wait(&self, wait: Duration) {
         if wait > MAX_REQUEST_WAIT {
             self.foreground.throttle_workers(THROTTLE_DURATION);
+        }
+        if wait > MAX_THROTTLED_WAIT {
+            self.foreground.pause_workers(THROTTLE_DURATION);
         }
     }
 

@@ -3,6 +3,7 @@
 //! Its frames are [`RelayMessage`]s. A piece is sent at most once: no loss is reported, because any k of
 //! the n validators' pieces suffice. See `journal/relay-service.md`.
 
+mod flushing;
 mod queue;
 mod receiver;
 mod sender;
@@ -14,6 +15,7 @@ use bytes::Bytes;
 use zkpot_ledger::{MAX_BATCH_LENGTH, Piece, PublicKey, RelayId};
 use zkpot_relay::RelayPriority;
 
+pub(crate) use self::flushing::repeat_flushes;
 pub(crate) use self::queue::PieceQueue;
 pub(crate) use self::receiver::receive_pieces;
 pub(crate) use self::sender::send_pieces;
@@ -54,6 +56,7 @@ impl Transport {
         for peer in peers.filter(|peer| peer.get_roles().is_active) {
             peer.piece_queue.push_frame(priority, &frame, now);
         }
+        self.context.piece_queued.notify_one();
     }
 
     /// Makes each relay connection, and each later one, send enough padding to carry `bytes_per_second`.

@@ -16,7 +16,7 @@ const MAX_AGE: Duration = Duration::from_secs(5);
 
 pub(crate) struct PieceQueue {
     state: Mutex<State>,
-    frame_available: Notify,
+    write_requested: Notify,
     dropped_pieces: Counter,
 }
 
@@ -33,7 +33,7 @@ struct State {
 impl PieceQueue {
     /// Creates a closed queue, which counts its stale and displaced pieces in `dropped_pieces`.
     pub fn new(dropped_pieces: Counter) -> Self {
-        Self { state: Mutex::default(), frame_available: Notify::new(), dropped_pieces }
+        Self { state: Mutex::default(), write_requested: Notify::new(), dropped_pieces }
     }
 
     /// Empties the queue. Unless `is_open`, it discards every frame.
@@ -47,7 +47,6 @@ impl PieceQueue {
         if !state.is_open || state.frames.contains_key(&priority) {
             return;
         }
-        let was_empty = state.frames.is_empty();
         state.frames.insert(priority, (frame.clone(), now));
         state.byte_count += frame.len();
         while state.byte_count > CAPACITY
@@ -56,16 +55,19 @@ impl PieceQueue {
             state.byte_count -= frame.len();
             self.dropped_pieces.inc();
         }
-        drop(state);
-        if was_empty {
-            self.frame_available.notify_one();
-        }
     }
 
-    pub async fn wait_for_frame(&self) {
-        while self.get_byte_count() == 0 {
-            self.frame_available.notified().await;
+    /// Makes the sender write the queue, unless that is empty. Returns whether it has frames.
+    pub fn request_write(&self) -> bool {
+        let has_frames = self.get_byte_count() > 0;
+        if has_frames {
+            self.write_requested.notify_one();
         }
+        has_frames
+    }
+
+    pub async fn wait_for_write_request(&self) {
+        self.write_requested.notified().await;
     }
 
     /// Removes frames in order of priority until they have `min_length` bytes, and skips the stale ones.

@@ -3,21 +3,25 @@
 use std::convert::Infallible;
 
 use bytes::{Buf, BytesMut};
-use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite};
+use tokio::io::{AsyncReadExt, BufReader};
+use tokio_rustls::server::TlsStream;
 
 use super::{MAX_MESSAGE_LENGTH, RelayMessage};
 use crate::wire::{ConnectionError, check_frame_length, write_value};
-use crate::{Context, Peer};
+use crate::{ByteStream, Context, Peer};
 
-/// The free space for each read, which TLS fills from its buffer of at most this length.
+/// The most bytes of one read from the socket. TLS by itself makes a system call for each 4 KiB.
 const READ_LENGTH: usize = 32 << 10;
 
 /// The handler bounds the memory of the pieces, so the connection needs no receive window.
 pub(crate) async fn receive_pieces(
     context: &Context,
     peer: &Peer,
-    mut connection: impl AsyncRead + AsyncWrite + Unpin,
+    mut connection: TlsStream<Box<dyn ByteStream>>,
 ) -> Result<Infallible, ConnectionError> {
+    let stream = connection.get_mut().0;
+    let unbuffered = std::mem::replace(stream, Box::new(tokio::io::empty()));
+    *stream = Box::new(BufReader::with_capacity(READ_LENGTH, unbuffered));
     let mut buffer = BytesMut::new();
     loop {
         buffer.reserve(READ_LENGTH);

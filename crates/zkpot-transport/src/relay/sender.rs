@@ -1,24 +1,23 @@
-//! Writes the queued pieces of one peer: at once if the connection was idle, and otherwise in groups.
+//! Writes the queued pieces of one peer, and the padding that opens its window.
 
 use std::convert::Infallible;
+use std::pin::pin;
+use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
 use rand::RngExt;
-use tokio::io::AsyncWrite;
 use tokio::net::TcpStream;
-use tokio::time::{Instant, sleep, sleep_until};
+use tokio::time::{Instant, sleep};
 use tokio_rustls::TlsConnector;
+use tokio_util::task::AbortOnDropHandle;
 use zkpot_tls::Warming;
 
 use super::{MAX_MESSAGE_LENGTH, RelayMessage};
-use crate::outbound::{connect_configured, read_byte, send_hello, write_batch};
+use crate::outbound::{Connection, connect_configured, read_byte, send_hello, write_batch};
 use crate::wire::{ConnectionError, Lane, encode_frame};
 use crate::{Context, Peer};
 
-/// Under load, a connection is written once in this time. All validators write at the same moments of the
-/// wall clock, so a piece waits half of it on average, also for the slowest of k peers.
-const COALESCING_INTERVAL_MS: u64 = 16;
 /// The bytes of one write, and the most that the kernel holds unsent. Both are past the reach of priorities.
 const WRITE_LENGTH: usize = 32 << 10;
 /// Linux's default send buffer allows no larger window.
@@ -26,10 +25,11 @@ const MAX_BURST_LENGTH: usize = 4 << 20;
 /// The connections start their padding at random within this time for each peer, or it would fill the link.
 const WARMING_STAGGER: Duration = Duration::from_millis(50);
 
-/// Opens the relay connection to `address`, and sends until it fails.
+/// Opens the relay connection to `address`, and sends until it fails. It has its own task, so that its
+/// frequent wake-ups do not poll the rest of the link.
 pub(crate) async fn send_pieces(
-    context: &Context,
-    peer: &Peer,
+    context: &Arc<Context>,
+    peer: &Arc<Peer>,
     address: &str,
     connector: &TlsConnector,
 ) -> Result<Infallible, ConnectionError> {
@@ -37,40 +37,18 @@ pub(crate) async fn send_pieces(
         connect_configured(context, peer.public_key, address, connector, configure_socket).await?;
     let hello_time = Instant::now();
     let (connection, _) = send_hello(context, connection, Lane::Relay).await?;
-    let (round_trip, (mut reader, writer)) = (hello_time.elapsed(), tokio::io::split(connection));
-    let mut sender = Sender {
-        context,
-        peer,
-        writer,
-        idle_time: hello_time,
+    let sender = Sender {
+        context: Arc::clone(context),
+        peer: Arc::clone(peer),
+        connection,
+        round_trip: hello_time.elapsed(),
         warming: Warming::new(0),
         padding_length: 0,
     };
-    let (mut rates, mut warming_time) = (context.relay_rate.subscribe(), None);
-    rates.mark_changed();
-    loop {
-        if let Some(length) = sender.warming.start_burst(context.get_monotonic_time()) {
-            sender.padding_length = length;
-        }
-        tokio::select! {
-            biased;
-            () = peer.piece_queue.wait_for_frame() => sender.write_pieces().await?,
-            () = async {}, if sender.padding_length > 0 => sender.write_padding().await?,
-            answer = read_byte(&mut reader) => {
-                let burst = answer.map(|_| sender.warming.handle_ping_answer(context.get_monotonic_time()));
-                burst?.ok_or(ConnectionError::WrongProtocol)?;
-            }
-            Ok(()) = rates.changed() => {
-                let spread = WARMING_STAGGER * context.peers.read().len() as u32;
-                warming_time = Some(Instant::now() + spread.mul_f64(rand::rng().random()));
-            }
-            () = sleep_until(warming_time.unwrap_or(hello_time)),
-                if warming_time.is_some() && !sender.warming.is_in_burst() =>
-            {
-                let length = (*rates.borrow() as f64 * round_trip.as_secs_f64()) as usize;
-                (sender.warming, warming_time) = (Warming::new(length.min(MAX_BURST_LENGTH)), None);
-            }
-        }
+    match AbortOnDropHandle::new(tokio::spawn(sender.run())).await.map_err(|e| e.try_into_panic()) {
+        Ok(result) => result,
+        Err(Ok(panic)) => std::panic::resume_unwind(panic),
+        Err(Err(_)) => Err(ConnectionError::Closed),
     }
 }
 
@@ -81,31 +59,57 @@ fn configure_socket(stream: &TcpStream) {
     let _ = socket2::SockRef::from(stream).set_tcp_notsent_lowat(WRITE_LENGTH as u32);
 }
 
-struct Sender<'a, W> {
-    context: &'a Context,
-    peer: &'a Peer,
-    writer: W,
-    /// From when a piece is written at once.
-    idle_time: Instant,
+struct Sender {
+    context: Arc<Context>,
+    peer: Arc<Peer>,
+    connection: Connection,
+    round_trip: Duration,
     warming: Warming,
     /// The unwritten bytes of its current burst.
     padding_length: usize,
 }
 
-impl<W: AsyncWrite + Unpin> Sender<'_, W> {
+impl Sender {
+    async fn run(mut self) -> Result<Infallible, ConnectionError> {
+        let mut rates = self.context.relay_rate.subscribe();
+        rates.mark_changed();
+        let (mut warming_start, mut is_warming_due) = (pin!(sleep(Duration::ZERO)), false);
+        loop {
+            if let Some(length) = self.warming.start_burst(self.context.get_monotonic_time()) {
+                self.padding_length = length;
+            }
+            let is_in_burst = self.warming.is_in_burst();
+            tokio::select! {
+                biased;
+                () = self.peer.piece_queue.wait_for_write_request() => self.write_pieces().await?,
+                () = async {}, if self.padding_length > 0 => self.write_padding().await?,
+                answer = read_byte(&mut self.connection) => {
+                    answer?;
+                    let now = self.context.get_monotonic_time();
+                    self.warming.handle_ping_answer(now).ok_or(ConnectionError::WrongProtocol)?;
+                }
+                Ok(()) = rates.changed() => {
+                    let spread = WARMING_STAGGER * self.context.peers.read().len() as u32;
+                    warming_start.as_mut().reset(Instant::now() + spread.mul_f64(rand::rng().random()));
+                    is_warming_due = true;
+                }
+                () = &mut warming_start, if is_warming_due && !is_in_burst => {
+                    let length = (*rates.borrow() as f64 * self.round_trip.as_secs_f64()) as usize;
+                    (self.warming, is_warming_due) = (Warming::new(length.min(MAX_BURST_LENGTH)), false);
+                }
+            }
+        }
+    }
+
+    /// Writes the whole queue, in order of priority.
     async fn write_pieces(&mut self) -> Result<(), ConnectionError> {
-        if Instant::now() < self.idle_time {
-            let elapsed_ms = (self.context.get_timestamp)().wall_ms % COALESCING_INTERVAL_MS;
-            sleep(Duration::from_millis(COALESCING_INTERVAL_MS - elapsed_ms)).await;
-        }
-        let mut length = WRITE_LENGTH;
-        while length >= WRITE_LENGTH {
+        loop {
             let now = self.context.get_monotonic_time();
-            length =
-                self.write_frames(&self.peer.piece_queue.take_frames(WRITE_LENGTH, now)).await?;
+            let frames = self.peer.piece_queue.take_frames(WRITE_LENGTH, now);
+            if self.write_frames(&frames).await? < WRITE_LENGTH {
+                return Ok(());
+            }
         }
-        self.idle_time = Instant::now() + Duration::from_millis(COALESCING_INTERVAL_MS);
-        Ok(())
     }
 
     /// Writes a part of the burst, so that a piece can overtake the rest.
@@ -122,7 +126,7 @@ impl<W: AsyncWrite + Unpin> Sender<'_, W> {
 
     /// Returns the number of bytes.
     async fn write_frames(&mut self, frames: &[Bytes]) -> Result<usize, ConnectionError> {
-        write_batch(&mut self.writer, frames).await?;
+        write_batch(&mut self.connection, frames).await?;
         let length = frames.iter().map(Bytes::len).sum();
         self.context.metrics.relay_sent_bytes.inc_by(length as u64);
         Ok(length)
