@@ -8,6 +8,7 @@ mod changes;
 mod configuration;
 mod encoding;
 mod holdout;
+mod membership;
 mod record_index;
 mod restoration;
 mod rewards;

@@ -1,0 +1,250 @@
+//! Approvals on the ledger: what they survive, and what can never apply.
+
+use zkpot_ledger::ProposalResult::{self, *};
+use zkpot_ledger::testing::describe_validator;
+use zkpot_ledger::{ChangeResult, Ed25519, LedgerState, ModelLimit, RewardRule, Validator};
+
+use super::*;
+
+impl TestLedger {
+    #[track_caller]
+    fn record_results<const N: usize>(
+        &mut self,
+        transactions: [Transaction; N],
+    ) -> [ProposalResult; N] {
+        self.record_outcomes(transactions).map(|outcome| match outcome {
+            Outcome::Proposal(result) => result,
+            _ => panic!("the outcome is {outcome:?}, expected that of a proposal"),
+        })
+    }
+
+    fn propose_limit(&self, limit: u32) -> Proposal {
+        self.create_proposal(vec![Edit::SetMaxHiddenUnits(limit)])
+    }
+
+    fn propose_removal(&self, validator_index: usize) -> Proposal {
+        self.create_proposal(vec![Edit::RemoveValidator {
+            name: format!("validator-{validator_index}"),
+        }])
+    }
+}
+
+#[test]
+fn approvals_survive_unrelated_edits() {
+    let mut ledger = create_ledger();
+    let (limit, addition) = (ledger.propose_limit(7), ledger.create_proposal(vec![add_bank(9)]));
+    let transactions = [&limit, &addition].map(|proposal| ledger.sign_proposal(proposal, 1));
+    assert_eq!(ledger.record_results(transactions), [Open, Open]);
+    ledger.activate_edits(ledger.sign_member_edits(&derive_registrar_key(0), vec![add_bank(6)]));
+    ledger.activate_edits(ledger.sign_edits(vec![Edit::SetRewardRule(RewardRule::default())]));
+    let replacement = Edit::ReplaceValidator(describe_validator(3, &derive_new_key(0)));
+    ledger.activate_edits(ledger.sign_operator_edits(vec![replacement]));
+    ledger.consortium.validator_keys[3] = derive_new_key(0);
+    let transactions = [&limit, &addition].map(|proposal| ledger.sign_approval(proposal, 1));
+    assert_eq!(ledger.record_results(transactions), [Open, Open]);
+    let transactions = [&limit, &addition].map(|proposal| ledger.sign_approval(proposal, 3));
+    assert_eq!(ledger.record_results(transactions), [Applied, Applied]);
+    let newest = ledger.get_newest();
+    assert_eq!((newest.model_limit, newest.banks.len()), (ModelLimit::MaxHiddenUnits(7), 8));
+}
+
+#[test]
+fn an_operator_counts_once_and_only_while_it_is_one() {
+    let mut ledger = create_ledger();
+    let proposal = ledger.create_proposal(vec![add_bank(9)]);
+    let transactions = [
+        ledger.sign_proposal(&proposal, 1),
+        ledger.sign_approval(&proposal, 0),
+        ledger.sign_approval(&proposal, 3),
+    ];
+    assert_eq!(ledger.record_results(transactions), [Open; 3]);
+    let replacement = Edit::ReplaceValidator(describe_validator(3, &derive_new_key(0)));
+    ledger.settle_round(&[ledger.sign_operator_edits(vec![replacement])]);
+    // The replaced operator is still admitted in this round.
+    let transactions = [1, 3].map(|index| ledger.sign_approval(&proposal, index));
+    assert_eq!(ledger.record_results(transactions), [Open; 2]);
+    assert_eq!(ledger.record_results([ledger.sign_approval(&proposal, 2)]), [Applied]);
+}
+
+#[test]
+fn a_proposal_applies_once_and_the_state_forgets_it_when_it_expires() {
+    let mut ledger = create_ledger();
+    let proposal = Proposal { expiry_round: 4, ..ledger.create_proposal(vec![freeze_bank(0)]) };
+    assert_eq!(ledger.record_results([ledger.sign_proposal(&proposal, 3)]), [Applied]);
+    let unfreeze = vec![Edit::UnfreezeBank { name: format_name(0) }];
+    ledger.settle_round(&[ledger.sign_member_edits(&derive_recovery_key(0), unfreeze)]);
+    for _ in 3..=4 {
+        assert_eq!(ledger.record_results([ledger.sign_proposal(&proposal, 4)]), [AlreadyClosed]);
+    }
+    assert_eq!(*ledger.state.get_proposals(), Default::default());
+    assert!(matches!(
+        ledger.find_refusal(&ledger.sign_proposal(&proposal, 4)),
+        ChangeError::InvalidExpiry { .. }
+    ));
+    assert_eq!(ledger.record_results([ledger.sign_approval(&proposal, 0)]), [Unknown]);
+    assert!(!ledger.get_newest().banks[0].is_frozen);
+}
+
+#[test]
+fn an_expired_proposal_cannot_reach_its_quorum() {
+    let mut ledger = create_ledger();
+    let proposal = Proposal { expiry_round: 2, ..ledger.propose_limit(7) };
+    ledger.activate_edits(ledger.sign_proposal(&proposal, 2));
+    assert_eq!(ledger.record_results([ledger.sign_approval(&proposal, 2)]), [Unknown]);
+    let expiry_round = ledger.get_newest().get_max_expiry_round(4);
+    assert_eq!(expiry_round, 4 + 30 * 24 * 60);
+    let sign =
+        |expiry_round| ledger.sign_proposal(&Proposal { expiry_round, ..proposal.clone() }, 0);
+    assert_eq!(ledger.check_admission(&sign(expiry_round)), Ok(()));
+    assert!(matches!(
+        ledger.find_refusal(&sign(expiry_round + 1)),
+        ChangeError::InvalidExpiry { .. }
+    ));
+}
+
+#[test]
+fn of_two_changes_of_the_validators_only_one_applies() {
+    let mut ledger = TestLedger::new(7, 1);
+    let mut proposals = [6, 5].map(|index| ledger.propose_removal(index));
+    proposals.sort_by_key(Proposal::compute_hash);
+    let (third, fourth) = (ledger.propose_removal(4), ledger.propose_removal(3));
+    ledger.settle_round(&[ledger.sign_proposal(&third, 4)]);
+    let transactions = proposals.map(|proposal| ledger.sign_proposal(&proposal, 5));
+    assert_eq!(ledger.record_results(transactions), [Applied, Failed]);
+    let transactions = [ledger.sign_approval(&third, 4), ledger.sign_proposal(&fourth, 5)];
+    assert_eq!(ledger.record_results(transactions), [AlreadyClosed, Failed]);
+    let stale = Proposal { expiry_round: 9, ..fourth };
+    let expected = ChangeError::StaleCommittee { expected: 4, actual: 1 };
+    assert_eq!(ledger.find_refusal(&ledger.sign_proposal(&stale, 5)), expected);
+    assert_eq!(ledger.get_newest().validators.len(), 6);
+}
+
+#[test]
+fn a_proposal_whose_edits_have_become_invalid_fails_as_a_whole() {
+    let mut ledger = create_ledger();
+    let proposal =
+        ledger.create_proposal(vec![Edit::SetMaxHiddenUnits(7), freeze_bank(0), add_bank(6)]);
+    let addition = ledger.sign_member_edits(&derive_registrar_key(0), vec![add_bank(6)]);
+    ledger.settle_round(&[ledger.sign_proposal(&proposal, 2), addition]);
+    ledger.settle_round(&[]);
+    let expected = ledger.get_newest();
+    let outcomes =
+        ledger.record_outcomes([ledger.sign_approval(&proposal, 2), ledger.sign_submission(0, 90)]);
+    assert!(matches!(outcomes, [Outcome::Proposal(Failed), Outcome::Scored { .. }]));
+    assert_eq!(ledger.get_newest(), expected);
+}
+
+#[test]
+fn a_second_change_of_the_rules_waits_and_then_applies_by_itself() {
+    let mut ledger = create_ledger();
+    let mut proposals = [7, 8].map(|limit| ledger.propose_limit(limit));
+    proposals.sort_by_key(Proposal::compute_hash);
+    let [first, second] = proposals.each_ref().map(|proposal| ledger.sign_proposal(proposal, 3));
+    let change = ledger.sign_edits(vec![Edit::SetMaxHiddenUnits(9)]);
+    let expected = [
+        Outcome::Proposal(Applied),
+        Outcome::Proposal(Waiting),
+        Outcome::Change(ChangeResult::Superseded),
+    ];
+    assert_eq!(ledger.record_outcomes([first, second, change]), expected);
+    assert_eq!(ledger.record_results([ledger.sign_operator_edits(vec![add_bank(6)])]), [Applied]);
+    let parent = ledger.get_newest();
+    let header = ledger.settle_round(&[]).record.header;
+    assert_eq!(header.get_applied_proposal().map(|signed| &signed.proposal), Some(&proposals[1]));
+    assert_eq!(
+        header.derive_successor(&parent, &Ed25519),
+        Ok(ledger.get_newest().without_members())
+    );
+}
+
+#[test]
+fn an_operator_has_four_open_proposals_and_only_it_can_retract_them() {
+    let mut ledger = create_ledger();
+    let proposals = [1, 2, 3, 4, 5].map(|limit| ledger.propose_limit(limit));
+    let results = ledger.record_results(proposals.each_ref().map(|p| ledger.sign_proposal(p, 1)));
+    let find_proposal =
+        |result| &proposals[results.iter().position(|other| *other == result).unwrap()];
+    let (open, dropped) = (find_proposal(Open), find_proposal(OverLimit));
+    assert_eq!(ledger.state.get_proposals().iterate_open().count(), 4);
+    assert_eq!(ledger.record_results([ledger.sign_operator_edits(vec![add_bank(6)])]), [Applied]);
+    let retract = |ledger: &TestLedger, index: usize| {
+        let body = Body::Retraction { proposal_hash: open.compute_hash() };
+        ledger.sign_body(&ledger.consortium.validator_keys[index], body)
+    };
+    assert_eq!(ledger.record_results([retract(&ledger, 1)]), [Open]);
+    let transactions = [retract(&ledger, 0), ledger.sign_proposal(dropped, 1)];
+    assert_eq!(ledger.record_results(transactions), [Retracted, Open]);
+}
+
+#[test]
+fn the_open_proposals_of_an_operator_have_at_most_256_kib() {
+    let mut ledger = create_ledger();
+    let transactions = [0, 1, 2].map(|index| {
+        ledger.sign_proposal(&ledger.create_proposal(vec![freeze_bank(index); 9_000]), 0)
+    });
+    let mut results = ledger.record_results(transactions);
+    results.sort();
+    assert_eq!(results, [Open, Open, OverLimit]);
+}
+
+#[test]
+fn a_validator_sends_for_its_offline_operator_but_cannot_approve() {
+    let operator_key = derive_new_key(0);
+    let mut ledger = TestLedger::with_settings(4, 1, |settings| {
+        let operator_key = operator_key.get_public_key();
+        settings.validators[0] = Validator { operator_key, ..settings.validators[0].clone() };
+    });
+    let (proposal, validator_key) =
+        (ledger.propose_limit(7), ledger.consortium.validator_keys[0].clone());
+    let send = |ledger: &TestLedger, sender: &SecretKey, approver: &SecretKey| {
+        let signed = SignedProposal {
+            proposal: proposal.clone(),
+            approvals: vec![proposal.create_approval(approver)],
+        };
+        ledger.sign_body(sender, Body::Proposal(Box::new(signed)))
+    };
+    let result = ledger.check_admission(&send(&ledger, &validator_key, &validator_key));
+    assert!(matches!(result, Err(HeaderError::UnapprovedProposal(_))));
+    assert!(matches!(
+        ledger.find_refusal(&ledger.sign_approval(&proposal, 0)),
+        ChangeError::InvalidApproval(_)
+    ));
+    let result =
+        ledger.check_admission(&send(&ledger, &ledger.consortium.bank_keys[0], &operator_key));
+    assert!(matches!(result, Err(HeaderError::UnknownOperator(_))));
+    assert_eq!(ledger.record_results([send(&ledger, &validator_key, &operator_key)]), [Open]);
+    let open = ledger.state.get_proposals().find_open(&proposal.compute_hash()).unwrap();
+    assert_eq!(open.proposer, operator_key.get_public_key());
+}
+
+#[test]
+fn an_approval_of_one_proposal_is_none_of_another() {
+    let ledger = create_ledger();
+    let key = &ledger.consortium.validator_keys[0];
+    let approve = |approvals| {
+        let proposal_hash = ledger.propose_limit(8).compute_hash();
+        ledger.find_refusal(
+            &ledger.sign_body(key, Body::Approvals(ProposalApprovals { proposal_hash, approvals })),
+        )
+    };
+    assert!(matches!(
+        approve(vec![ledger.propose_limit(7).create_approval(key)]),
+        ChangeError::InvalidApproval(_)
+    ));
+    assert_eq!(approve(vec![]), ChangeError::TooFewApprovals { expected: 1, actual: 0 });
+}
+
+#[test]
+fn a_state_with_an_altered_proposal_or_approval_is_refused() {
+    let mut ledger = create_ledger();
+    let proposal = ledger.propose_limit(7);
+    let header = ledger.settle_round(&[ledger.sign_proposal(&proposal, 1)]).record.header;
+    let approval = proposal.create_approval(&ledger.consortium.validator_keys[0]);
+    for part in [borsh::to_vec(&proposal).unwrap(), borsh::to_vec(&approval).unwrap()] {
+        let mut encoding = borsh::to_vec(&ledger.state).unwrap();
+        let offset = encoding.windows(part.len()).position(|window| window == part).unwrap();
+        encoding[offset + part.len() - 1] ^= 1;
+        let state = borsh::from_slice::<LedgerState>(&encoding);
+        assert!(!state.is_ok_and(|state| state.verify_commitment(&header).is_ok()));
+    }
+}
