@@ -92,6 +92,9 @@ impl Scenario {
             Arc::clone(&public_benchmark),
         );
         consortium.settings.period_round_count = workload.period_round_count;
+        if let Some(membership) = workload.membership {
+            membership.appoint_registrars(seed, &mut consortium.settings);
+        }
         for model in &workload.models {
             let shape = model.kind.to_shape(public_benchmark.get_feature_count())?;
             if consortium.settings.check_model_size(&shape).is_err() {
@@ -150,7 +153,8 @@ impl Scenario {
     /// rotates the keys of the banks with the lowest ids.
     pub fn get_key_generation(&self, bank: usize, round: Round) -> usize {
         let changes = self.workload.iterate_active_changes(round);
-        changes.filter(|change| bank < change.rotate_bank_keys).count()
+        let is_replaced = self.workload.membership.is_some_and(|m| m.is_key_replaced(bank, round));
+        changes.filter(|change| bank < change.rotate_bank_keys).count() + usize::from(is_replaced)
     }
 
     /// Returns a key of `bank`. An index from the bank count on is a non-member's.

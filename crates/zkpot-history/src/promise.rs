@@ -46,6 +46,9 @@ pub enum Promise {
     /// Holdout rows are accepted only after the cut-off round, and only commitments that were
     /// registered by then are scored on them.
     HoldoutCutoff,
+    /// Only a key with that authority edits a bank, and only a quorum of operators anything else. A
+    /// proposal applies at most once. A frozen key counts in no record from that of its freeze on.
+    Membership,
     /// No validator exits by itself. Once the faults end, every validator reports every round, and
     /// an audit passes.
     Recovery,

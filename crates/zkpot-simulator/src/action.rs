@@ -206,6 +206,8 @@ pub enum TransactionKind {
     Change(Vec<Membership>),
     /// The same, with one approval too few.
     UnapprovedChange(Vec<Membership>),
+    /// An edit of the members, a proposal or an approval.
+    MemberEdit(crate::MemberEdit),
     /// A proof of a lower score than the header states.
     InflatedScore,
     /// Another bank's commitment and proof.
@@ -240,6 +242,7 @@ impl TransactionKind {
             | Self::UnregisteredModel
             | Self::Registration
             | Self::Withdrawal(_)
+            | Self::MemberEdit(_)
             | Self::Change(_) => Validity::Valid,
             Self::InflatedScore | Self::CopiedProof | Self::ReplayedProof => Validity::InvalidProof,
             Self::UnapprovedChange(_) | Self::UnknownBank | Self::InvalidSignature => {

@@ -6,10 +6,10 @@ use std::sync::{Arc, LazyLock};
 use bytes::Bytes;
 use zkpot_ledger::testing::{TestConsortium, describe_validator};
 use zkpot_ledger::{
-    ACTIVATION_DELAY, BenchmarkDigest, Body, Change, Commitment, Configuration, Edit, Evaluation,
-    ModelLimit, NEWEST_RULES_VERSION, Participant, PublicKey, Registration, Round, RoundContext,
-    ScheduledBenchmark, SignedChange, Signer, Timing, Transaction, Validator, Withdrawal,
-    get_quorum_size,
+    ACTIVATION_DELAY, BenchmarkDigest, Body, Change, Commitment, Configuration, Edit, EditList,
+    Evaluation, ModelLimit, NEWEST_RULES_VERSION, Participant, PublicKey, Registration, Round,
+    RoundContext, ScheduledBenchmark, SignedChange, Signer, Timing, Transaction, Validator,
+    Withdrawal, get_quorum_size,
 };
 use zkpot_model::{
     Architecture, ConfusionMatrix, ForestShape, ModelShape, ProofContext, Statement,
@@ -87,6 +87,9 @@ pub(crate) fn build_genesis(setup: &Setup) -> Arc<Configuration> {
         let public_key = get_bank_key(CURATOR_KEY_INDEX);
         settings.curators.push(Participant { name: "curator".to_owned(), public_key });
     }
+    if setup.has_registrar {
+        crate::member_edits::appoint_registrar(&mut settings);
+    }
     if let Some(first_round) = setup.holdout_round {
         let curator = get_bank_key(CURATOR_KEY_INDEX);
         let evaluation =
@@ -116,6 +119,9 @@ pub(crate) fn build_transaction(
         }
         TransactionKind::UnapprovedChange(edits) => {
             return build_change(configuration, round, edits, quorum_size - 1);
+        }
+        TransactionKind::MemberEdit(edit) => {
+            return edit.build_transaction(bank, round, configuration);
         }
         TransactionKind::Registration => {
             let commitment = Commitment(statement.commitment);
@@ -197,12 +203,7 @@ fn build_score(true_positives: u32) -> ConfusionMatrix {
     ConfusionMatrix { true_positives, true_negatives: 900, false_positives: 0, false_negatives }
 }
 
-fn build_change(
-    parent: &Configuration,
-    round: Round,
-    edits: &[Membership],
-    approval_count: usize,
-) -> Transaction {
+pub(crate) fn build_edits(parent: &Configuration, edits: &[Membership]) -> EditList {
     let describe_host = |host: HostIndex| describe_validator(host, &KEYS.validator_keys[host]);
     let edits = edits.iter().map(|edit| match *edit {
         Membership::Add(host) => Edit::AddValidator(describe_host(host)),
@@ -217,7 +218,16 @@ fn build_change(
             public_key: get_bank_key(FIRST_ROTATED_KEY_INDEX + bank),
         },
     });
-    let change = Change { parent_hash: parent.get_hash(), edits: edits.collect() };
+    edits.collect()
+}
+
+fn build_change(
+    parent: &Configuration,
+    round: Round,
+    edits: &[Membership],
+    approval_count: usize,
+) -> Transaction {
+    let change = Change { parent_hash: parent.get_hash(), edits: build_edits(parent, edits) };
     let operators = parent.validators.iter().map(|validator| PlainSigner(validator.operator_key));
     let approvals =
         operators.take(approval_count).map(|key| change.create_approval(&key)).collect();

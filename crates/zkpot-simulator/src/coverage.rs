@@ -112,6 +112,9 @@ pub enum Counter {
     BenchmarkUnavailable,
     ChangeApplied,
     ChangeSuperseded,
+    MemberEditApplied,
+    FrozenKeyRecorded,
+    ProposalApplied,
     CommitteeResized,
     RulesVersionRaised,
     // Responses.

@@ -9,6 +9,7 @@ mod flood;
 mod governance;
 mod holdouts;
 mod load;
+mod membership;
 mod observations;
 mod observer;
 mod round_figures;
@@ -87,6 +88,7 @@ fn get_first_event_offset_us(workload: &Workload) -> i64 {
     let traffic = workload.traffic.iter().map(|traffic| (first_round, traffic.from));
     let faults = workload.faults.iter().map(|fault| (fault.round, fault.at));
     let changes = workload.changes.iter().map(|change| (change.round, change.at));
+    let changes = changes.chain(workload.membership.map(|membership| (1, membership.at)));
     let registrations = workload.holdout.map(|holdout| {
         (holdout.get_cutoff_round(), -holdout.lead_seconds.unwrap_or(workload.round_seconds))
     });
@@ -216,11 +218,12 @@ async fn drive_clients(
         }
         drop(heal_sender);
     };
-    let (load, releases, changes, ()) = tokio::join!(
+    let (load, releases, changes, edits, ()) = tokio::join!(
         load::generate_load(session, requests),
         holdouts::release_holdouts(session),
         governance::submit_changes(session),
+        membership::edit_members(session),
         heal,
     );
-    releases.and(changes).and(load)
+    releases.and(changes).and(edits).and(load)
 }

@@ -186,7 +186,9 @@ impl Session {
         round: Round,
         counter: &ByteCounter,
     ) -> Agent {
-        let known_count = self.scenario.workload.iterate_active_changes(round - 1).count();
+        let chain = self.auditor.get_chain();
+        let activations = chain.get_history().iterate_hashes();
+        let known_count = activations.filter(|(first_round, _)| *first_round < round).count();
         let key = self.scenario.get_bank_key(bank, self.scenario.get_key_generation(bank, round));
         let mut agent = self.create_client_with_transitions(Some(bank), &key, known_count, counter);
         if self.scenario.topology.get_site(Some(bank)).processor.is_some() {

@@ -1,5 +1,6 @@
 //! The workload file. A time in it is in seconds relative to a round's deadline.
 
+mod membership;
 mod sites;
 mod validation;
 
@@ -10,6 +11,7 @@ use serde::{Deserialize, Serialize};
 use zkpot_consensus::Parameters;
 use zkpot_ledger::{ACTIVATION_DELAY, Round};
 
+pub use self::membership::Membership;
 pub use self::sites::{Links, Processor, Region};
 use crate::model_kind::ModelShare;
 
@@ -91,6 +93,7 @@ pub struct Workload {
     pub holdout: Option<Holdout>,
     #[serde(default)]
     pub changes: Vec<ChangeSpec>,
+    pub membership: Option<Membership>,
 }
 
 /// The connections that carry a bank's honest submissions.

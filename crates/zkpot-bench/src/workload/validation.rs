@@ -68,6 +68,23 @@ impl Workload {
                 check_range("holdout.lead_seconds", seconds, 1.0..=self.round_seconds)?;
             }
         }
+        if let Some(membership) = self.membership {
+            ensure!(self.changes.is_empty(), "membership cannot be combined with changes");
+            // The first edit of the members makes a successor, and so does each of the two proposals.
+            check_range(
+                "rounds with membership",
+                self.last_round,
+                1 + 2 * ACTIVATION_DELAY..=1_000,
+            )?;
+            check_range("membership.at", membership.at, -self.round_seconds..0.0)?;
+            check_range("membership.added_banks", membership.added_bank_count, 1..=1_000)?;
+            check_range(
+                "membership.stolen_keys",
+                membership.stolen_key_count,
+                0..=self.bank_count / 2,
+            )?;
+            check_range("membership.freeze_round", membership.freeze_round, 1..=self.last_round)?;
+        }
         let mut first_round = 1;
         check_entries("changes", &self.changes, |change| {
             // A change edits the configuration that its predecessor activated.

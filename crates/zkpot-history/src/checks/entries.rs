@@ -115,7 +115,7 @@ fn check_registrations(ledger: &Ledger, record: &Record, violations: &mut Violat
 
 fn check_releases(history: &History, ledger: &Ledger, violations: &mut Violations) {
     for release in &history.releases {
-        let schedule = ledger.configurations.iter().flat_map(|entry| &entry.schedule);
+        let schedule = ledger.configurations.values().flat_map(|entry| &entry.schedule);
         let mut entries =
             schedule.chain(&ledger.rolling_holdouts).filter(|entry| entry.digest == release.digest);
         if let Some(cutoff_round) = entries.find_map(|entry| entry.get_cutoff_round())

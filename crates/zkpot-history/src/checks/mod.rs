@@ -4,6 +4,7 @@ mod admission;
 mod benchmarks;
 mod clocks;
 mod entries;
+mod membership;
 mod reads;
 mod records;
 mod refusals;
@@ -34,6 +35,7 @@ pub fn check_history(history: &History) -> Vec<Violation> {
     }
     reads::check_reads(history, &ledger, &mut violations);
     entries::check_entries(history, &ledger, &transactions, &mut violations);
+    membership::check_membership(&ledger, &mut violations);
     rewards::check_rewards(history, &ledger, &mut violations);
     // Most of the time goes to the signatures of the receipts.
     let facts = transaction_facts::collect_facts(history, &ledger, &transactions);
@@ -78,15 +80,20 @@ struct Ledger {
     records: BTreeMap<Round, Record>,
     /// The transactions in those records.
     recorded_ids: BTreeSet<TransactionId>,
-    /// The configurations that those records activated.
-    configurations: Vec<Arc<Configuration>>,
+    /// The configurations that those records activated, by the first round of their members.
+    configurations: BTreeMap<Round, Arc<Configuration>>,
+    /// The last round whose record follows from its transactions.
+    replayed_round: Round,
     /// The holdouts that those records released.
     rolling_holdouts: Vec<ScheduledBenchmark>,
 }
 
 impl Ledger {
+    fn get_configuration(&self, round: Round) -> &Arc<Configuration> {
+        self.configurations.range(..=round).next_back().expect("round 0 has the genesis").1
+    }
+
     fn get_committee(&self, round: Round) -> Committee {
-        let active = self.configurations.iter().rfind(|entry| entry.activation_round <= round);
-        Committee::new(round, active.unwrap_or(&self.configurations[0]).clone(), &Ed25519)
+        Committee::new(round, self.get_configuration(round).clone(), &Ed25519)
     }
 }

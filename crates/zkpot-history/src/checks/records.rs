@@ -1,8 +1,9 @@
 //! The records that reads returned form one certified chain.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 
-use zkpot_ledger::{FinalHeader, LedgerState, Record, RecordHash, Round};
+use zkpot_ledger::{ACTIVATION_DELAY, FinalHeader, LedgerState, Record, RecordHash, Round};
 
 use super::{Ledger, Violations, has_quorum};
 use crate::{History, Promise, ReadAnswer};
@@ -13,8 +14,9 @@ pub(super) fn reconstruct_ledger(history: &History, violations: &mut Violations)
     let entries = records.values().flat_map(|record| &record.entries);
     let recorded_ids = entries.map(|entry| entry.header.compute_id()).collect();
     let rolling_holdouts = super::benchmarks::list_rolling_holdouts(&records);
-    let configurations = vec![history.genesis.clone()];
-    let mut ledger = Ledger { records, recorded_ids, configurations, rolling_holdouts };
+    let configurations = BTreeMap::from([(0, history.genesis.clone())]);
+    let mut ledger =
+        Ledger { records, recorded_ids, configurations, replayed_round: 0, rolling_holdouts };
     replay_records(history, &mut ledger, violations);
     check_headers(history, &ledger, violations);
     ledger
@@ -54,8 +56,10 @@ fn replay_records(history: &History, ledger: &mut Ledger, violations: &mut Viola
             Ok(next) => state = next,
             Err(error) => return violations.add(Promise::CorrectRewards, error.to_string()),
         }
-        if record.header.scheduled_configuration_hash.is_some() {
-            ledger.configurations.push(state.get_newest_configuration().clone());
+        ledger.replayed_round = state.get_round();
+        let newest = state.get_newest_configuration();
+        if !Arc::ptr_eq(newest, state.get_configuration()) {
+            ledger.configurations.insert(state.get_round() + ACTIVATION_DELAY, newest.clone());
         }
     }
     if state.get_round() < history.last_round {

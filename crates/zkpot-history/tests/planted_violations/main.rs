@@ -3,6 +3,7 @@
 mod batches;
 mod direct_admission;
 mod fixture;
+mod membership;
 mod rolling;
 
 use std::collections::BTreeSet;

@@ -83,6 +83,8 @@ pub struct Setup {
     pub holdout_round: Option<Round>,
     /// Whether the genesis appoints a curator of rolling holdouts.
     pub has_curator: bool,
+    /// Whether the genesis has a registrar and recovery keys, which need rules version 4.
+    pub has_registrar: bool,
     /// The one-way delay of a healthy link.
     pub latency_ms: RangeInclusive<u64>,
     /// The one-way delay between a bank and a validator.
@@ -117,6 +119,7 @@ impl Setup {
             round_duration_ms: 10_000,
             holdout_round: None,
             has_curator: false,
+            has_registrar: false,
             latency_ms: 1..=10,
             bank_latency_ms: 1..=10,
             max_request_delay_ms: 0,

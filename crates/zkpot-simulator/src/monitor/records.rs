@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use zkpot_ledger::{ChangeResult, Entry, FinalRecord, LedgerState, Outcome, Round};
+use zkpot_ledger::{ChangeResult, Entry, FinalRecord, LedgerState, Outcome, ProposalResult, Round};
 
 use super::{Monitor, RoundLog};
 use crate::{Counter, HostIndex, HostSet, Violation};
@@ -164,10 +164,10 @@ impl Monitor {
         let is_holdout = record.header.benchmark.is_some_and(|b| b.get_cutoff_round().is_some());
         for Entry { outcome, .. } in &record.entries {
             self.coverage.increment(match outcome {
-                Outcome::Curated { .. }
-                | Outcome::Edited { .. }
-                | Outcome::Proposal(_)
-                | Outcome::Frozen { .. } => continue,
+                Outcome::Edited { applied_count: 1.., .. } => Counter::MemberEditApplied,
+                Outcome::Frozen { .. } => Counter::FrozenKeyRecorded,
+                Outcome::Proposal(ProposalResult::Applied) => Counter::ProposalApplied,
+                Outcome::Curated { .. } | Outcome::Edited { .. } | Outcome::Proposal(_) => continue,
                 Outcome::Scored { .. } if is_holdout => Counter::HoldoutSubmissionRecorded,
                 Outcome::Scored { .. } => Counter::TransactionRecorded,
                 Outcome::Registered { .. } => Counter::RegistrationRecorded,

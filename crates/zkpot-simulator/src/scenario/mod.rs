@@ -5,6 +5,7 @@
 
 mod banks;
 mod faults;
+mod member_edits;
 mod overload;
 mod processors;
 mod relays;
@@ -69,6 +70,9 @@ impl Scenario {
         generator.draw_submitter_timeout();
         if seed % 11 > 5 {
             generator.add_relays();
+        }
+        if seed % 7 == 2 && generator.scenario.setup.genesis_rules_version >= 4 {
+            generator.add_member_edits();
         }
         let mut scenario = generator.scenario;
         scenario.actions.retain(|(time_ms, _)| *time_ms < scenario.end_time_ms);

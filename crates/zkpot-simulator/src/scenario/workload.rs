@@ -77,7 +77,7 @@ impl Generator {
         }
     }
 
-    fn draw_request_time(&mut self, round: Round) -> u64 {
+    pub(super) fn draw_request_time(&mut self, round: Round) -> u64 {
         let (start_ms, deadline_ms) =
             (self.get_deadline_ms(round - 1), self.get_deadline_ms(round));
         let times = [

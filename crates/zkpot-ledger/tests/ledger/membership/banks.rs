@@ -69,7 +69,7 @@ fn a_delta_has_only_the_changed_banks_and_applies_in_both_directions() {
     ] {
         assert_eq!(invalid.apply_to(&base), Err(ConfigurationError::IncompleteDelta));
     }
-    let result = MembersDelta { registrars: Vec::new(), ..delta }.apply_to(&base);
+    let result = MembersDelta { registrars: Some(Vec::new()), ..delta }.apply_to(&base);
     assert!(matches!(result, Err(ConfigurationError::UnknownRegistrar { .. })));
 }
 
