@@ -38,8 +38,8 @@ def parse_tokens(tokens: deque[str]) -> Layout:
             if separator == ":":
                 fields[name], separator = parse_tokens(tokens), tokens.popleft()
         layout = "struct", fields
-    if tokens[0] in "?!":
-        return {"?": "option", "!": "marked"}[tokens.popleft()], layout
+    if tokens[0] in "?!^":
+        return {"?": "option", "!": "marked", "^": "extension"}[tokens.popleft()], layout
     return layout
 
 
@@ -76,6 +76,11 @@ def decode_value(layout: Layout, stream: io.BytesIO) -> Any:
                 return decode_value(items, stream)
             stream.seek(-1, io.SEEK_CUR)
             return []
+        case "extension", item:
+            if stream.read(1) == b"\3":
+                return decode_value(item, stream)
+            stream.seek(-1, io.SEEK_CUR)
+            return None
         case "bool":
             return [False, True][decode_value("u8", stream)]
         case "string":
@@ -102,6 +107,8 @@ def encode_value(layout: Layout, value: Any) -> bytes:
             return b"\0" if value is None else b"\1" + encode_value(item, value)
         case "marked", items:
             return b"\2" + encode_value(items, value) if value else b""
+        case "extension", item:
+            return b"" if value is None else b"\3" + encode_value(item, value)
         case "bool":
             return bytes([value])
         case "string":
@@ -189,3 +196,27 @@ def test_an_exported_state_has_the_hash_in_its_header(files: dict[str, Any]) -> 
     ]
     expected = exported["final_header"]["header"]["commitments"]["state_hash"]
     assert compute_hash(20, "HashedState", state) == expected
+
+
+def compute_membership_vectors() -> list[bytes]:
+    banks = [{"name": str(index), "public_key": None, "delegate": None} for index in range(17)]
+    absent_fields = dict.fromkeys(["recovery_key", "registrar", "group", "departure"])
+    frozen_bank = {**banks[16], **absent_fields, "marker": 2, "is_frozen": True}
+    nodes = [
+        compute_hash(13, "[Bank]", banks[:16]),
+        compute_hash(13, "[ExtendedBank]", [frozen_bank]),
+    ]
+    for _ in range(3):
+        nodes = [compute_hash(14, "[bytes32]", nodes)]
+    members = {"count": 17, "root": nodes[0], "registrars": []}
+    terms = {"chain_id": b"\2" * 32, "expiry_round": 9, "edits": [("freeze_bank", "16")]}
+    return [
+        compute_hash(16, "{ count: u32, root, registrars: [Registrar] }", members),
+        compute_hash(11, "Proposal", {**terms, "committee_round": 1}),
+        compute_hash(18, "RecoveryRequest", {**terms, "bank_key": b"\3" * 32}),
+    ]
+
+
+def test_the_membership_vectors_follow_from_the_layouts() -> None:
+    for vector in compute_membership_vectors():
+        assert f"`{vector.hex()}`" in SPECIFICATION

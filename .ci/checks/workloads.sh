@@ -47,5 +47,7 @@ wait $rolling_process_id || status=$?
 wait $trees_process_id || status=$?
 # A missing input must not hide the failure of another workload.
 wait $tcp_process_id || status=$((status == 0 ? $? : status))
+$bench run workloads/membership-small.toml --require-receipts --history "$directory/membership.json" || status=$?
+python3 tests/promises/check_history.py "$directory/membership.json" --mutate || status=$?
 cat "$directory"/{summary,rolling,trees,tcp}
 exit $status

@@ -43,6 +43,9 @@ class HistoryCheck:
         self.fault_limit = (len(history["genesis"]["validators"]) - 1) // 3
         self.quorum_size = len(history["genesis"]["validators"]) - self.fault_limit
         self.changes: list[tuple[int, Any]] = []
+        self.additions: list[tuple[int, tuple[str, str]]] = []
+        self.frozen_ids: dict[int, set[int]] = defaultdict(set)
+        self.approvers: dict[str, set[str]] = defaultdict(set)
         self.check_reads()
         self.check_records()
         self.check_benchmarks()
@@ -62,6 +65,8 @@ class HistoryCheck:
         for change_round, member in self.changes:
             if change_round + 2 <= number and member["name"] in keys:
                 keys[member["name"]] = member["public_key"]
+        if role == "banks":
+            keys.update(bank for round_, bank in self.additions if round_ + 2 <= number)
         return list(keys.values())
 
     def find_faulty(self, start_us: int, end_us: int, *effects: str) -> set[int]:
@@ -167,6 +172,8 @@ class HistoryCheck:
                     expected = models.get(outcome["scored"]["bank"])
                     is_registered = body["submission"]["commitment"] == expected
                     self.require_condition("holdout", is_registered, entry)
+            self.check_member_edits(number)
+            self.check_proposals(number)
             self.check_rewards(number, balances)
         for final in self.history["final_headers"]:
             certificate, number = final["certificate"], final["header"]["round"]
@@ -174,6 +181,64 @@ class HistoryCheck:
             claim = struct.pack("<I", certificate["claim"]["view"]) + record_hash
             is_valid = self.verify_certificate(certificate, number, encoding.FINALIZE, claim)
             self.require_condition("finality_certificate", is_valid, number)
+
+    def check_member_edits(self, number: int) -> None:
+        """Supports a registrar that adds banks, freezes all its own, and rotates their keys."""
+        genesis = self.history["genesis"]
+        registrars = {item["public_key"]: item["name"] for item in genesis.get("registrars", [])}
+        for entry in self.entries[number]:
+            if not (edits := entry["header"]["body"].get("member_edits")):
+                continue
+            registrar = registrars.get(entry["header"]["sender"])
+            own_ids = {
+                bank["name"]: bank_id
+                for bank_id, bank in enumerate(genesis["banks"])
+                if registrar and bank.get("registrar") == registrar
+            }
+            is_allowed = registrar is not None
+            for kind, value in (item for edit in edits for item in edit.items()):
+                if kind == "add_bank":
+                    self.additions.append((number, (value["name"], value["public_key"])))
+                elif kind == "freeze_banks":
+                    is_allowed &= value["registrar"] == registrar
+                    self.frozen_ids[number].update(own_ids.values())
+                else:
+                    is_allowed &= value["name"] in own_ids
+                    self.changes.append((number, value))
+            expected = {"edited": {"applied_count": len(edits), "skipped_count": 0}}
+            self.require_condition(
+                "member_edits", is_allowed and entry["outcome"] == expected, number
+            )
+        if frozen_ids := self.frozen_ids[number - 1] | self.frozen_ids[number]:
+            bank_ids = {
+                key: index for index, key in enumerate(self.get_member_keys("banks", number))
+            }
+            for entry in self.entries[number]:
+                bank_id = bank_ids.get(entry["header"]["sender"])
+                expected_id = bank_id if bank_id in frozen_ids else None
+                actual_id = entry["outcome"].get("frozen", {}).get("bank")
+                self.require_condition("freezes", actual_id == expected_id, entry)
+        elif any("frozen" in entry["outcome"] for entry in self.entries[number]):
+            self.require_condition("freezes", False, number)
+
+    def check_proposals(self, number: int) -> None:
+        """A proposal is open exactly until a quorum of the genesis's operators has approved it."""
+        operators = {item["operator_key"] for item in self.history["genesis"]["validators"]}
+        results = []
+        for entry in self.entries[number]:
+            if result := entry["outcome"].get("proposal"):
+                (body,) = entry["header"]["body"].values()
+                proposal_hash = body.get("proposal_hash") or encoding.compute_hash(
+                    encoding.PROPOSAL, encoding.encode_proposal(body["proposal"])
+                )
+                self.approvers[proposal_hash].update(
+                    item["operator_key"] for item in body["approvals"]
+                )
+                results.append((proposal_hash, result))
+        for proposal_hash, result in results:
+            has_quorum = len(self.approvers[proposal_hash] & operators) >= self.quorum_size
+            expected = ("applied", "waiting") if has_quorum else ("open",)
+            self.require_condition("proposals", result in expected, (number, proposal_hash))
 
     def check_benchmarks(self) -> None:
         """Derives each round's rolling holdout from the curator's entries. None may expire."""
@@ -234,6 +299,7 @@ class HistoryCheck:
         ranking = [correct_count for correct_count, _ in best.values()]
         weights = range(max(3, math.ceil(len(bank_keys) / 10)), 0, -1)
         unallocated = header["reward_pool"]
+        balances += [0] * (len(bank_keys) - len(balances))
         for correct_count, transaction_id, baseline, outcome in candidates:
             rank, reward = None, 0
             if best[outcome["bank"]][1] == transaction_id:
@@ -399,6 +465,12 @@ def plant_violation(history: Any, check: str, baseline: HistoryCheck) -> None:
         case "rolling_holdout":
             for item in history["final_headers"]:
                 item["header"]["benchmark"]["first_round"] += 1
+        case "member_edits":
+            history["genesis"]["registrars"].pop()
+        case "freezes":
+            history["genesis"]["banks"][0]["registrar"] = None
+        case "proposals":
+            history["genesis"]["validators"][0]["operator_key"] = "00" * 32
         case "public":
             history["stored_proofs"][0]["contains_secret"] = True
         case "forgery_is_absent":

@@ -6,6 +6,17 @@ from typing import Any
 
 HEADER, RECORD, LEAF, NODE, BALANCES, ACK, FINALIZE = 2, 5, 6, 7, 8, 33, 38
 MEMBER_ACKS, BATCH = 50, 52
+PROPOSAL = 11
+PROPOSAL_RESULTS = (
+    "open",
+    "applied",
+    "failed",
+    "already_closed",
+    "unknown",
+    "over_limit",
+    "waiting",
+    "retracted",
+)
 SCORE_FIELDS = ("true_positives", "true_negatives", "false_positives", "false_negatives")
 FOREST_FIELDS = ("feature_count", "tree_count", "leaf_count", "slot_count", "depth")
 INPUT_OPTION_BITS = {"has_missing_flags": 1 << 13, "has_logarithms": 1 << 14, "is_wide": 1 << 15}
@@ -33,11 +44,49 @@ def encode_text(text: str) -> bytes:
 
 def encode_edit(edit: Any) -> bytes:
     ((kind, value),) = edit.items()
+    if kind == "set_max_benchmark_age_seconds":
+        return struct.pack("<BI", 17, value)
+    if kind == "freeze_banks":
+        return bytes([31]) + encode_text(value["registrar"])
     member = encode_text(value["name"]) + encode_hex(value, "public_key")
+    if kind == "add_bank":
+        delegate = b"\0" if value["delegate"] is None else b"\1" + encode_text(value["delegate"])
+        return b"\0" + member + delegate
+    if kind == "add_auditor":
+        return b"\7" + member
     if kind == "rotate_bank_key":
         return b"\2" + member
     addresses = encode_text(value["peer_address"]) + encode_text(value["api_url"])
     return b"\5" + member + encode_hex(value, "operator_key") + addresses
+
+
+def encode_edits(edits: list[Any]) -> bytes:
+    return encode_list([encode_edit(edit) for edit in edits])
+
+
+def encode_approvals(approvals: list[Any]) -> bytes:
+    return encode_list([encode_hex(item, "operator_key", "signature") for item in approvals])
+
+
+def encode_proposal(proposal: Any) -> bytes:
+    rounds = struct.pack("<QQ", proposal["committee_round"], proposal["expiry_round"])
+    return encode_hex(proposal, "chain_id") + rounds + encode_edits(proposal["edits"])
+
+
+def encode_signed_proposal(signed: Any) -> bytes:
+    return encode_proposal(signed["proposal"]) + encode_approvals(signed["approvals"])
+
+
+def encode_membership(membership: Any) -> bytes:
+    if membership is None:
+        return b""
+    summaries = b"".join(
+        encode_hex(summary, "hash")
+        + struct.pack("<II", summary["bank_count"], summary["member_count"])
+        for summary in (membership["current"], membership["scheduled"])
+    )
+    signed = membership["applied_proposal"]
+    return b"\3" + summaries + (b"\1" + encode_signed_proposal(signed) if signed else b"\0")
 
 
 def encode_shape(submission: Any) -> bytes:
@@ -59,9 +108,16 @@ def encode_body(body: Any) -> bytes:
     if kind == "registration":
         return struct.pack("<BQ", 1, value["sequence_number"]) + encode_hex(value, "commitment")
     if kind == "change":
-        approvals = [encode_hex(item, "operator_key", "signature") for item in value["approvals"]]
-        edits = encode_list([encode_edit(edit) for edit in value["change"]["edits"]])
-        return b"\2" + encode_hex(value["change"], "parent_hash") + edits + encode_list(approvals)
+        change = encode_hex(value["change"], "parent_hash") + encode_edits(value["change"]["edits"])
+        return b"\2" + change + encode_approvals(value["approvals"])
+    if kind == "member_edits":
+        return bytes([8]) + encode_edits(value)
+    if kind == "proposal":
+        return bytes([9]) + encode_signed_proposal(value)
+    if kind == "approvals":
+        return (
+            bytes([10]) + encode_hex(value, "proposal_hash") + encode_approvals(value["approvals"])
+        )
     if kind == "announcement":
         digests = encode_hex(value, "digest", "schema_digest")
         return b"\5" + digests + struct.pack("<Q", value["sequence_number"])
@@ -96,6 +152,12 @@ def encode_outcome(outcome: Any) -> bytes:
         return bytes([2, value == "superseded"])
     if kind == "registered":
         return struct.pack("<BI?", 1, value["bank"], value["is_current"])
+    if kind == "edited":
+        return struct.pack("<BII", 4, value["applied_count"], value["skipped_count"])
+    if kind == "proposal":
+        return bytes([5, PROPOSAL_RESULTS.index(value)])
+    if kind == "frozen":
+        return struct.pack("<BI", 6, value["bank"])
     if kind != "scored":
         return bytes([3, value["is_effective"]])
     rank = b"\0" if value["rank"] is None else struct.pack("<BI", 1, value["rank"])
@@ -151,6 +213,7 @@ def compute_record_hash(header: Any) -> str:
     parts = [
         encode_hex(header, "chain_id") + struct.pack("<Q", header["round"]),
         encode_hex(header, "previous_hash", "configuration_hash"),
+        encode_membership(header.get("membership")),
         b"\2" + encode_optional_hash(header["scheduled_configuration_hash"]),
         (b"\2" if commitments else b"") + encode_benchmark(header["benchmark"]),
         struct.pack("<BI", 0, header["entry_count"]) + encode_hex(header, "entries_root"),

@@ -148,3 +148,13 @@ fn measures_a_proof() {
         assert!(report[field].as_f64().unwrap() > 0.0, "{field} in {report:#}");
     }
 }
+
+#[test]
+fn registrars_edit_every_round_while_proposals_are_open_and_a_validator_is_down() {
+    let directory = tempfile::tempdir().unwrap();
+    let workload = concat!(env!("CARGO_MANIFEST_DIR"), "/../../workloads/membership-small.toml");
+    let (is_success, summary) =
+        run_command(&["run", workload, "--require-receipts"], directory.path());
+    assert!(is_success && summary["violations"] == json!([]), "{summary:#}");
+    assert_eq!(summary["on_time_missing"], 0);
+}

@@ -88,3 +88,27 @@ fn a_bank_has_one_encoding() {
     assert!(borsh::from_slice::<Bank>(&marked(true)).unwrap().is_frozen);
     assert!(borsh::from_slice::<Bank>(&marked(false)).is_err());
 }
+
+#[test]
+fn the_manual_has_the_right_test_vectors() {
+    let describe_bank =
+        |id: usize| Bank { name: id.to_string(), is_frozen: id == 16, ..Bank::default() };
+    let banks = (0..17).map(describe_bank).collect();
+    let members = Settings { banks, registrars: Vec::new(), ..create_ledger().consortium.settings };
+    let (chain_id, edits) = ([2; 32].into(), vec![Edit::FreezeBank { name: "16".to_owned() }]);
+    let proposal =
+        Proposal { chain_id, committee_round: 1, expiry_round: 9, edits: edits.clone().into() };
+    let request = zkpot_ledger::RecoveryRequest {
+        chain_id,
+        bank_key: [3; 32].into(),
+        expiry_round: 9,
+        edits: edits.into(),
+    };
+    let table = format!(
+        "| members' hash | `{}` |\n| proposal hash | `{}` |\n| hash of the `RecoveryRequest` | `{}` |\n",
+        members.get_members_hash(),
+        proposal.compute_hash(),
+        request.compute_hash()
+    );
+    assert!(include_str!("../../../../../docs/encoding.md").contains(&table), "expected\n{table}");
+}
