@@ -142,6 +142,7 @@ fn describe_final(
     let Some(outcome) = outcome else { return absent };
     let (rank, reward) = match outcome {
         Outcome::Scored { rank, reward, .. } => (rank, Some(reward)),
+        Outcome::Frozen { .. } => (None, header.get_submission().map(|_| 0)),
         _ => (None, None),
     };
     let text = explain_outcome(record, entries, header, outcome);

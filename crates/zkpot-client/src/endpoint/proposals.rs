@@ -4,6 +4,7 @@ use zkpot_api::{ProposalStatus, paths};
 use zkpot_ledger::{Digest, Round};
 
 use super::{Endpoint, REPORT_WAIT, RequestError, SMALL_RESPONSE};
+use crate::read_error::check_answer;
 
 impl Endpoint {
     /// Returns the hashes of the proposals that are open after `final_round` or a later round.
@@ -22,6 +23,11 @@ impl Endpoint {
         hash: Digest,
     ) -> Result<Option<ProposalStatus>, RequestError> {
         let request = self.build_get(paths::PROPOSAL, &[&final_round, &hash]);
-        self.fetch_with_wait(request, REPORT_WAIT, SMALL_RESPONSE).await
+        let status = self.fetch_with_wait(request, REPORT_WAIT, SMALL_RESPONSE).await?;
+        // An operator signs this content, and no number of validators may choose it.
+        if let Some(ProposalStatus::Open(open)) = &status {
+            check_answer(open.signed.proposal.compute_hash() == hash, "another proposal")?;
+        }
+        Ok(status)
     }
 }

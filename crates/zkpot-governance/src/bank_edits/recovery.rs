@@ -33,8 +33,13 @@ pub async fn prepare_recovery(
     let (bank_key, recovery_key) = keys.map_err(reject)?;
     let plan = Editor::new(configuration, recovery_key)?
         .plan_edits(&BankRequest::Banks(operation, vec![row]))?;
-    let edits: Vec<Edit> =
-        plan.into_iter().next().ok_or_else(|| reject(RowError::Unchanged))?.edits;
+    let mut edits = plan.into_iter().next().ok_or_else(|| reject(RowError::Unchanged))?.edits;
+    // The key may be frozen now, and unfrozen by the time that the request is sent.
+    if operation == (BankOperation::ReplaceKey { keeps_old_key: false })
+        && matches!(edits[0], Edit::RotateBankKey { .. })
+    {
+        edits.insert(0, Edit::FreezeBank { name: label.name });
+    }
     let request = RecoveryRequest {
         chain_id: configuration.chain_id,
         bank_key,
