@@ -62,7 +62,9 @@ class SkippedEditError(ZkpotError):
         self.names = names
 
     def __str__(self) -> str:
-        return f"another edit took precedence for {len(self.names)} banks, from {self.names[0]!r} on"
+        return (
+            f"another edit took precedence for {len(self.names)} banks, from {self.names[0]!r} on"
+        )
 
 
 class NotFinalError(ZkpotError):

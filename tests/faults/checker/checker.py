@@ -20,6 +20,7 @@ from formats import (
     list_siblings,
 )
 from ledger import LedgerCheck
+from membership import remove_members
 
 STATUS_CODES = {
     403: "unauthorized unknown_bank unknown_operator",
@@ -213,7 +214,7 @@ class HistoryCheck(LedgerCheck):
                 if (route, id(value)) not in checked and number <= self.last_round:
                     checked.add((route, id(value)))
                     self.check_value(event["layout"], route, number, value, case)
-                if event["layout"] in ("[Transition]", "[InclusionProof]"):
+                if event["layout"] in ("[Transition]", "[ChangeProof]"):
                     actual = [item["final_header"]["header"]["round"] + 2 for item in value]
                     expected = [
                         c["activation_round"] for c in self.configurations[1:] if c["activation_round"] > number
@@ -291,8 +292,8 @@ class HistoryCheck(LedgerCheck):
         rounds = [n for n in range(1, self.last_round + 3) if self.find_bank_id(n, event["key"]) is not None]
         is_allowed = bool(rounds)
         if rounds and not self.list_faults(event["validator"], self.get_deadline(rounds[-1]), event["time"]):
-            bank = self.configurations[-1]["banks"][self.find_bank_id(rounds[-1], event["key"])]
-            is_limited = event["layout"] in ("[FinalHeader]", "[Transition]", "[InclusionProof]")
+            bank = self.get_configuration(self.last_round + 2)["banks"][self.find_bank_id(rounds[-1], event["key"])]
+            is_limited = event["layout"] in ("[FinalHeader]", "[Transition]", "[ChangeProof]")
             is_limited |= event["layout"] in ("FinalRecord", "[BankResult]") and number <= rounds[-1]
             is_allowed = event["start"] < self.report_times.get(rounds[-1], event["start"]) + 3
             is_allowed |= is_limited and not bank["public_key"] or event["value"] == []
@@ -326,9 +327,9 @@ class HistoryCheck(LedgerCheck):
                 header, proof = transaction["header"], transaction["proof"]
                 is_authentic = compute_id(header) == expected_id
                 is_authentic &= is_valid_signature(header["sender"], compute_id(header), transaction["signature"])
-                is_authentic &= header["body"][1].get("proof_hash") == (
-                    hash_value(3, "bytes", proof) if proof else None
-                )
+                kind, body = header["body"]
+                proof_hash = body["proof_hash"] if kind == "submission" else None
+                is_authentic &= proof_hash == (hash_value(3, "bytes", proof) if proof else None)
                 self.require("BR-4,BR-8,ST-7 served_transactions", is_authentic, case)
         elif layout == "State":
             expected = {
@@ -345,13 +346,13 @@ class HistoryCheck(LedgerCheck):
             self.require("LG-11 registrations", value == expected, value, expected, case)
         elif layout == "[Transition]":
             for item in value:
-                is_known = item["configuration"] == self.get_configuration(
-                    self.check_header(item["final_header"], case) + 2
+                is_known = item["configuration"] == remove_members(
+                    self.get_configuration(self.check_header(item["final_header"], case) + 2)
                 )
                 self.require("RD-1 listed_changes", is_known, case)
-        elif layout == "[InclusionProof]":
+        elif layout == "[ChangeProof]":
             for proof in value:
-                self.check_inclusion(proof, compute_id(proof["entry"]["header"]), case)
+                self.check_header(proof["final_header"], case)
 
     def list_ranked_entries(self, number):
         outcomes = ((i, self.entries[i]["outcome"]) for i in self.ids[number])
@@ -590,7 +591,7 @@ class HistoryCheck(LedgerCheck):
                 expected = {"status": "refused", "record_hash": self.hashes[number]}
                 if entry := self.entries.get(transaction_id):
                     outcome = entry["outcome"][1]
-                    expected.update(status="included", rank=outcome["rank"], reward=outcome["reward"])
+                    expected.update(status="included", rank=outcome.get("rank"), reward=outcome.get("reward", 0))
                 self.require("BK-6,BK-9 true_results", expected.items() <= report.items(), expected, case)
         for transaction_id, cases in reports.items():
             saved = [case for case in cases if case["report"]["outcome"] == "saved"]
@@ -665,6 +666,9 @@ class HistoryCheck(LedgerCheck):
             }
             outcomes = {i: self.entries[i]["outcome"] for i in self.ids[number]}
             expected = {i: list(outcome.values()) for i, (kind, outcome) in outcomes.items() if kind == "scored"}
+            for i, (kind, outcome) in outcomes.items():
+                if kind == "frozen" and self.entries[i]["header"]["body"][0] == "submission":
+                    expected[i] = [outcome["bank"], None, 0]
             self.require("RD-7 command_reads", actual == expected, case)
         elif arguments.startswith("ledger balances"):
             actual = {row["bank_id"]: row["balance"] for row in report["balances"] if row["balance"]}

@@ -1,6 +1,7 @@
-"""The Borsh layouts, hashes and signatures of docs/encoding.md, for rules versions 3 and 4.
+"""The Borsh layouts, hashes and signatures of docs/encoding.md, for rules version 4.
 
 Byte strings are decoded to hexadecimal, and an enum to the list [variant name, content].
+`T@N` has no bytes if it is absent, and otherwise the byte N and a `T`.
 """
 
 import hashlib
@@ -22,6 +23,9 @@ STRUCTS = {
     "Withdrawal": "digest source_id:b32?",
     "SignedChange": "change:Change approvals:[Approval]",
     "Approval": "operator_key signature:b64",
+    "SignedProposal": "proposal:Proposal approvals:[Approval]",
+    "Proposal": "chain_id committee_round:u64 expiry_round:u64 edits:[Edit]",
+    "Approvals": "proposal_hash approvals:[Approval]",
     "Architecture": "inputs_and_options:u16 hidden_widths:[u16]",
     "Forest": "features:u16 trees:u16 leaves:u16 slots:u16 depth:u16",
     "Score": "true_positives:u32 true_negatives:u32 false_positives:u32 false_negatives:u32",
@@ -69,11 +73,15 @@ STRUCTS = {
     "Entry": "header:Header outcome:Outcome",
     "Scored": "bank:u32 rank:u32? reward:u64",
     "Registered": "bank:u32 is_current:u8",
-    "RecordHeader": "chain_id round:u64 previous_hash configuration_hash version_2_marker:u8"
-    " scheduled_configuration_hash:b32? version_3_marker:u8 benchmark:Scheduled? metric:Metric"
+    "RecordHeader": "chain_id round:u64 previous_hash configuration_hash membership:Membership@3"
+    " version_2_marker:u8 scheduled_configuration_hash:b32? version_3_marker:u8 benchmark:Scheduled? metric:Metric"
     " entry_count:u32 entries_root reward_pool:u64 unallocated:u64 balances_hash"
     " proposer_order:[u16] withdrawals:[Withdrawal]! next_round:RoundBenchmark?"
     " round_after_next:RoundBenchmark? holdouts:[Holdout] state_hash ranked_banks_hash",
+    "Membership": "current:MembersSummary scheduled:MembersSummary applied_proposal:SignedProposal?",
+    "MembersSummary": "hash bank_count:u32 member_count:u32",
+    "Edited": "applied_count:u32 skipped_count:u32",
+    "Frozen": "bank:u32",
     "Scheduled": "first_round:u64 digest evaluation:Evaluation",
     "HoldoutEvaluation": "cutoff_round:u64 curator",
     "RoundBenchmark": "scheduled:Scheduled cutoff_record_hash:b32?",
@@ -83,19 +91,30 @@ STRUCTS = {
     "Configuration": "chain_id version_2_marker:u8 parent_hash:b32? activation_round:u64"
     " start_time_ms:u64 round_duration_ms:u64 validators:[Validator] banks:[Bank]"
     " auditors:[Participant] schema_digest schedule:[Scheduled] reward_rule:RewardRule"
-    " rules_version:u32 model_limit:ModelLimit curators:[Participant] options:Options",
+    " rules_version:u32 model_limit:ModelLimit curators:[Participant] settlement_interval_seconds:u32@3"
+    " period_round_count:u32@4 submitter_timeout_seconds:u32@5 registrars:[Registrar]@6 committee_round:u64@7"
+    " max_benchmark_age_seconds:u32? schema_changes:[SchemaChange]",
     "Validator": "name:string public_key operator_key peer_address:string api_url:string",
-    "Bank": "name:string public_key:b32? delegate:string?",
+    "PlainBank": "name:string public_key:b32? delegate:string?",
+    "ExtendedBank": "name:string marker:u8 public_key:b32? delegate:string? recovery_key:b32? registrar:string?"
+    " group:string? is_frozen:u8 departure:Departure?",
+    "Departure": "last_round:u64 last_key:b32?",
+    "Registrar": "name:string public_key max_bank_count:u32? group:string? is_frozen:u8",
+    "Enrollment": "name:string public_key delegate:string? recovery_key:b32? group:string? registrar:string?",
     "NewBank": "name:string public_key delegate:string?",
     "Delegation": "name:string delegate:string?",
     "Participant": "name:string public_key",
-    "RewardRule": "metric:Metric reward_pool:u64 rank_weights:[u32]?",
-    "Option": "value:u32 rest:Options",
+    "RewardRule": "metric:Metric reward_pool:u64 max_group_positions:u32@2 rank_weights:[u32]?",
     "SchemaChange": "first_round:u64 schema_digest",
-    "State": "round:u64 record_hash configuration:Configuration withdrawn_digests:[b32]!"
-    " scheduled_configuration:Configuration? proposer_order:[u16] balances:[u128]"
+    "State": "round:u64 record_hash configuration:Configuration membership:MembershipState@3"
+    " withdrawn_digests:[b32]! scheduled_configuration:ScheduledConfiguration? proposer_order:[u16] balances:[u128]"
     " registrations:[Row] cutoff_registrations:[RoundTable] cutoff_record_hashes:[RoundHash]"
     " holdouts:[Holdout] previous_holdouts:[Holdout] advance_registrations:[SchemaTable]",
+    "MembershipState": "open:[OpenProposal] closed:[ClosedProposal] frozen_banks:[u32]",
+    "OpenProposal": "key proposer signed:SignedProposal is_waiting:u8",
+    "ClosedProposal": "key round:u64 expiry_round:u64 is_applied:u8",
+    "MembersDelta": "bank_count:u32 banks:[ChangedBank] registrars:[Registrar]?",
+    "ChangedBank": "id:u32 bank:Bank",
     "Row": "bank:u32 transaction_id registration:Registration",
     "RoundTable": "key:u64 table:[Row]",
     "SchemaTable": "key table:[Row]",
@@ -104,7 +123,7 @@ STRUCTS = {
 ENUMS = {
     "Body": "- registration:Registration change:SignedChange submission:Submission"
     " advance_registration:AdvanceRegistration announcement:Announcement release:Release"
-    " withdrawal:Withdrawal",
+    " withdrawal:Withdrawal member_edits:[Edit] proposal:SignedProposal approvals:Approvals",
     "Shape": "network:Architecture forest:Forest",
     "DirectRequest": "- - admission:Admission vote:VoteRequest - batch:BatchRequest",
     "BatchRequest": "vote:BatchVoteRequest admission:BatchAdmissionRequest",
@@ -113,12 +132,13 @@ ENUMS = {
     "Receipt": "acks:Acks included:InclusionProof batch:BatchReceipt",
     "Result": "error:Error response:DirectResponse",
     "ServerFrame": "response:Response configuration:b32",
-    "Outcome": "scored:Scored registered:Registered change:u8 curated:u8",
+    "Outcome": "scored:Scored registered:Registered change:u8 curated:u8 edited:Edited proposal:ProposalResult"
+    " frozen:Frozen",
+    "ProposalResult": "open applied failed already_closed unknown over_limit waiting retracted",
     "BankEvidence": "ranked:RankedEntry absent:bytes unproven",
     "Evaluation": "public holdout:HoldoutEvaluation",
     "Metric": "accuracy balanced_accuracy f1 mcc cost:Cost recall_at_fpr:RecallAtFpr",
     "ModelLimit": "max_hidden_units:u32 max_verification_cost:u32",
-    "Options": "default_age:[SchemaChange] - - settlement:Option period:Option submitter_timeout:Option",
     "Edit": "add_bank:NewBank remove_bank:string rotate_bank_key:Participant"
     " set_delegate:Delegation add_validator:Validator replace_validator:Validator"
     " remove_validator:string add_auditor:Participant remove_auditor:string"
@@ -126,8 +146,9 @@ ENUMS = {
     " set_max_hidden_units:u32 set_rules_version:u32 set_max_verification_cost:u32"
     " add_curator:Participant remove_curator:string set_max_benchmark_age_seconds:u32"
     " schedule_schema:SchemaChange set_settlement_interval_seconds:u32"
-    " set_submitter_timeout_seconds:u32",
+    " set_submitter_timeout_seconds:u32 enroll_bank:Enrollment freeze_bank:string unfreeze_bank:string",
 }
+EMPTY_BANK = {"marker": 2, "recovery_key": None, "registrar": None, "group": None, "is_frozen": 0, "departure": None}
 STRUCTS["Change"] = "parent_hash edits:[Edit]"
 ERROR_CODES = [
     "late",
@@ -173,9 +194,37 @@ def list_members(layout):
     return [(name, member or default) for name, _, member in items]
 
 
+def read_bank(data, offset):
+    _, name_end = read_value("string", data, offset)
+    bank, offset = read_value("ExtendedBank" if data[name_end] == 2 else "PlainBank", data, offset)
+    return {**EMPTY_BANK, **bank}, offset
+
+
+def read_scheduled_configuration(data, offset):
+    configuration, offset = read_value("Configuration", data, offset)
+    delta, offset = read_value(configuration["committee_round"] and "MembersDelta", data, offset)
+    return {"configuration": configuration, "members_delta": delta}, offset
+
+
+def read_change_proof(data, offset):
+    """Supports only the proof of a record without an applied change."""
+    final_header, offset = read_value("FinalHeader", data, offset)
+    if not final_header["header"]["membership"] or data[offset]:
+        raise ValueError("the record has applied a change, which the workload never sends")
+    return {"final_header": final_header}, offset + 1
+
+
+READERS = {"Bank": read_bank, "ScheduledConfiguration": read_scheduled_configuration, "ChangeProof": read_change_proof}
+
+
 def read_value(layout, data, offset):
     if layout is None:
         return None, offset
+    if layout in READERS:
+        return READERS[layout](data, offset)
+    if "@" in layout:
+        layout, marker = layout.split("@")
+        return read_value(layout, data, offset + 1) if data[offset] == int(marker) else (None, offset)
     if layout.endswith("!"):
         return read_value(layout[:-1], data, offset + 1) if data[offset] == 2 else ([], offset)
     if layout.endswith("?"):
@@ -215,6 +264,11 @@ def decode_value(layout, data):
 def encode_value(layout, value):
     if layout is None:
         return b""
+    if layout == "Bank":
+        return encode_value("PlainBank" if EMPTY_BANK.items() <= value.items() else "ExtendedBank", value)
+    if "@" in layout:
+        layout, marker = layout.split("@")
+        return b"" if value is None else bytes([int(marker)]) + encode_value(layout, value)
     if layout.endswith("!"):
         return b"\2" + encode_value(layout[:-1], value) if value else b""
     if layout.endswith("?"):

@@ -1,6 +1,5 @@
 """Recomputes the ledger by docs/ledger.md from the records that validators have served."""
 
-import copy
 from collections import Counter, defaultdict
 from fractions import Fraction
 
@@ -21,6 +20,7 @@ from formats import (
     is_valid_signature,
     list_certified_ids,
 )
+from membership import Proposals, apply_record, get_operator_keys, hash_configuration, summarize_members
 
 
 def divide_exactly(numerator, denominator):
@@ -44,35 +44,14 @@ def compute_merit(metric, score):
     }[metric[0]]
 
 
-def apply_change(parent, change, round_number):
-    """Supports the edits of workload.py."""
-    result = copy.deepcopy(parent)
-    result.update(parent_hash=change["parent_hash"], activation_round=round_number + 2)
-    for kind, value in change["edits"]:
-        banks, validators = {bank["name"]: bank for bank in result["banks"]}, result["validators"]
-        if kind in ("add_bank", "add_validator"):
-            result[kind.removeprefix("add_") + "s"].append(dict(value))
-        elif kind == "remove_bank":
-            banks[value]["public_key"] = None
-        elif kind == "rotate_bank_key":
-            banks[value["name"]].update(value)
-        elif kind == "replace_validator":
-            validators[[item["name"] for item in validators].index(value["name"])] = value
-        elif kind == "remove_validator":
-            validators[:] = [item for item in validators if item["name"] != value]
-            for bank in banks.values():
-                bank["delegate"] = None if bank["delegate"] == value else bank["delegate"]
-        else:
-            result[{"set_reward_rule": "reward_rule"}[kind]] = value
-    return result
-
-
 class LedgerCheck:
     def __init__(self, genesis, records):
         self.configurations, self.records = [genesis], records
         self.case_counts, self.violations = Counter(), defaultdict(list)
-        self.hashes = {0: hash_value(0, "Configuration", genesis)}
+        self.hashes = {0: hash_configuration(genesis)}
         self.configuration_hashes = {genesis["activation_round"]: self.hashes[0]}
+        self.round_configurations, self.proposals = {1: genesis, 2: genesis}, Proposals()
+        self.frozen_ids = {0: set()}
         self.balances, self.registrations = {0: []}, {0: {}}
         self.entries, self.ids, self.trees, self.last_round = {}, {}, {}, 0
         while self.last_round + 1 in records:
@@ -87,7 +66,7 @@ class LedgerCheck:
         return condition
 
     def get_configuration(self, number):
-        return [c for c in self.configurations if c["activation_round"] <= max(1, number)][-1]
+        return self.round_configurations[min(max(1, number), len(self.round_configurations))]
 
     def get_configuration_hash(self, number):
         return self.configuration_hashes[self.get_configuration(number)["activation_round"]]
@@ -103,7 +82,7 @@ class LedgerCheck:
         return int((time - self.get_deadline(0)) // (self.get_deadline(1) - self.get_deadline(0))) + 1
 
     def find_bank_id(self, number, key):
-        keys = [bank["public_key"] for bank in self.get_configuration(number)["banks"]]
+        keys = [not bank["is_frozen"] and bank["public_key"] for bank in self.get_configuration(number)["banks"]]
         return keys.index(key) if key in keys else None
 
     def is_signed(self, claim_layout, statement, signature):
@@ -206,36 +185,49 @@ class LedgerCheck:
                 errors = self.list_header_errors(entry["header"])
                 is_admissible = not errors and entry["header"]["round"] == number
                 self.require("AD-12,LG-11 admissible_entries", is_admissible, transaction_id, errors)
-        self.check_changes(number, header, groups["change"])
+        self.check_edits(number, header, groups)
+        for kind in ("submission", "registration"):
+            groups[kind] = self.remove_frozen_entries(number, groups[kind])
         self.check_rewards(number, header, groups["submission"])
         self.check_registrations(number, groups["registration"])
         self.check_benchmark(number, header["benchmark"])
 
-    def check_changes(self, number, header, changes):
-        parent, scheduled_hash = self.get_configuration(number), None
-        operators = {validator["operator_key"] for validator in parent["validators"]}
-        for _, body, entry in sorted(changes, key=lambda c: (hash_value(1, "Change", c[1]["change"]), c[0])):
-            digest, change = hash_value(1, "Change", body["change"]), body["change"]
-            approvers = operators & {
-                item["operator_key"]
-                for item in body["approvals"]
-                if is_valid_signature(item["operator_key"], digest, item["signature"])
-            }
-            is_approved = len(approvers) >= compute_quorum_size(len(operators))
-            is_approved &= change["parent_hash"] == self.get_configuration_hash(number)
-            self.require(
-                "LG-5 approved_changes",
-                is_approved and entry["header"]["sender"] in operators,
-                number,
-            )
-            is_superseded = self.configurations[-1] is not parent
-            self.require("LG-6 competing_changes", entry["outcome"] == ["change", is_superseded], number)
-            if not is_superseded:
-                self.configurations.append(apply_change(parent, change, number))
-                scheduled_hash = hash_value(0, "Configuration", self.configurations[-1])
-                self.configuration_hashes[number + 2] = scheduled_hash
-        is_scheduled = header["scheduled_configuration_hash"] == scheduled_hash
-        self.require("LG-5,LG-7 scheduled_configuration", is_scheduled, number)
+    def check_edits(self, number, header, groups):
+        current = self.get_configuration(number)
+        entries = {i: entry for kind in ("member_edits", "proposal", "approvals") for i, _, entry in groups[kind]}
+        for _, body, entry in groups["proposal"] + groups["approvals"]:
+            digest = body.get("proposal_hash") or hash_value(11, "Proposal", body["proposal"])
+            keys = {entry["header"]["sender"], *(item["operator_key"] for item in body["approvals"])}
+            are_valid = all(is_valid_signature(a["operator_key"], digest, a["signature"]) for a in body["approvals"])
+            self.require("LG-5 approved_changes", are_valid and keys <= get_operator_keys(current), number)
+        headers = {i: entry["header"] for i, entry in sorted(entries.items())}
+        draft, outcomes, applied = apply_record(self.get_configuration(number + 1), self.proposals, number, headers)
+        for transaction_id, expected in outcomes.items():
+            check = "LG-6 competing_changes" if expected[0] == "proposal" else "LG-5 member_edits"
+            self.require(check, entries[transaction_id]["outcome"] == expected, number, expected)
+        scheduled = self.round_configurations[number + 2] = draft.configuration
+        self.frozen_ids[number], scheduled_hash = draft.frozen_ids, None
+        if scheduled["activation_round"] == number + 2:
+            self.configurations.append(scheduled)
+            scheduled_hash = self.configuration_hashes[number + 2] = hash_configuration(scheduled)
+        membership = scheduled["committee_round"] and {
+            "current": summarize_members(current),
+            "scheduled": summarize_members(scheduled),
+            "applied_proposal": applied,
+        }
+        is_scheduled = (header["scheduled_configuration_hash"], header["membership"]) == (scheduled_hash, membership)
+        self.require("LG-5,LG-7 scheduled_configuration", is_scheduled, number, scheduled_hash, membership)
+
+    def remove_frozen_entries(self, number, entries):
+        """Returns the `entries` that count, and checks the outcomes of the others."""
+        counted = []
+        for transaction_id, body, entry in entries:
+            bank_id = self.find_bank_id(number, entry["header"]["sender"])
+            if bank_id in self.frozen_ids[number] | self.frozen_ids[number - 1]:
+                self.require("LG-2 frozen_entries", entry["outcome"] == ["frozen", {"bank": bank_id}], transaction_id)
+            else:
+                counted.append((transaction_id, body, entry))
+        return counted
 
     def check_rewards(self, number, header, submissions):
         configuration, best = self.get_configuration(number), {}
@@ -249,16 +241,25 @@ class LedgerCheck:
         weights = rule["rank_weights"] or list(range(position_count, 0, -1))
         balances = self.balances[number] = (self.balances[number - 1] + [0] * len(banks))[: len(banks)]
         merits, unallocated = [merit for merit, _ in best.values()], rule["reward_pool"]
+        # Without a limit, each bank is a party of its own.
+        limit, parties = rule["max_group_positions"], defaultdict(list)
+        party_names = {i: limit and banks[i]["group"] or i for i in best}
+        for bank_id, (merit, _) in best.items():
+            parties[party_names[bank_id]].append(merit)
+        holders = {name: sorted(values, reverse=True)[:limit] for name, values in parties.items()}
+        positions = [merit for values in holders.values() for merit in values]
         for transaction_id, body, entry in submissions:
             bank_id = self.find_bank_id(number, entry["header"]["sender"]) or 0
             (merit, best_id), rank, reward = best[bank_id], None, 0
             if transaction_id == best_id:
-                rank, tie_count = 1 + sum(other > merit for other in merits), merits.count(merit)
+                rank, tie_count = 1 + sum(other > merit for other in merits), positions.count(merit)
                 tp, tn, fp, fn = body["score"].values()
                 constants = [tp + fn, 0, tn + fp, 0], [0, tn + fp, 0, tp + fn]
                 if all(merit > compute_merit(rule["metric"], score) for score in constants):
-                    weight = sum(weights[rank - 1 :][:tie_count])
-                    reward = rule["reward_pool"] * weight // (sum(weights) * tie_count)
+                    weight = sum(weights[sum(other > merit for other in positions) :][:tie_count])
+                    name = party_names[bank_id]
+                    share = divide_exactly(holders[name].count(merit), parties[name].count(merit) * tie_count)
+                    reward = rule["reward_pool"] * weight * share // sum(weights)
             expected = ["scored", {"bank": bank_id, "rank": rank, "reward": reward}]
             self.require("LG-1,LG-2,LG-3 rewards", entry["outcome"] == expected, number, expected)
             balances[bank_id] += reward

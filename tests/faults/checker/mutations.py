@@ -40,7 +40,7 @@ def list_mutations(baseline):
 
     def mutate_entry(check, kind, path, value):
         for entry in baseline.entries.values():
-            if entry["header"]["body"][0] == kind:
+            if kind == ("frozen" if entry["outcome"][0] == "frozen" else entry["header"]["body"][0]):
                 number = entry["header"]["round"]
                 index = baseline.ids[number].index(compute_id(entry["header"]))
                 return (
@@ -101,8 +101,15 @@ def list_mutations(baseline):
     yield mutate_entry("rewards", "submission", "outcome.1.reward", lambda amount: amount + 1)
     yield mutate_entry("admissible_entries", "submission", "header.body.1.benchmark_digest", ZERO_HASH)
     yield mutate_entry("registrations", "registration", "outcome.1.is_current", lambda flag: 1 - flag)
-    yield mutate_entry("approved_changes", "change", "header.body.1.approvals", [])
-    yield mutate_entry("competing_changes", "change", "outcome.1", lambda flag: 1 - flag)
+    yield mutate_entry("approved_changes", "proposal", "header.body.1.approvals.0.signature", "00" * 64)
+    yield mutate_entry("competing_changes", "proposal", "outcome.1", ["retracted", None])
+    yield mutate_entry("member_edits", "member_edits", "outcome.1.skipped_count", lambda count: count + 1)
+    yield mutate_entry("frozen_entries", "frozen", "outcome.1.bank", lambda bank_id: bank_id + 1)
+    yield (
+        "scheduled_configuration",
+        select_value("FinalRecord", lambda value: value["header"]["membership"]),
+        set_field("value.header.membership.scheduled.hash", ZERO_HASH),
+    )
     yield mutate_entry("holdout_sequence", "release", "header.body.1.digest", ZERO_HASH)
     yield (
         "identical_records",

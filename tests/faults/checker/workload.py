@@ -19,6 +19,7 @@ from batches import BatchAttempt
 from cluster import HttpClient, sleep_until, write_rows
 from direct import Attempt
 from formats import compute_fault_limit, compute_id, hash_value, read_file
+from membership import hash_configuration
 
 METRICS = [
     '"accuracy"', '"balanced_accuracy"', '"f1"', '"mcc"',
@@ -75,6 +76,7 @@ class Workload:
     def __init__(self, cluster, options):
         self.cluster, self.options, self.random = cluster, options, random.Random(options.seed)
         self.last_round = max(4, options.seconds // options.round_seconds)
+        self.member_random, self.transitions = random.Random(f"members {options.seed}"), []
         self.has_holdouts = options.seed % 2 == 1
         self.tasks, self.daemons, self.errors = set(), set(), []
         self.transactions, self.recorded_paths, self.unknown_files = [], set(), []
@@ -126,17 +128,21 @@ retry_interval = "{choose([20, 200, 500])}ms"
         self.auditor = await cluster.create_member("auditor")
         self.flooder = await cluster.create_member("flooder")
         self.curator = await cluster.create_member("curator")
+        self.registrar = await cluster.create_member("registrar")
         self.stranger_key = await cluster.create_key()
 
         def format_members(members, get_suffix=str):
             items = (f'name = "{m.name}", public_key = "{m.key.public_key}"' for m in members)
             return "[" + ", ".join(f"{{ {item}{get_suffix()} }}" for item in items) + "]\n"
 
-        def draw_delegate():
-            return f', delegate = "validator-{self.random.randrange(options.validators)}"'
+        def draw_bank_fields():
+            group = self.member_random.choice(["", ', group = "first"', ', group = "second"'])
+            delegate = f"validator-{self.random.randrange(options.validators)}"
+            return f', delegate = "{delegate}", registrar = "registrar"{group}'
 
-        settings = f"banks = {format_members(self.banks, draw_delegate)}"
+        settings = f"banks = {format_members(self.banks, draw_bank_fields)}"
         settings += f"auditors = {format_members([self.auditor, self.flooder])}"
+        settings += f"registrars = {format_members([self.registrar])}"
         settings += f"curators = {format_members([self.curator])}" if self.has_holdouts else ""
         self.period = self.random.choice([1, 2, 3])
         settings += f"period_round_count = {self.period}\nreward_rule = {self.draw_reward_rule()}"
@@ -177,8 +183,9 @@ retry_interval = "{choose([20, 200, 500])}ms"
 
     def draw_reward_rule(self):
         weights = self.random.choice(["", ", rank_weights = [7, 7, 3, 2, 1]", ", rank_weights = [1]"])
+        limit = self.member_random.choice(["", ", max_group_positions = 1", ", max_group_positions = 2"])
         pool = self.random.choice([1_000_000, 997, 2**62 + 1])
-        return f"{{ metric = {self.random.choice(METRICS)}, reward_pool = {pool}{weights} }}"
+        return f"{{ metric = {self.random.choice(METRICS)}, reward_pool = {pool}{weights}{limit} }}"
 
     async def poll_validator(self, validator):
         cluster = self.cluster
@@ -188,11 +195,12 @@ retry_interval = "{choose([20, 200, 500])}ms"
             gateway = await client.read_route("/v1/gateway", None, 2)
             if gateway and (latest := await client.read_route("/v1/records/latest/header", "FinalHeader", 2)):
                 newest = cluster.configurations[-1]
-                if gateway["newest_configuration_hash"] != hash_value(0, "Configuration", newest):
+                if gateway["newest_configuration_hash"] != hash_configuration(newest):
                     route = f"/v1/configurations?after_round={newest['activation_round']}"
                     for item in await client.read_route(route, "[Transition]") or []:
                         if item["configuration"] not in cluster.configurations:
                             cluster.configurations.append(item["configuration"])
+                            self.transitions.append(item)
                 cluster.final_round = max(cluster.final_round, latest["header"]["round"])
 
     async def sample_reads(self, validator):
@@ -215,7 +223,7 @@ retry_interval = "{choose([20, 200, 500])}ms"
                 (f"/v1/states/{max(1, number // self.period) * self.period}", "State"),
                 (f"/v1/rounds/{last + draw.randrange(2)}/registrations/{bank_id}", "b32?"),
                 (f"/v1/configurations?after_round={number - 1}", "[Transition]"),
-                (f"/v1/changes?after_round={number - 1}", "[InclusionProof]"),
+                (f"/v1/changes?after_round={number - 1}", "[ChangeProof]"),
             ])  # fmt: skip
             await client.read_route(route, layout)
             if draw.random() < 0.1:
@@ -231,7 +239,7 @@ retry_interval = "{choose([20, 200, 500])}ms"
         )  # fmt: skip
 
     def record_state_directories(self):
-        members = [*self.banks, self.curator, *(v.operator for v in self.cluster.validators)]
+        members = [*self.banks, self.curator, self.registrar, *(v.operator for v in self.cluster.validators)]
         for member in members:
             for path in set(member.directory.glob("state/*/*/[0-9a-f]*")) - self.recorded_paths:
                 self.recorded_paths.add(path)
@@ -584,7 +592,7 @@ retry_interval = "{choose([20, 200, 500])}ms"
             await asyncio.sleep(0.05)
 
     async def submit_change(self, edits):
-        """Returns whether the change was applied."""
+        """Collects the approvals of `edits` in files."""
         cluster = self.cluster
         description, path = cluster.create_path("toml"), cluster.create_path("change")
         description.write_text("".join(f"[[edits]]\n{edit}\n" for edit in edits))
@@ -592,13 +600,40 @@ retry_interval = "{choose([20, 200, 500])}ms"
         operator, paths = committee[0].operator, []
         arguments = f"change propose {description} {operator.config} --output {path}"
         if (await cluster.run_command(operator, arguments))[0]:
-            return False
+            return
         for validator in committee[compute_fault_limit(len(committee)) :]:
             paths.append(str(cluster.create_path("change")))
             key_path = validator.operator.key.path
             await cluster.require_command(f"change sign {path} --key {key_path} --output {paths[-1]}")
         arguments = f"change submit {' '.join(paths)} {operator.config} --wait"
         await cluster.run_command(operator, arguments)
+
+    async def approve_proposal(self, edit):
+        """Collects the approvals of `edit` on the ledger."""
+        cluster, description = self.cluster, self.cluster.create_path("toml")
+        description.write_text(f"[[edits]]\n{edit}\n")
+        proposer, *others = [validator.operator for validator in cluster.get_committee(cluster.get_open_round())]
+        status, report = await cluster.run_command(proposer, f"change propose {description} {proposer.config} --wait")
+        for operator in others if status == 0 else []:
+            await cluster.run_command(operator, f"change approve {report['change_hash']} {operator.config}")
+
+    def find_activation_round(self, public_key):
+        """Returns the first round of the configuration whose proposal has set `public_key`."""
+        for item in self.transitions:
+            if public_key in str(item["final_header"]["header"]["membership"]["applied_proposal"]):
+                return item["configuration"]["activation_round"]
+        return None
+
+    async def edit_members(self):
+        """Lets the registrar add banks that never submit, and freeze and unfreeze others."""
+        cluster, draw, config = self.cluster, self.member_random, self.registrar.config
+        while cluster.get_open_round() < self.last_round - 3:
+            await asyncio.sleep(draw.uniform(0, cluster.round_seconds))
+            key = (await cluster.create_key()).public_key
+            await cluster.run_command(self.registrar, f"member add {config} --name {key[:8]} --public-key {key}")
+            name = draw.choice([bank.name for bank in self.banks if bank.name.startswith("command")])
+            for command in ("freeze", "unfreeze"):
+                await cluster.run_command(self.registrar, f"member {command} {config} --name {name} --wait")
 
     async def change_configuration(self, change_number):
         cluster, draw = self.cluster, self.random
@@ -624,15 +659,17 @@ retry_interval = "{choose([20, 200, 500])}ms"
         edits.append(f'add_bank = {{ name = "{added.name}", public_key = "{added.key.public_key}" }}')
         if is_removal := removed.name.startswith("command"):
             edits.append(f'remove_bank = {{ name = "{removed.name}" }}')
-        changes = [edits] + [[f"set_reward_rule = {self.draw_reward_rule()}"]] * (draw.random() < 0.3)
-        await asyncio.gather(*map(self.submit_change, changes))
+        if draw.random() < 0.3:
+            self.start_task(self.approve_proposal(f"set_reward_rule = {self.draw_reward_rule()}"))
+        await self.submit_change(edits)
         await asyncio.sleep(1)
-        if cluster.configurations[-1]["activation_round"] < cluster.get_open_round():
-            await self.wait_for_round(cluster.get_open_round(), 60)
-        newest = cluster.configurations[-1]
-        first_round = newest["activation_round"]
+        if not self.find_activation_round(key.public_key):
+            # After an unknown outcome, it can also wait for the other proposal.
+            await self.wait_for_round(cluster.get_open_round() + 2, 60)
+        activation_round = self.find_activation_round(key.public_key)
+        first_round = activation_round or cluster.configurations[-1]["activation_round"]
         await sleep_until(cluster.get_deadline(first_round - 1))
-        if any(bank["public_key"] == key.public_key for bank in newest["banks"]):
+        if activation_round:
             self.retired_keys += [rotated.key] + [removed.key] * is_removal
             cluster.install_key(rotated, key)
             cluster.record_event(
@@ -804,6 +841,7 @@ retry_interval = "{choose([20, 200, 500])}ms"
             self.schedule_round(number)
             if number == 2 and not self.options.no_changes:
                 self.start_task(self.change_configurations())
+                self.start_task(self.edit_members())
             if number % 4 == 0:
                 await asyncio.sleep(1 + cluster.round_seconds / 3)
                 self.record_state_directories()
