@@ -182,11 +182,6 @@ impl Recipient {
         self.select_members([Ready, AwaitingVote, AwaitingAck])
     }
 
-    /// Returns the members for which its vote can still count.
-    pub fn select_open_votes(&self) -> MemberSet {
-        self.stored - self.select_members([Excluded])
-    }
-
     /// Returns the members for which it may keep the round open.
     pub fn select_open_members(&self) -> MemberSet {
         (self.stored | self.missing) - self.select_members([Excluded])

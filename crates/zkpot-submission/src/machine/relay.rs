@@ -98,7 +98,8 @@ impl SubmissionMachine {
         if !members.is_empty() {
             members &= self.select_uncertified()
                 & self.select_members(Threshold::Quorum, Recipient::select_responded);
-            members -= self.select_members(Threshold::Quorum, Recipient::select_open_votes);
+            // A validator's claim to store a proof is not enough, because its signature may be false.
+            members -= self.votes.select_included(&self.committee, Threshold::Quorum);
         }
         let has_failed = !members.is_empty()
             && !(members & self.select_members(Threshold::Quorum, |r| r.missing)).is_empty();
@@ -124,8 +125,9 @@ impl SubmissionMachine {
         };
         let target_count =
             self.committee.get_quorum_size().saturating_add(surplus).min(self.recipients.len());
-        let mut counts =
-            MemberCounts::from_iter(self.recipients.iter().map(Recipient::select_open_votes));
+        let mut counts = MemberCounts::from_iter(
+            self.recipients.iter().map(|r| self.votes.get_members(r.index)),
+        );
         for recipient in &mut self.recipients {
             let repaired = recipient.start_repair(members - counts.select_at_least(target_count));
             counts.add_members(repaired);

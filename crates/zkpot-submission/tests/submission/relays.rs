@@ -5,9 +5,10 @@ use std::time::Duration;
 
 use zkpot_api::ErrorCode;
 use zkpot_ledger::{
-    BatchRequest, BatchVoteRequest, Committee, Ed25519, Intent, MemberSet, Piece, RelayPlan,
+    BatchRequest, BatchVoteRequest, Committee, DirectResponse, Ed25519, Intent, MemberSet, Piece,
+    RelayPlan,
 };
-use zkpot_submission::SubmissionMachine;
+use zkpot_submission::{Event, SubmissionMachine};
 
 use crate::batch_validators::*;
 use crate::batches::{check_outcomes, list_intents};
@@ -173,6 +174,25 @@ fn liars_that_ignore_their_uploads_delay_a_repair_by_a_few_waves() {
         assert_eq!(BTreeSet::from_iter(&uploads).len(), uploads.len());
         assert!(run.outcome_time < RECEIPT_TIME + 3 * SECOND, "{:?}", run.outcome_time);
     }
+}
+
+#[test]
+fn a_false_vote_on_a_connection_that_has_closed_replaces_no_upload() {
+    let (network, mut liars) = (create_network(3), BTreeSet::new());
+    let run = run_relay(&network, |call| match call.index {
+        index if index > FAULT_LIMIT => call.decode_after(DECODING_TIME),
+        FAULT_LIMIT => call.require_upload(),
+        index if call.is_relayed() && liars.insert(index) => {
+            let mut events = call.return_vote(MEMBERS, MemberSet::EMPTY);
+            if let (_, Event::Response(_, Ok(DirectResponse::Batch(response)))) = &mut events[0] {
+                response.vote.as_mut().unwrap().signature.0[0] ^= 1;
+            }
+            [events, reset_connection()].concat()
+        }
+        _ => call.ignore_requests(),
+    });
+    assert_eq!(check_outcomes(&network, &run), ["saved"; 3]);
+    assert_eq!(list_uploads(&run), [FAULT_LIMIT]);
 }
 
 #[test]
