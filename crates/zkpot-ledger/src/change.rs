@@ -94,8 +94,13 @@ pub enum ChangeError {
     UnknownEditor(PublicKey),
     #[error("the transaction has {actual} edits, expected 1 to {max}")]
     InvalidEditCount { actual: usize, max: usize },
-    #[error("the transaction has the edit `{0}` more than once")]
-    RepeatedEdit(&'static str),
+    #[error("{actual} edits concern all banks of a registrar, expected at most {max}")]
+    TooManyBulkEdits { actual: usize, max: usize },
+    #[error(
+        "the edits have {length} bytes, but a proposal that changes more than banks and registrars can \
+         have {max_length}; propose the edits of those separately"
+    )]
+    RuleEditsTooLarge { length: usize, max_length: usize },
     #[error("a {role} may not send the edit `{edit}`")]
     ForbiddenEdit { role: &'static str, edit: &'static str },
     #[error("this {role} has no authority over {name:?}")]

@@ -11,6 +11,9 @@ use crate::{
 /// Begins the name of a discarded bank.
 pub(crate) const DISCARDED_NAME_PREFIX: char = '#';
 
+/// Bounds the time that one operator can make validators spend on a proposal.
+const MAX_BULK_EDIT_COUNT: usize = 16;
+
 /// Between two calls, `settings` are valid and `index` is theirs.
 #[derive(Clone)]
 pub(crate) struct Draft<'a> {
@@ -63,6 +66,7 @@ impl<'a> Draft<'a> {
         edits: &EditList,
         locate_error: fn(usize, ChangeError) -> ChangeError,
     ) -> Result<Self, ChangeError> {
+        edits.check_bulk_edit_count(MAX_BULK_EDIT_COUNT)?;
         let (mut draft, base) = (self.clone(), &self.settings);
         for (index, edit) in edits.iter().enumerate() {
             draft.apply_operator_edit(edit).map_err(|error| locate_error(index, error))?;
@@ -84,6 +88,10 @@ impl<'a> Draft<'a> {
 
     /// Applies an `edit` that a member may send. After an error the draft is unchanged.
     pub fn apply_member_edit(&mut self, edit: Edit) -> Result<(), ChangeError> {
+        // The index does not depend on freezes.
+        if edit.is_freeze() {
+            return self.apply_edit(edit);
+        }
         let base = self.settings.banks.clone();
         let result = self.apply_edit(edit).and_then(|()| {
             self.settings.check_bank_count()?;

@@ -5,7 +5,7 @@ use std::{fmt, io};
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
-use crate::{Edit, MAX_HEADER_LENGTH};
+use crate::{ChangeError, Edit, MAX_HEADER_LENGTH};
 
 /// The most bytes of edits that fit a header, with its other fields and the body's tag and count.
 const MAX_MEMBER_EDITS_LENGTH: usize = MAX_HEADER_LENGTH - (32 + 8 + 32 + 1 + 4);
@@ -53,6 +53,18 @@ impl EditList {
             }
         }
         lists
+    }
+
+    /// Checks that at most `max` edits concern all banks of a registrar. Each of those scans every bank.
+    pub(crate) fn check_bulk_edit_count(&self, max: usize) -> Result<(), ChangeError> {
+        let is_bulk_edit = |edit: &Edit| {
+            matches!(
+                edit,
+                Edit::FreezeBanks { .. } | Edit::DiscardBanks { .. } | Edit::RemoveRegistrar { .. }
+            )
+        };
+        let actual = self.iter().filter(is_bulk_edit).count();
+        (actual <= max).then_some(()).ok_or(ChangeError::TooManyBulkEdits { actual, max })
     }
 
     pub(crate) fn get_encoded_length(&self) -> usize {

@@ -95,13 +95,14 @@ impl Configuration {
         if !(1..=max).contains(&edits.len()) {
             return Err(ChangeError::InvalidEditCount { actual: edits.len(), max });
         }
-        // Each of them scans all banks.
-        if edits.iter().filter(|edit| matches!(edit, Edit::FreezeBanks { .. })).count() > 1 {
-            return Err(ChangeError::RepeatedEdit("freeze_banks"));
-        }
+        edits.check_bulk_edit_count(1)?;
         let mut draft = Draft::new(self, self.activation_round);
         edits.iter().enumerate().try_for_each(|(index, edit)| {
-            let result = draft.apply_authorized_edit(&role, edit);
+            // No later edit depends on a freeze, and a refused transaction uses none of its sender's limit.
+            let result = match edit.is_freeze() {
+                true => draft.authorize_edit(&role, edit).map(drop),
+                false => draft.apply_authorized_edit(&role, edit),
+            };
             result.map_err(|cause| ChangeError::locate_edit(index, cause))
         })
     }
@@ -113,6 +114,11 @@ impl Configuration {
 
 impl Draft<'_> {
     fn apply_authorized_edit(&mut self, role: &MemberRole, edit: Edit) -> Result<(), ChangeError> {
+        self.apply_member_edit(self.authorize_edit(role, edit)?)
+    }
+
+    /// Returns `edit` as it applies if `role` may send it. A new bank gets its registrar.
+    fn authorize_edit(&self, role: &MemberRole, edit: Edit) -> Result<Edit, ChangeError> {
         if !role.may_send(&edit) {
             return Err(ChangeError::ForbiddenEdit { role: role.get_name(), edit: edit.into() });
         }
@@ -153,7 +159,7 @@ impl Draft<'_> {
         };
         match new_keys.iter().flatten().find(|key| self.settings.is_key_in_use(&self.index, key)) {
             Some(key) => Err(ChangeError::KeyInUse(*key)),
-            None => self.apply_member_edit(edit),
+            None => Ok(edit),
         }
     }
 

@@ -14,6 +14,9 @@ use crate::{
     EditList, MAX_HEADER_LENGTH, Round, Settings, Signer, compute_hash,
 };
 
+/// The most bytes of edits in a proposal that changes the rules. A record's header contains it, and an
+/// inclusion proof with that header and the longest entry must fit a response.
+const MAX_RULE_EDITS_LENGTH: usize = 48 << 10;
 /// The most approvals that fit a header, which bounds those of a decoded value.
 const MAX_APPROVAL_COUNT: usize = MAX_HEADER_LENGTH / size_of::<Approval>();
 
@@ -132,6 +135,10 @@ impl Proposal {
         parent.require_membership_rules()?;
         self.check_terms(parent, activation_round.saturating_sub(ACTIVATION_DELAY))?;
         self.check_committee(parent)?;
+        let (length, max_length) = (self.edits.get_encoded_length(), MAX_RULE_EDITS_LENGTH);
+        if length > max_length && self.changes_rules() {
+            return Err(ChangeError::RuleEditsTooLarge { length, max_length });
+        }
         Ok(self.apply_to_draft(&Draft::new(parent, activation_round))?.finish().0)
     }
 

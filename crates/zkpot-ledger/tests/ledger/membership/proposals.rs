@@ -248,3 +248,35 @@ fn a_state_with_an_altered_proposal_or_approval_is_refused() {
         assert!(!state.is_ok_and(|state| state.verify_commitment(&header).is_ok()));
     }
 }
+
+#[test]
+fn the_edits_that_scan_all_banks_are_limited() {
+    let ledger = create_ledger();
+    let freeze_banks = |count| vec![Edit::FreezeBanks { registrar: "north".to_owned() }; count];
+    assert_eq!(ledger.check_admission(&ledger.sign_operator_edits(freeze_banks(16))), Ok(()));
+    let refusal = ledger.find_refusal(&ledger.sign_operator_edits(freeze_banks(17)));
+    assert_eq!(refusal, ChangeError::TooManyBulkEdits { actual: 17, max: 16 });
+    let refusal =
+        ledger.find_refusal(&ledger.sign_member_edits(&derive_registrar_key(0), freeze_banks(2)));
+    assert_eq!(refusal, ChangeError::TooManyBulkEdits { actual: 2, max: 1 });
+}
+
+#[test]
+fn the_longest_entry_and_the_longest_applied_proposal_fit_one_response() {
+    let mut ledger = TestLedger::new(zkpot_ledger::MAX_VALIDATOR_COUNT, 1);
+    let sign_edits = |rule_count, freeze_count, approval_count| {
+        let edits =
+            [vec![Edit::SetMaxHiddenUnits(7); rule_count], vec![freeze_bank(0); freeze_count]];
+        ledger.sign_proposal(&ledger.create_proposal(edits.concat()), approval_count)
+    };
+    // The edits have 5 and 11 bytes.
+    let (applied, longest) = (sign_edits(9_826, 2, 256), sign_edits(0, 11_903, 0));
+    let expected = ChangeError::RuleEditsTooLarge { length: (48 << 10) + 1, max_length: 48 << 10 };
+    assert_eq!(ledger.find_refusal(&sign_edits(9_824, 3, 0)), expected);
+    let id = longest.get_header().compute_id();
+    let proof = ledger.settle_round(&[applied, longest]).prove_inclusion(id).unwrap();
+    assert!(proof.final_header.header.get_applied_proposal().is_some());
+    // The margin is for the signatures beyond a quorum, the queue of holdouts and the withdrawals.
+    let length = borsh::object_length(&proof).unwrap() + (32 << 10);
+    assert!(length <= zkpot_ledger::DirectResponse::MAX_ENCODED_LENGTH, "{length}");
+}
