@@ -82,6 +82,7 @@ its writing, so [the manual](../README.md#manual) is the authority on today's be
 ## Ledger rules and holdouts
 
 - [Holdout rounds and configuration changes](ledger-and-governance.md)
+- [Registrars, recovery keys and approvals on the ledger](membership.md)
 - [Limiting the rewards of a group](group-rewards.md)
 - [Versioned rules](versioning.md)
 - [Rolling holdouts and schema changes](rolling-holdouts.md)

@@ -1,0 +1,78 @@
+# Registrars, recovery keys and approvals on the ledger
+
+## Problem
+
+A trial of release 0.4.2 with 12,000 members showed that adding one bank, or replacing one stolen key, took 21 people and 44 commands, and 67 people with 100 validators.
+Two changes that were being signed at once cancelled each other, because each named the whole configuration. One change held about 2,600 rotations, and a processor hosts 5,000 keys.
+Each change copied, validated, hashed, stored and sent all banks. And a rotated key could still register a model for two rounds, which cost its bank 13 rounds.
+
+[Ledger](../docs/ledger.md#configurations) has the resulting rules. This entry has the choices behind them.
+
+## Where the members live
+
+| Option | Result |
+| --- | --- |
+| A new configuration in every round, hashed as a Merkle tree | Written first, and dropped before it ran. An edit was cheap in the ledger, but every vote and receipt names the configuration's hash. A submitter would have needed record r − 2 before it could check a vote, an old receipt its round's configuration, and the store, the archive and the peers one transition for each round. |
+| A separate table in the state, and no banks in a configuration | The cleanest, but it changes every user of a bank's id, and versions 1 to 3 need the old path anyway. |
+| **The same `Configuration` value, whose hash omits the members** | Chosen. Votes keep their hash, transitions stay as rare as changes of rules, and the header commits to the members. The price is that two values can have one hash and different banks, so a client must know which round's members it holds. |
+
+The first guess was that only the cost of hashing mattered. The cost of a *changing* hash was the larger one, and only a review from the client's side found it.
+
+A genesis must commit to its banks, and release 0.4.2 must compute the same hash for the configuration that activates version 4. So both are hashed whole. Carrying that hash along with edited members would let a
+decoded configuration claim any hash. Instead the first edit schedules one successor without edits, which anyone can derive.
+
+The banks are a persistent tree with 16 children per node, and the indexes by key and name are `rpds` maps. `cargo run --release -p zkpot-ledger --example edit_costs` prints the least of nine runs, here in ms with 100 validators, on a busy Zen 4:
+
+| | 600 banks | 12,000 | 30,000 |
+| --- | --- | --- | --- |
+| A record without entries, which hashes the balances | 0.03 | 0.19 | 0.41 |
+| What one added bank adds to that | 0.05 | 0.05 | 0.05 |
+| The same change under version 3, with the new indexes | 0.19 | 1.1 | 2.8 |
+| A record that freezes 5,000 keys | | 3.2 | 3.3 |
+| A record that replaces 5,000 keys | | 116 | 129 |
+
+A rotation takes about 20 µs, because each member's edit is validated alone, with a copy of its leaf. Validating a transaction at once would be faster, but then one conflict would void 2,000 rotations.
+
+## Who wins
+
+| Question | Options | Choice |
+| --- | --- | --- |
+| Who sets the first recovery key? | the bank's key; only those above it | Not the bank's key. Its thief, or the processor that holds it, would lock the owner out. |
+| Can a registrar replace a recovery key? | no, so that a bank can resist it; yes | Yes. With "no", both sides overwrite each other in every round, a stolen recovery key needs the operators, and undoing a theft needs the round of each edit in the state. With a strict order, a new registrar key can undo all that the old one did. |
+| How are a thief's banks undone? | reuse their ids; bound them | Ids carry balances and history, so they are never reused. A registrar without a limit stops at half of the ids, and one edit discards its banks from an id on. |
+| From when does a freeze count? | r + 2, like any edit; r + 1; r | From r. A thief's registration of the same round may be later than the freeze. Admission cannot know yet, so the record keeps the entries and voids them. |
+| Does a rotation void the old key? | yes; no | No, or each routine rotation would lose two rounds. For a theft, the commands send a freeze too. |
+
+Within a record, ids give no order that a sender controls. So freezes come first and are judged by the previous members: nothing can prevent one, and none hits a key that the same record sets.
+
+## What approvals bind to
+
+| Option | Result |
+| --- | --- |
+| The configuration, as for a change | Any other change voids them. |
+| A counter of the operators' changes | A registrar no longer voids them, but an unrelated proposal does. |
+| Nothing | Two proposals that each remove 10 of 31 validators would both apply. The checks of the running quorum and of the history probe the network, so the ledger cannot repeat them. |
+| **The validators, but only if the edits concern them** | Chosen, with an expiry and a list of closed hashes against replays. Each approver's command repeats the checks, and the last approval is the one that applies the proposal. |
+
+Approvals are signatures, not just transactions of operators. So keys can stay offline, and a client checks a change of validators against the operators' keys, as before. The applied proposal is in the record's header,
+because no single entry has all its approvals.
+
+## Faults found afterwards
+
+- Admission ran each freeze. A refused transaction uses none of its sender's limit, so a few bytes could cost 24 ms again and again. Admission now only authorizes freezes, in 0.015 ms, and a proposal has at most 16 edits that scan all banks.
+- A header with a proposal of 128 KiB, and an entry of the same length, made an inclusion proof longer than a response may be. A proposal that reaches the header now has at most 48 KiB of edits.
+- Backfill and the fork check hashed each stored configuration whole, so they refused every successor. Five existing tests caught it, after the change had been merged.
+
+## On real processes
+
+`workloads/membership.toml` has 12,000 banks and 200 rounds of 4 s. Seven validators and the load generator shared three cores of a busy host, and two validators at a time were killed, paused or wiped, in 132 of the rounds.
+Only 100 banks submit, because proofs for all would be 2.4 million. It ran once.
+
+| | Result |
+| --- | --- |
+| Banks added | 5 in each round; a client found each in force two rounds later |
+| Two proposals | open from round 1, with approvals spread up to round 198; applied in rounds 198 and 200 |
+| 5,000 keys | frozen and replaced in round 100, while two validators were down; the new keys submitted in round 102 |
+| Submissions | 20,000 of 20,000 saved and recorded; no violation |
+| Receipts | median 24 ms, p99 245 ms; 1.07 s at most, in round 102, in which the 50 submitting banks with new keys connected anew |
+| A wiped validator caught up | in 0.8 s |
