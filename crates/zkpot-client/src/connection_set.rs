@@ -4,6 +4,7 @@ use std::collections::HashMap;
 use std::io;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Mutex, MutexGuard};
+use std::time::Duration;
 
 use zkpot_ledger::{Committee, Configuration, PublicKey, SecretKey, Validator};
 use zkpot_tls::Identity;
@@ -11,6 +12,11 @@ use zkpot_tls::Identity;
 use crate::connection::{Uplink, Usage};
 use crate::query::ValidatorGroup;
 use crate::{ByteStream, Connector, Endpoint, RequestError, TcpConnector};
+
+/// A lone bank measures its uplink this long after it opens its connections, when the handshakes have ended.
+const MEASUREMENT_DELAY: Duration = Duration::from_millis(1_500);
+/// It does so only this long before the deadline, because the padding could delay a submission on a slow uplink.
+const MIN_MEASUREMENT_LEAD: Duration = Duration::from_secs(30);
 
 /// Indexed by validator key and API URL.
 type Endpoints = HashMap<(PublicKey, String), Arc<Endpoint>>;
@@ -114,8 +120,18 @@ impl ConnectionSet {
             true if !configuration.has_version_4_rules() => Usage::Shared,
             true => Usage::SharedAndWarmed,
         };
+        let (timing, time_ms) = (&configuration.timing, crate::get_time_ms());
+        let remaining_ms =
+            timing.get_deadline_ms(timing.get_round_at(time_ms)).saturating_sub(time_ms);
+        let should_measure = usage == Usage::Single
+            && configuration.has_version_4_rules()
+            && Duration::from_millis(remaining_ms) >= MIN_MEASUREMENT_LEAD;
+        let measurement_time =
+            should_measure.then(|| tokio::time::Instant::now() + MEASUREMENT_DELAY);
         for validator in validators {
-            self.get_endpoint(validator).open_channel(usage);
+            let endpoint = self.get_endpoint(validator);
+            endpoint.open_channel(usage);
+            measurement_time.inspect(|time| endpoint.measure_uplink(*time));
         }
         for endpoint in self.list_endpoints() {
             let Validator { public_key, api_url, .. } = endpoint.get_validator();

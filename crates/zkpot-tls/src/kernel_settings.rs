@@ -31,10 +31,16 @@ static HAS_SLOW_START_AFTER_IDLE: std::sync::LazyLock<bool> = std::sync::LazyLoc
 
 /// Returns whether the kernel resets the congestion window of `socket` whenever it is idle.
 #[cfg(target_os = "linux")]
-pub(crate) fn is_idle_window_reset(socket: impl AsFd) -> bool {
+pub fn is_idle_window_reset(socket: impl AsFd) -> bool {
     let is_bbr = |name: Vec<u8>| name.starts_with(b"bbr");
     *HAS_SLOW_START_AFTER_IDLE
         && !socket2::SockRef::from(&socket).tcp_congestion().is_ok_and(is_bbr)
+}
+
+/// Returns true.
+#[cfg(not(target_os = "linux"))]
+pub fn is_idle_window_reset(_: impl AsFd) -> bool {
+    true
 }
 
 /// If the kernel would reset the congestion window of `socket` whenever it is idle, selects BBR, which is

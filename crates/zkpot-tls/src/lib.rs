@@ -33,7 +33,7 @@ use zeroize::Zeroizing;
 pub use rustls;
 
 pub use crate::kernel_settings::{
-    check_sender_settings, keep_congestion_window, read_kernel_setting,
+    check_sender_settings, is_idle_window_reset, keep_congestion_window, read_kernel_setting,
 };
 use crate::signer::HandshakeSigner;
 pub use crate::tcp::connect_tcp;

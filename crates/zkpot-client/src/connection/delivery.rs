@@ -36,6 +36,13 @@ impl DeliveryProbe {
         socket.inspect(|socket| zkpot_tls::keep_congestion_window(&*lock_mutex(socket)));
     }
 
+    /// Returns whether the kernel closes the socket's congestion window while it is idle. It is true if that
+    /// is unknown.
+    pub fn is_idle_window_reset(&self) -> bool {
+        let socket = lock_mutex(&self.0).upgrade();
+        socket.is_none_or(|socket| zkpot_tls::is_idle_window_reset(&*lock_mutex(&socket)))
+    }
+
     /// Returns the socket's congestion window, if the kernel reports it.
     pub fn read_send_window(&self) -> Option<SendWindow> {
         let socket = lock_mutex(&self.0).upgrade()?;

@@ -27,6 +27,8 @@ struct UplinkState {
     max_rate: f64,
     /// When it will have sent all that [`Uplink::reserve_time`] was called for.
     idle_time: Option<Instant>,
+    /// When the last batch was relayed.
+    relay_time: Option<Instant>,
 }
 
 /// The uplink has carried `length` bytes between the two times.
@@ -50,9 +52,16 @@ impl Uplink {
         idle_time.map_or(Duration::ZERO, |time| time.saturating_duration_since(Instant::now()))
     }
 
-    /// Adds `duration` to the backlog.
-    pub fn reserve_time(&self, duration: Duration) {
-        let (idle_time, now) = (&mut lock_mutex(&self.0).idle_time, Instant::now());
+    /// Returns the time since a batch was last relayed.
+    pub fn get_relay_age(&self) -> Option<Duration> {
+        lock_mutex(&self.0).relay_time.map(|time| time.elapsed())
+    }
+
+    /// Adds the `duration` of a batch to the backlog.
+    pub fn reserve_time(&self, duration: Duration, is_relayed: bool) {
+        let UplinkState { idle_time, relay_time, .. } = &mut *lock_mutex(&self.0);
+        let now = Instant::now();
+        *relay_time = is_relayed.then_some(now).or(*relay_time);
         *idle_time = Some(idle_time.map_or(now, |time| time.max(now)) + duration);
     }
 
@@ -101,6 +110,10 @@ impl Path {
     /// Returns the window of the stream that carries proofs, if it is open and the kernel reports that.
     pub fn read_send_window(&self) -> Option<SendWindow> {
         lock_mutex(&self.state).probe.read_send_window()
+    }
+
+    pub(super) fn get_uplink_rate(&self) -> f64 {
+        self.uplink.get_rate()
     }
 
     pub(super) fn set_probe(&self, probe: DeliveryProbe) {

@@ -29,6 +29,11 @@ impl Endpoint {
         self.get_channel().open_streams(usage);
     }
 
+    /// Has the channel send padding at `time`, together with those of the other validators.
+    pub(crate) fn measure_uplink(&self, time: tokio::time::Instant) {
+        self.get_channel().measure_uplink(time);
+    }
+
     /// Returns the newest configuration that the validator knows, if the channel has a stream that may
     /// be pinged, and the validator answers on it.
     pub(crate) async fn probe_channel(&self) -> Option<ConfigurationHash> {

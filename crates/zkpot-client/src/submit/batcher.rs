@@ -20,6 +20,10 @@ use crate::{
 
 /// How long a batch collects members after its first. See `journal/batching-submitter.md`.
 const BATCH_WINDOW: Duration = Duration::from_millis(25);
+/// Replaces it for [`RELAY_MEMORY`] after a relay. Each relayed batch costs a validator a piece from every peer,
+/// and the certificates of 40 batches a second take a sixth of 1 Gbit/s.
+const RELAYING_BATCH_WINDOW: Duration = Duration::from_millis(50);
+const RELAY_MEMORY: Duration = Duration::from_millis(250);
 /// Within [`ON_TIME_MARGIN`], the interval between two batches is the remaining time divided by this.
 const LATE_WINDOW_DIVISOR: u32 = 8;
 /// The lower limit on that interval. A submitter cannot keep up with a batch in each millisecond.
@@ -113,7 +117,10 @@ impl Batcher {
             let index = state.open_batches.iter().position(is_suitable).unwrap_or_else(|| {
                 let deadline_ms = committee.get_configuration().timing.get_deadline_ms(round);
                 let remaining = deadline_ms.checked_sub(get_time_ms()).map(Duration::from_millis);
-                let end_time = plan_window(remaining, state.last_end_time, now);
+                let relay_age = self.reader.get_connections().get_uplink().get_relay_age();
+                let is_relaying = relay_age.is_some_and(|age| age < RELAY_MEMORY);
+                let window = if is_relaying { RELAYING_BATCH_WINDOW } else { BATCH_WINDOW };
+                let end_time = plan_window(window, remaining, state.last_end_time, now);
                 state.last_end_time = Some(end_time);
                 state.open_batches.push(self.open_batch(committee.clone(), options, end_time));
                 state.open_batches.len() - 1
@@ -164,13 +171,14 @@ impl Batcher {
 /// nothing late that starts [`ON_TIME_MARGIN`] before the deadline. After that, a batch waits only if it
 /// closely follows another.
 fn plan_window(
+    window: Duration,
     remaining: Option<Duration>,
     last_end_time: Option<Instant>,
     now: Instant,
 ) -> Instant {
-    let Some(remaining) = remaining else { return now + BATCH_WINDOW };
+    let Some(remaining) = remaining else { return now + window };
     if let Some(slack) = remaining.checked_sub(ON_TIME_MARGIN) {
-        return now + slack.min(BATCH_WINDOW);
+        return now + slack.min(window);
     }
     let interval = (remaining / LATE_WINDOW_DIVISOR).clamp(MIN_LATE_WINDOW, BATCH_WINDOW);
     last_end_time
@@ -265,7 +273,8 @@ mod tests {
         let deadline = start_time + Duration::from_millis(1_010);
         for now in (0..1_010).map(|offset_ms| start_time + Duration::from_millis(offset_ms)) {
             if end_times.last().is_none_or(|time| *time < now) {
-                let end_time = plan_window(Some(deadline - now), end_times.last().copied(), now);
+                let end_time =
+                    plan_window(BATCH_WINDOW, Some(deadline - now), end_times.last().copied(), now);
                 let limit = if now + ON_TIME_MARGIN <= deadline {
                     deadline - ON_TIME_MARGIN
                 } else {

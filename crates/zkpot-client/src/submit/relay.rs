@@ -41,7 +41,9 @@ pub(super) fn plan_upload(
     let conditions = UploadConditions::measure(connections, committee);
     let is_relayed = committee.check_batches_admitted().is_ok()
         && conditions.is_relay_faster(length, || read_windows(connections, committee));
-    connections.get_uplink().reserve_time(conditions.compute_reservation(length, is_relayed));
+    connections
+        .get_uplink()
+        .reserve_time(conditions.compute_reservation(length, is_relayed), is_relayed);
     let (id, validator_count) = (batch.get_id(), committee.get_validator_count());
     let encode = move || zkpot_relay::encode(id, members, &proofs, validator_count);
     is_relayed.then(|| tokio::task::spawn_blocking(encode))

@@ -22,10 +22,10 @@ const RELAY_PROCESSING_TIME: Duration = Duration::from_millis(20);
 const PIECE_OVERHEAD: usize = 320;
 /// The bytes of one vote in a certificate.
 const VOTE_LENGTH: usize = 81;
-/// Uploads reserve the uplink for this multiple of their time, so direct ones take at most two thirds of it.
-const RESERVATION_FACTOR: f64 = 1.5;
+/// Uploads reserve the uplink for this multiple of their time, so direct ones take at most 80% of it.
+const RESERVATION_FACTOR: f64 = 1.25;
 /// A backlog delays the requests and the certificates of all later batches, so it counts this many times.
-const BACKLOG_WEIGHT: u32 = 8;
+const BACKLOG_WEIGHT: u32 = 4;
 
 /// The measurements on which the decision depends.
 #[derive(Clone, Debug)]
@@ -83,9 +83,9 @@ impl UploadConditions {
         }
         let mut windows = read_windows();
         windows.extend(windows.is_empty().then_some(SendWindow::INITIAL));
-        // Only a direct upload counts the bytes in flight, so that a filling window ends direct uploads.
+        // A direct upload must leave room for as many bytes as are in flight, or later batches would wait.
         let saved_round_trips = windows.iter().map(|window| {
-            count_extra_round_trips(window.length, window.used_length + proof_length)
+            count_extra_round_trips(window.length, 2 * window.used_length + proof_length)
                 - count_extra_round_trips(window.length, piece_length)
         });
         let saved_time = self.round_trip * find_median(saved_round_trips).unwrap_or(0);

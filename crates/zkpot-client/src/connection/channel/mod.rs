@@ -5,6 +5,7 @@
 //! replaces the stream if it is answered first. See `journal/overload.md`.
 
 mod clock;
+mod padding;
 mod repetitions;
 mod silence;
 mod stream;
@@ -67,6 +68,7 @@ pub(crate) enum Usage {
 #[derive(Debug)]
 enum Command {
     Open(Usage),
+    MeasureUplink(Instant),
     Attach(LinkId, Attachment),
     Send(LinkId, Box<DirectRequest>),
     /// The sender is dropped once the link's earlier small requests are written.
@@ -100,6 +102,11 @@ impl Channel {
     /// Connects the streams that are closed.
     pub fn open_streams(&self, usage: Usage) {
         self.send_command(Command::Open(usage));
+    }
+
+    /// Sends padding at `time`, if the channel is then idle and its stream has had none.
+    pub fn measure_uplink(&self, time: Instant) {
+        self.send_command(Command::MeasureUplink(time));
     }
 
     pub fn open_link(self: Arc<Self>, attachment: Attachment) -> Link {

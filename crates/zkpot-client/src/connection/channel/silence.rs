@@ -53,7 +53,7 @@ pub(super) struct Spare {
 }
 
 /// The result of checking a timer.
-enum Timer {
+pub(super) enum Timer {
     Fired,
     Due(Duration),
     Unset,
@@ -76,6 +76,7 @@ impl Task {
             || has_fired(self.check_spare(context))
             || (0..self.slots.len()).any(|index| {
                 has_fired(self.check_handshake(index))
+                    || has_fired(self.check_padding(index))
                     || has_fired(self.check_ping(index))
                     || has_fired(self.check_silence(index, context))
             })

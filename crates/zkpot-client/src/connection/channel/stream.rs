@@ -52,6 +52,8 @@ pub(super) struct Stream {
     state: State,
     pub probe: DeliveryProbe,
     pub warming: Option<Warming>,
+    /// When a processor's first burst of padding is due.
+    pub warming_time: Option<Duration>,
     outbox: VecDeque<Frame>,
     /// By request number.
     pub awaited_requests: BTreeMap<u64, AwaitedRequest>,
@@ -89,6 +91,7 @@ impl Stream {
         Self {
             probe,
             warming: None,
+            warming_time: None,
             state: State::Connecting(connecting, notice),
             outbox: VecDeque::new(),
             awaited_requests: BTreeMap::new(),

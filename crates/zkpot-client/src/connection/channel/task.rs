@@ -10,7 +10,6 @@ use tokio::sync::{mpsc, oneshot};
 use tokio::time::Instant;
 use zkpot_ledger::{ConfigurationHash, DirectRequest, Notice};
 use zkpot_submission::{Event, RequestKind};
-use zkpot_tls::Warming;
 
 use super::clock::LocalClock;
 use super::silence::{DEADLINE_MARGIN, Spare};
@@ -22,10 +21,6 @@ use crate::connection::transport::{Frame, Request, Response};
 
 /// The streams of a channel with concurrent attempts: one for each [`Class`].
 const SHARED_STREAM_COUNT: usize = 3;
-/// The windows that padding opens for [`Class::Proof`] and [`Class::Control`], in bytes.
-const MAX_BURST_LENGTHS: [usize; 2] = [3 << 20, 384 << 10];
-/// The most padding in one frame.
-const MAX_PADDING_LENGTH: usize = 256 << 10;
 /// HTTP carries one request at a time, so concurrent attempts get up to this many connections.
 const MAX_HTTP_CONNECTION_COUNT: usize = 16;
 /// The requests of a finished attempt are still sent while at most this many bytes are queued.
@@ -93,7 +88,9 @@ pub(super) struct Task {
     pub slots: Vec<Slot>,
     pub spare: Option<Box<Spare>>,
     pub usage: Usage,
-    is_http: bool,
+    /// When a lone bank's channels all send their padding.
+    pub measurement_time: Option<Instant>,
+    pub is_http: bool,
     pub links: BTreeMap<LinkId, LinkState>,
     /// The links that have no stream yet.
     pub waiting_links: BTreeSet<LinkId>,
@@ -119,6 +116,7 @@ impl Task {
             slots: vec![Slot::new(Duration::ZERO)],
             spare: None,
             usage: Usage::Single,
+            measurement_time: None,
             is_http: false,
             links: BTreeMap::new(),
             waiting_links: BTreeSet::new(),
@@ -174,6 +172,7 @@ impl Task {
                 self.poll_reconnections();
                 self.expedite_spare(None);
             }
+            Command::MeasureUplink(time) => self.measurement_time = Some(time),
             Command::Attach(id, attachment) => {
                 let needs_arrival = attachment.notice.is_some();
                 if needs_arrival && self.links.values().any(|link| link.needs_arrival) {
@@ -398,7 +397,7 @@ impl Task {
             .map(|(number, _)| *number)
             .min();
         let Some((id, item)) = next_number.and_then(|number| self.remove_item(number)) else {
-            return self.warm_stream(index);
+            return false;
         };
         if let Item::Request(request) = item {
             // Any other request has released the link's arrival.
@@ -408,25 +407,6 @@ impl Task {
             stream.request_arrivals.extend(arrival);
             stream.queue_request(id, request, now);
         }
-        true
-    }
-
-    /// Queues the next burst of padding if the channel is idle, and returns whether it has.
-    fn warm_stream(&mut self, index: usize) -> bool {
-        let is_idle = self.usage == Usage::SharedAndWarmed && self.is_unused();
-        let Some(&max_length) = MAX_BURST_LENGTHS.get(index).filter(|_| is_idle) else {
-            return false;
-        };
-        let (now, stream) = (self.now, self.get_stream_mut(index));
-        let warming = stream.warming.get_or_insert_with(|| {
-            stream.probe.keep_congestion_window();
-            Warming::new(max_length)
-        });
-        let Some(length) = warming.start_burst(now) else { return false };
-        for offset in (0..length).step_by(MAX_PADDING_LENGTH) {
-            stream.queue_frame(Frame::Padding(MAX_PADDING_LENGTH.min(length - offset)), now);
-        }
-        stream.queue_frame(Frame::Ping, now);
         true
     }
 

@@ -172,6 +172,17 @@ async fn a_bank_keeps_its_lone_request_if_a_relay_is_slower_or_not_admitted() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_connected_bank_measures_its_uplink_and_relays_only_on_a_slow_one() {
+    for (rate, expected) in [(SLOW_RATE, Some(0)), (FAST_RATE, None)] {
+        let (network, reader) = DelayedNetwork::create_reader(4, DISTANT, rate);
+        let submitter = Submitter::new(reader);
+        submitter.open_connections(1);
+        sleep(Duration::from_secs(5)).await;
+        assert_eq!(network.submit_proof(&submitter, 0, 14_000).await.repair_count, expected);
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_bank_without_measurements_uploads_directly_once_a_handshake_is_fast() {
     let (network, reader) = DelayedNetwork::create_reader(4, NEAR, FAST_RATE);
     let report = network.submit_proof(&Submitter::new(reader), 0, 100_000).await;
@@ -186,7 +197,7 @@ async fn a_processor_relays_only_while_its_measured_uplink_is_saturated() {
     sleep(Duration::from_secs(10)).await;
     // A direct upload takes 22 ms. A bank that had not measured its uplink would relay it.
     for (banks, interval_ms, expected_counts) in
-        [(0..10, 100, 0..=0), (10..190, 5, 150..=180), (190..200, 100, 0..=0)]
+        [(0..10, 100, 0..=0), (10..190, 5, 100..=180), (190..200, 100, 0..=0)]
     {
         let (network, submitter) = (&network, &submitter);
         let submit = |(count, bank): (u64, usize)| async move {
