@@ -11,7 +11,7 @@ use zkpot_ledger::{
     Submission, Transaction,
 };
 use zkpot_model::{Benchmark, ModelShape, PrivateModel, ProofVersion};
-use zkpot_proof::{Prover, TableKind};
+use zkpot_proof::{ProveError, Prover, TableKind};
 
 use crate::memory::check_prover_memory;
 use crate::proof_queue::{ProofRequest, ProofSize, ProofTimer};
@@ -214,14 +214,15 @@ impl Bank {
             SessionError::Read(error) => self.explain_read_error(error, round),
             error => error.into(),
         })?;
-        let (shape, row_count) = (model.model.get_shape(), benchmark.get_row_count());
+        let shape = model.model.get_shape();
         let prover = self.create_prover(round, benchmark, &shape);
         let prover = self.phases.measure_phase(round, Phase::Download, prover).await;
         let version = self.get_reader().get_configuration(round).get_proof_version();
-        let (size, deadline) =
-            (ProofSize { shape, row_count, version }, self.get_deadline(round, 0));
+        let (start_time, deadline) = (Instant::now(), self.get_deadline(round, 0));
+        shape.check_schema(prover.get_benchmark().get_schema()).map_err(ProveError::from)?;
+        let size = ProofSize::new(&model.model, prover.get_benchmark(), version);
         let request =
-            ProofRequest { size: size.clone(), round, deadline, bank_name: self.name.clone() };
+            ProofRequest { size, start_time, round, deadline, bank_name: self.name.clone() };
         let (bank, model) = (self.clone(), model.clone());
         let prove = move || bank.run_prover(round, &prover, &model, &size);
         let proof = self.shared.proofs.run_proof(request, prove);
@@ -266,7 +267,7 @@ impl Bank {
         size: &ProofSize,
     ) -> Result<Transaction, BankError> {
         let (key, row_count) = (self.session.get_key()?, size.row_count);
-        if !self.shared.is_processor || size.estimate_memory() >= MIN_CHECKED_BYTES {
+        if !self.shared.is_processor || size.get_required_bytes() >= MIN_CHECKED_BYTES {
             check_prover_memory(size)?;
         }
         (self.report_progress)(ProgressEvent::Proving { round, row_count });

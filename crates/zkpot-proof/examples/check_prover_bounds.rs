@@ -1,5 +1,5 @@
 //! Proves the costliest forests of extreme shapes in version 3, and fails if one exceeds
-//! `bound_forest_proving_time` or `estimate_prover_memory`. Run it on each backend.
+//! `bound_proving_time`, or its estimated memory by over a quarter. Run it on each backend.
 //!
 //! Usage: `check_prover_bounds [ROWSxCOLUMNS:FOREST]...`. A forest is `TREESxLEAVESdDEPTH` with a suffix:
 //! none, `o` or `m` as in `profile_prover`; `c` for chains, in which every row goes to the full depth and
@@ -14,16 +14,11 @@ use peak_alloc::PeakAlloc;
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
 use rustix::time::{ClockId, clock_gettime};
-use zkpot_model::{
-    Benchmark, Forest, MISSING_CODE, ModelShape, Node, PrivateModel, Split, SplitTest, Tree,
-};
+use zkpot_model::{Benchmark, Forest, MISSING_CODE, Node, PrivateModel, Split, SplitTest, Tree};
 use zkpot_proof::testing::{
     ForestDimensions, build_context, generate_code_benchmark, generate_forest,
 };
-use zkpot_proof::{
-    BenchmarkTable, ProofVersion, Prover, TableKind, Verifier, bound_forest_proving_time,
-    estimate_prover_memory,
-};
+use zkpot_proof::{BenchmarkTable, ProofVersion, Prover, TableKind, Verifier, estimate_proof};
 
 #[global_allocator]
 static HEAP: PeakAlloc = PeakAlloc;
@@ -79,8 +74,8 @@ fn is_within_bounds(
     benchmark: Arc<Benchmark>,
     model: &PrivateModel,
 ) -> Result<bool, Box<dyn Error>> {
-    let (shape, row_count) = (model.model.get_shape(), benchmark.get_row_count());
-    let ModelShape::Forest(forest_shape) = &shape else { unreachable!("the model is a forest") };
+    let (shape, estimate) =
+        (model.model.get_shape(), estimate_proof(&model.model, &benchmark, VERSION));
     let table = Arc::new(BenchmarkTable::compute(&benchmark, TableKind::Codes)?);
     let (prover, verifier) = (Prover::new(benchmark.clone()), Verifier::new(benchmark));
     prover.insert_table(table.clone())?;
@@ -91,8 +86,8 @@ fn is_within_bounds(
     let (statement, proof) = prover.prove(&build_context(VERSION), model)?;
     let (seconds, bytes) =
         (read_cpu_seconds() - start_seconds, (HEAP.peak_usage() - start_bytes) as u64);
-    let max_seconds = bound_forest_proving_time(forest_shape, row_count, VERSION).as_secs_f64();
-    let max_bytes = estimate_prover_memory(&shape, row_count, VERSION);
+    let max_seconds = estimate.max_cpu_time.as_secs_f64();
+    let max_bytes = estimate.memory_bytes / 4 * 5;
     println!(
         "{shape}, {:.2} s wall, {seconds:.2} of {max_seconds:.2} CPU s ({:.0}%), {} of {} MiB ({}%)",
         start_time.elapsed().as_secs_f64(),

@@ -268,8 +268,7 @@ impl Model {
         let (model_file, rows) = (Arc::clone(&self.file), Arc::clone(&benchmark.0));
         run_blocking(py, move || {
             let evaluation = rows.evaluate_model(&model_file).map_err(CreationError::from)?;
-            let report =
-                ModelReport::new(&model_file, &evaluation, rows.is_estimated()).with_metric(metric);
+            let report = ModelReport::new(&model_file, &evaluation, &rows).with_metric(metric);
             Ok((to_json(&report), evaluation.predictions.into_iter().map(u8::from).collect()))
         })
     }

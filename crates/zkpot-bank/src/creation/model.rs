@@ -154,8 +154,7 @@ impl ModelInputs {
         };
         let Candidate { model_file, evaluation, validation } = candidate;
         let rows = &self.benchmark_rows;
-        let report = ModelReport::new(&model_file, &evaluation, rows.is_estimated())
-            .with_metric(self.metric);
+        let report = ModelReport::new(&model_file, &evaluation, rows).with_metric(self.metric);
         let validation = self.validation.zip(validation);
         let validation = validation
             .map(|((_, data), evaluation)| ValidationReport::new(data, &evaluation, self.metric));

@@ -8,7 +8,7 @@ use zkpot_ledger::Metric;
 use zkpot_model::{ConfusionMatrix, ModelShape, ProofVersion};
 use zkpot_train::{Evaluation, ModelFile};
 
-use super::TableReport;
+use super::{ProofReport, ScoringRows, TableReport};
 
 /// The text report names this many of a column's unnamed categories. The JSON report names all.
 const MAX_LISTED_CATEGORY_COUNT: usize = 10;
@@ -20,6 +20,7 @@ pub struct ModelReport {
     #[serde(flatten)]
     pub shape: ModelShape,
     pub verification_cost: u32,
+    pub proof: ProofReport,
     #[serde(flatten)]
     pub integer: Score,
     pub precision: Option<f64>,
@@ -56,10 +57,12 @@ pub struct ModelReport {
 }
 
 impl ModelReport {
-    /// Describes `evaluation`, the result of `model_file` on a benchmark.
-    pub fn new(model_file: &ModelFile, evaluation: &Evaluation, is_estimated: bool) -> Self {
-        let shape = model_file.get_private_model().model.get_shape();
+    /// Describes `evaluation`, the result of `model_file` on `rows`.
+    pub fn new(model_file: &ModelFile, evaluation: &Evaluation, rows: &ScoringRows) -> Self {
+        let model = &model_file.get_private_model().model;
+        let (shape, is_estimated) = (model.get_shape(), rows.is_estimated());
         Self {
+            proof: ProofReport::new(model, &rows.benchmark),
             verification_cost: shape.estimate_verification_cost(ProofVersion::NEWEST),
             shape,
             integer: Score::new(evaluation.integer_score),
@@ -180,6 +183,7 @@ impl fmt::Display for ModelReport {
              max_verification_cost.",
             self.verification_cost
         )?;
+        write!(formatter, "{}", self.proof)?;
         let baseline = format_percentage(divide_counts(majority_count, row_count));
         writeln!(formatter, "The best constant classifier has an accuracy of {baseline}.")
     }

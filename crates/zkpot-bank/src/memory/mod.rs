@@ -17,7 +17,7 @@ use crate::proof_queue::ProofSize;
 pub(crate) fn check_prover_memory(size: &ProofSize) -> Result<(), BankError> {
     // Each thread reserves its stack and its allocator arena when it first allocates.
     rayon::broadcast(|_| black_box(Box::new(0)));
-    let (row_count, required_bytes) = (size.row_count, size.estimate_memory());
+    let (row_count, required_bytes) = (size.row_count, size.get_required_bytes());
     let available_bytes = read_available_memory();
     if required_bytes > available_bytes {
         return Err(BankError::OutOfMemory { row_count, required_bytes, available_bytes });

@@ -47,3 +47,8 @@ impl Capacity {
         }
     }
 }
+
+/// Returns the threads among which the time of a lone bank's proof, and its bound, are divided.
+pub(crate) fn count_lone_threads() -> u32 {
+    Capacity { core_count: rayon::current_num_threads(), is_divided: false }.get_throughput()
+}

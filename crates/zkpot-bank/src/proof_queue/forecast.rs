@@ -10,10 +10,8 @@ use zkpot_ledger::Round;
 
 use super::{QueueState, get_cpu_time};
 
-/// Before its first measurement, a proof is assumed to take this fraction of its bound.
-const BOUND_DIVISOR: u32 = 6;
 /// A measurement has this fraction of the weight in the mean.
-const MEASUREMENT_DIVISOR: u32 = 8;
+const MEASUREMENT_DIVISOR: f64 = 8.0;
 /// Closer to a deadline, a warning leaves no time to act, and the miss is reported anyway.
 const MIN_WARNING_TIME: Duration = Duration::from_secs(1);
 
@@ -31,23 +29,24 @@ pub struct DeadlineWarning {
     pub late_banks: Vec<String>,
 }
 
-/// The mean CPU time of the proofs with each bound, which identifies their public size.
+/// For the proofs with each bound, which identifies their public size, the mean ratio of the time for which
+/// they occupied cores to their estimate. It corrects for other processes, and for the estimate's error.
 #[derive(Debug, Default)]
-pub(super) struct Measurements(BTreeMap<Duration, Duration>);
+pub(super) struct Measurements(BTreeMap<Duration, f64>);
 
 impl Measurements {
-    pub fn add_finished_proof(&mut self, bound: Duration, cpu_time: Duration) {
-        let mean = self.0.entry(bound).or_insert(cpu_time);
-        *mean = (*mean * (MEASUREMENT_DIVISOR - 1) + cpu_time) / MEASUREMENT_DIVISOR;
+    pub fn add_finished_proof(&mut self, bound: Duration, ratio: f64) {
+        let mean = self.0.entry(bound).or_insert(ratio);
+        *mean += (ratio - *mean) / MEASUREMENT_DIVISOR;
     }
 
-    /// Notes that a proof needs more than `cpu_time`.
-    pub fn add_unfinished_proof(&mut self, bound: Duration, cpu_time: Duration) {
-        self.0.insert(bound, self.estimate_cpu_time(bound).max(cpu_time * 5 / 4));
+    /// Notes that a proof needs more than `ratio` times its estimate.
+    pub fn add_unfinished_proof(&mut self, bound: Duration, ratio: f64) {
+        self.0.insert(bound, self.get_ratio(bound).max(1.25 * ratio));
     }
 
-    fn estimate_cpu_time(&self, bound: Duration) -> Duration {
-        self.0.get(&bound).copied().unwrap_or(bound / BOUND_DIVISOR)
+    fn get_ratio(&self, bound: Duration) -> f64 {
+        self.0.get(&bound).copied().unwrap_or(1.0)
     }
 }
 
@@ -59,7 +58,7 @@ impl QueueState {
         let mut warnings = BTreeMap::<Round, (DeadlineWarning, Duration)>::new();
         for (priority, job) in self.jobs.iter().filter(|(_, job)| job.result_sender.is_some()) {
             let execution = self.executions.get(priority);
-            let remaining = (self.measurements.estimate_cpu_time(priority.bound))
+            let remaining = (job.cpu_time.mul_f64(self.measurements.get_ratio(priority.bound)))
                 .saturating_sub(execution.map_or(Duration::ZERO, |e| get_cpu_time(e, now)));
             let thread_count = execution.map_or(usize::MAX, |execution| execution.thread_count);
             let own_time = remaining / self.capacity.limit_thread_count(thread_count) as u32;

@@ -25,6 +25,7 @@ use zkpot_ledger::{Round, Transaction};
 use zkpot_proof::{CancellationGuard, CancellationToken};
 
 use self::capacity::Capacity;
+pub(crate) use self::capacity::count_lone_threads;
 pub use self::forecast::DeadlineWarning;
 use self::forecast::Measurements;
 use self::release_time::{ProofHistory, QueuedProof};
@@ -41,6 +42,8 @@ type Prove = Arc<dyn Fn() -> ProofResult + Send + Sync>;
 /// A proof to queue.
 pub(crate) struct ProofRequest {
     pub size: ProofSize,
+    /// When the caller began the work whose time depends on the model. The delay counts from it.
+    pub start_time: Instant,
     pub round: Round,
     pub deadline: Instant,
     /// The name of a hosted bank.
@@ -63,6 +66,8 @@ struct Job {
     prove: Prove,
     runtime: Handle,
     memory_bytes: u64,
+    /// The estimate.
+    cpu_time: Duration,
     deadline: Instant,
     bank_name: Option<Arc<str>>,
     /// Takes the result and the time of the proof's end. `None` if the caller no longer waits.
@@ -181,11 +186,11 @@ impl ProofQueue {
 
     fn add_job(
         &self,
-        ProofRequest { size, round, deadline, bank_name }: ProofRequest,
+        ProofRequest { size, start_time, round, deadline, bank_name }: ProofRequest,
         prove: Prove,
         sender: oneshot::Sender<(thread::Result<ProofResult>, Instant)>,
     ) -> Result<QueuedProof, BankError> {
-        let (bound, required_bytes) = (size.bound_cpu_time(), size.estimate_memory());
+        let (bound, required_bytes) = (size.estimate.max_cpu_time, size.get_required_bytes());
         let (mut state, now) = (self.lock_state(), Instant::now());
         if state.capacity.core_count == 0 {
             state.capacity.core_count = rayon::current_num_threads();
@@ -212,13 +217,14 @@ impl ProofQueue {
                 prove,
                 runtime: Handle::current(),
                 memory_bytes,
+                cpu_time: size.estimate.cpu_time,
                 deadline,
                 bank_name,
                 result_sender,
             },
         );
         let proof =
-            QueuedProof { priority, queue_time: now, deadline, is_forest: size.is_forest() };
+            QueuedProof { priority, queue_time: start_time, deadline, is_forest: size.is_forest };
         state.history.add_proof(proof);
         self.schedule_jobs(&mut state);
         Ok(proof)
@@ -235,7 +241,9 @@ impl ProofQueue {
         match state.executions.get_mut(&priority) {
             Some(execution) => {
                 let cpu_time = get_cpu_time(execution, now);
-                state.measurements.add_unfinished_proof(priority.bound, cpu_time);
+                state
+                    .measurements
+                    .add_unfinished_proof(priority.bound, cpu_time.div_duration_f64(job.cpu_time));
                 (job.result_sender, execution.guard) = (None, None);
             }
             None => drop(state.jobs.remove(&priority)),
@@ -327,9 +335,9 @@ impl ProofQueue {
         let execution = state.executions.remove(&priority).expect("only this thread removes it");
         match result {
             Some(Ok(Ok(_))) => {
-                state
-                    .measurements
-                    .add_finished_proof(priority.bound, get_cpu_time(&execution, now));
+                let ratio =
+                    get_cpu_time(&execution, now).div_duration_f64(state.jobs[&priority].cpu_time);
+                state.measurements.add_finished_proof(priority.bound, ratio);
             }
             Some(_) => state.history.remove_proof(priority),
             None => {}

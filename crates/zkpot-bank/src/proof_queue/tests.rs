@@ -2,16 +2,20 @@ use std::sync::mpsc;
 
 use tokio::task::JoinHandle;
 use zkpot_ledger::testing::TestConsortium;
-use zkpot_model::{ForestShape, ModelShape, ProofVersion};
+use zkpot_proof::ProofEstimate;
 
 use super::*;
 
 const MEMORY_LIMIT: u64 = 8 << 30;
 const ROUND_DURATION: Duration = Duration::from_secs(600);
 
-fn build_size(tree_count: usize, row_count: usize) -> ProofSize {
-    let shape = ModelShape::Forest(ForestShape::new(30, tree_count, 32, 32, 16).unwrap());
-    ProofSize { shape, row_count, version: ProofVersion::V3 }
+/// The values are typical of trees with 32 leaves, and do not depend on this machine.
+fn build_size(tree_count: u64, row_count: u64) -> ProofSize {
+    let cpu_time = Duration::from_nanos(row_count * (12_000 + 150 * tree_count));
+    let memory_bytes = row_count * (1_000 + 2 * tree_count);
+    let estimate =
+        ProofEstimate { cpu_time, max_cpu_time: 4 * cpu_time, memory_bytes, proof_bytes: 0 };
+    ProofSize { estimate, row_count: row_count as usize, is_forest: true }
 }
 
 /// A proof that ends when it is dropped.
@@ -26,7 +30,13 @@ impl TestProof {
         let (sender, receiver) = mpsc::channel();
         let (queue, receiver) = (queue.clone(), Mutex::new(receiver));
         let deadline = Instant::now() + ROUND_DURATION * round as u32;
-        let request = ProofRequest { size, round, deadline, bank_name: Some(name.into()) };
+        let request = ProofRequest {
+            size,
+            start_time: Instant::now(),
+            round,
+            deadline,
+            bank_name: Some(name.into()),
+        };
         let prove = move || {
             receiver.lock().unwrap().recv().unwrap_err();
             Ok(TestConsortium::new(1, 1, 1).sign_submission(0, 1, 90, Default::default()))
@@ -89,7 +99,7 @@ async fn proofs_start_only_within_the_memory_and_a_later_one_gives_its_memory_up
     fn build_large_size() -> ProofSize {
         build_size(1_024, 500_000)
     }
-    let queue = ProofQueue::with_limits(4, true, || build_large_size().estimate_memory() + 1);
+    let queue = ProofQueue::with_limits(4, true, || build_large_size().get_required_bytes() + 1);
     let first = TestProof::queue(&queue, "first", 2, build_large_size()).await;
     let second = TestProof::queue(&queue, "second", 2, build_large_size()).await;
     assert_eq!(describe_executions(&queue), ["first running 4"]);
@@ -106,16 +116,18 @@ async fn proofs_start_only_within_the_memory_and_a_later_one_gives_its_memory_up
 
 #[tokio::test]
 async fn warns_about_the_banks_whose_proofs_would_end_after_the_deadline() {
-    let (queue, size) = (ProofQueue::with_limits(1, true, || MEMORY_LIMIT), build_size(16, 50_000));
-    let cpu_time = ROUND_DURATION * 2 / 5;
-    queue.lock_state().measurements.add_finished_proof(size.bound_cpu_time(), cpu_time);
+    let (queue, mut size) =
+        (ProofQueue::with_limits(1, true, || MEMORY_LIMIT), build_size(16, 50_000));
+    // An earlier proof took twice its estimate.
+    size.estimate.cpu_time = ROUND_DURATION / 5;
+    queue.lock_state().measurements.add_finished_proof(size.estimate.max_cpu_time, 2.0);
     let mut proofs = Vec::new();
     for (name, round) in [("a", 1), ("b", 1), ("c", 2), ("d", 2)] {
-        proofs.push(TestProof::queue(&queue, name, round, size.clone()).await);
+        proofs.push(TestProof::queue(&queue, name, round, size).await);
     }
     assert_eq!(queue.list_warnings(), []);
     for (name, round) in [("e", 1), ("f", 2)] {
-        proofs.push(TestProof::queue(&queue, name, round, size.clone()).await);
+        proofs.push(TestProof::queue(&queue, name, round, size).await);
     }
     let late = queue.list_warnings().into_iter().map(|w| (w.round, w.late_banks.concat()));
     assert_eq!(Vec::from_iter(late), [(1, "e".into()), (2, "f".into())]);

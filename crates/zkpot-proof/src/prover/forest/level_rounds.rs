@@ -26,7 +26,7 @@ const SLOTS_PER_HISTOGRAM: usize = 4;
 /// factors again.
 const MAX_UNCACHED_DEPTH: usize = 8;
 /// The limit on the memory of those weights.
-pub(super) const MAX_CACHE_BYTES: usize = 1 << 30;
+pub(crate) const MAX_CACHE_BYTES: usize = 1 << 30;
 
 /// Returns `V(t) = sum_l value(t, l) prod_d G_d(t, l)` for each tree.
 pub(super) fn run_level_rounds(

@@ -218,6 +218,6 @@ impl EvaluateArguments {
             prepare_output_path(path)?;
             write_atomically(path, text.as_bytes(), Access::OwnerOnly, IfExists::Fail)?;
         }
-        Ok(ModelReport::new(&model_file, &evaluation, rows.is_estimated()).with_metric(metric))
+        Ok(ModelReport::new(&model_file, &evaluation, &rows).with_metric(metric))
     }
 }

@@ -19,7 +19,7 @@ pub(super) const HIGH_COUNT: usize = 1 << (CODE_BITS - LOW_BITS);
 /// A pass over dense lists adds this many blocks before it moves to the next branch's buckets.
 const BLOCKS_PER_STEP: usize = 8192 / BLOCK_LENGTH;
 /// Below this many listed rows per row, a product for each listed row is faster than one for each row.
-const MAX_SPARSE_DENSITY: f64 = 0.8;
+pub(crate) const MAX_SPARSE_DENSITY: f64 = 0.8;
 const SPARSE_BUFFER_LENGTH: usize = 256;
 /// Above this many, a step first loads all its weights in sequence.
 const MIN_PREFETCH_DENSITY: f64 = 0.5;

@@ -18,7 +18,7 @@ use crate::prover::forest::rounds::add_polynomials;
 const BLOCKS_PER_TASK: usize = 65536 / BLOCK_LENGTH;
 /// Below this many listed rows per row, unreduced products for each listed row are faster than reduced
 /// ones for each row. The second limit is for groups of several features, whose lookups cost more.
-const MAX_SPARSE_DENSITIES: [f64; 2] = [3.0, 1.0];
+pub(crate) const MAX_SPARSE_DENSITIES: [f64; 2] = [3.0, 1.0];
 
 /// For each group of features that differ only in bound bits, the sum of their lookups.
 #[derive(Clone, Copy)]
