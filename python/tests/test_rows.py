@@ -66,4 +66,7 @@ def test_saving_again_keeps_the_file_and_never_replaces_another(benchmark, tmp_p
         assert path.read_bytes() == content
     options = "--benchmark", tmp_path / "new/benchmark", "--metric", "f1"
     expected = run_command("model", "evaluate", path, *options)
-    assert Model.load(path).evaluate(benchmark, metric="f1") == expected
+    actual = Model.load(path).evaluate(benchmark, metric="f1")
+    # Each process times the machine.
+    assert actual["proof"].pop("cpu_seconds") > 0 < expected["proof"].pop("cpu_seconds")
+    assert actual == expected

@@ -1,6 +1,7 @@
 //! The `benchmark` and `model` commands, run as processes.
 
 mod import;
+mod large_forests;
 mod stumps;
 mod tables;
 mod threshold;
