@@ -26,10 +26,19 @@ pub(crate) trait MatrixLayout: Sync {
     /// Returns the weight of each committed row in the table's extension at `point`.
     fn compute_row_weights(&self, point: &[Field]) -> Vec<Field> {
         let (_, sample_point, plane_point) = self.split_point(point);
-        let index_eq = build_eq_table(&sample_point[self.get_column_bits() - LANE_BITS..]);
-        let plane_eq = build_eq_table(plane_point);
-        let rows = self.list_rows().into_iter();
-        rows.map(|(plane, index)| plane_eq[plane] * index_eq[index]).collect()
+        let index_point = &sample_point[self.get_column_bits() - LANE_BITS..];
+        // Two short tables leave one product for each row.
+        let (low_point, high_point) = index_point.split_at(index_point.len().min(5));
+        let [low_eq, high_eq, plane_eq] = [low_point, high_point, plane_point].map(build_eq_table);
+        let rows = self.list_rows();
+        let mut weights = Vec::with_capacity(rows.len());
+        for run in
+            rows.chunk_by(|a, b| (a.0, a.1 >> low_point.len()) == (b.0, b.1 >> low_point.len()))
+        {
+            let scale = plane_eq[run[0].0] * high_eq[run[0].1 >> low_point.len()];
+            weights.extend(run.iter().map(|(_, index)| scale * low_eq[index & (low_eq.len() - 1)]));
+        }
+        weights
     }
 }
 

@@ -145,6 +145,10 @@ impl ForestWork {
             (features * level_count * batch_count).min(trees * leaves * group_length)
         };
         let pass_count = layout.list_feature_widths().len() as f64;
+        // In the first pass over the features, a run costs the most just below the density of shared lookups.
+        let listed_density = listed_density + features.min(trees) * level_count;
+        let first_density =
+            (MAX_SPARSE_DENSITIES[0] * count_columns(8.0)).min(8.0 * listed_density);
         Self {
             tree_count: trees,
             branch_count: trees * leaves,
@@ -157,13 +161,10 @@ impl ForestWork {
             list_build_count: trees * leaves * count_builds(layout, list_bytes),
             max_level_branch_count: level_branch_count,
             max_level_list_bytes: list_bytes,
-            listed_density: listed_density + features.min(trees) * level_count,
+            listed_density,
             code_product_density: count_columns(1.0),
-            dense_lookup_densities: [
-                count_columns(8.0) * f64::from(pass_count > 1.0),
-                count_columns(64.0) * (pass_count - 2.0).max(0.0),
-            ],
-            sparse_lookup_densities: [0.0; 2],
+            dense_lookup_densities: [0.0, count_columns(64.0) * (pass_count - 2.0).max(0.0)],
+            sparse_lookup_densities: [first_density * f64::from(pass_count > 1.0), 0.0],
         }
     }
 }
@@ -239,10 +240,15 @@ mod tests {
                 ["1x2d1", "16x16d8", "128x32d31", "60x40d9m", "64x256d8o", "16x256d200"]
             {
                 let (layout, work) = measure_work(feature_count, dimensions);
-                for basic_operation in 0..2 {
+                // The nanoseconds of the basic operations with AVX-512, with AVX2 and without vectors.
+                for times in [[4.7, 25.0], [17.0, 25.0], [45.0, 25.0]] {
                     let [actual, bound] = [&work, &ForestWork::bound(&layout)].map(|work| {
                         let terms = list_terms(&layout, work).into_iter();
-                        terms.map(|(count, prices)| count * prices[basic_operation]).sum::<f64>()
+                        terms
+                            .map(|(count, prices)| {
+                                count * (prices[0] * times[0] + prices[1] * times[1])
+                            })
+                            .sum::<f64>()
                     });
                     assert!(
                         actual <= bound,

@@ -122,7 +122,7 @@ fn submit_overlapping_cross_term(forgery: &Forgery) -> Result<(), VerifyError> {
     let (prover, mut writer) = CheatingProver::commit_table(forgery);
     let opening = prover.reduce_to_opening(&mut writer);
     let residual = prover.compute_residual(&opening, &forgery.table, &writer);
-    let change = -residual / opening.claim.coefficients[0];
+    let change = -residual / opening.claim.coefficients.to_vec()[0];
     writer.openings[0].values[0] += change / opening.claim.message_weights[0];
     assert_eq!(prover.compute_residual(&opening, &forgery.table, &writer), ZERO);
     let commit_change = |_: &[Field]| derive_column_generator(0) * to_scalar(change);
