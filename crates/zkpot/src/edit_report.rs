@@ -80,15 +80,7 @@ impl ChangeRow {
         edits: Option<&EditList>,
         approvals: &[Approval],
     ) -> Self {
-        let has_approved = |key| {
-            let approval = approvals.iter().find(|approval| approval.operator_key == key);
-            approval
-                .is_some_and(|approval| Ed25519.is_valid(&change_hash, &key, &approval.signature))
-        };
-        let approvers = (configuration.validators.iter())
-            .filter(|validator| has_approved(validator.operator_key))
-            .map(|validator| validator.name.clone())
-            .collect();
+        let approvers = list_approvers(configuration, &change_hash, approvals);
         let edits = edits.into_iter().flat_map(EditList::iter).collect();
         Self { submission_id: None, change_hash, result, edits, approvers }
     }
@@ -147,36 +139,59 @@ impl MemberEditRow {
     }
 }
 
-fn write_edits(formatter: &mut fmt::Formatter<'_>, edits: &[Edit]) -> fmt::Result {
-    (1..)
-        .zip(edits)
-        .try_for_each(|(number, edit)| writeln!(formatter, "  {number}. {}", describe_edit(edit)))
+/// Returns the validators whose operators have signed `change_hash` in `approvals`.
+pub fn list_approvers(
+    configuration: &Configuration,
+    change_hash: &Digest,
+    approvals: &[Approval],
+) -> Vec<String> {
+    let has_approved = |key| {
+        let approval = approvals.iter().find(|approval| approval.operator_key == key);
+        approval.is_some_and(|approval| Ed25519.is_valid(change_hash, &key, &approval.signature))
+    };
+    (configuration.validators.iter())
+        .filter(|validator| has_approved(validator.operator_key))
+        .map(|validator| validator.name.clone())
+        .collect()
+}
+
+/// The text of one row.
+pub struct EditDescription<'a> {
+    pub title: String,
+    pub edits: &'a [Edit],
+    /// Names the approvers, if the row has any.
+    pub approval_text: Option<String>,
+}
+
+impl EditReport {
+    pub fn describe_rows(&self) -> impl Iterator<Item = EditDescription<'_>> {
+        let changes = self.changes.iter().map(|row| EditDescription {
+            title: match row.result {
+                RowResult::Change(result) => format!("Change {}: {result:?}", row.change_hash),
+                RowResult::Proposal(result) => format!("Change {}: {result:?}", row.change_hash),
+            },
+            edits: &row.edits,
+            approval_text: (!row.approvers.is_empty())
+                .then(|| format!("Approved by the operators of {}", row.approvers.join(", "))),
+        });
+        let member_edits = self.member_edits.iter().map(|row| {
+            let MemberEditRow { role, editor, applied_count, skipped_count, edits, .. } = row;
+            let counts = format!("{applied_count} applied, {skipped_count} skipped");
+            let title = format!("Edits by {editor:?} ({role}): {counts}");
+            EditDescription { title, edits, approval_text: None }
+        });
+        changes.chain(member_edits)
+    }
 }
 
 impl fmt::Display for EditReport {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        for ChangeRow { change_hash, result, edits, approvers, .. } in &self.changes {
-            match result {
-                RowResult::Change(result) => {
-                    writeln!(formatter, "Change {change_hash}: {result:?}")?
-                }
-                RowResult::Proposal(result) => {
-                    writeln!(formatter, "Change {change_hash}: {result:?}")?
-                }
+        for EditDescription { title, edits, approval_text } in self.describe_rows() {
+            writeln!(formatter, "{title}")?;
+            for (number, edit) in (1..).zip(edits) {
+                writeln!(formatter, "  {number}. {}", describe_edit(edit))?;
             }
-            write_edits(formatter, edits)?;
-            if !approvers.is_empty() {
-                writeln!(formatter, "  Approved by the operators of {}", approvers.join(", "))?;
-            }
-        }
-        for MemberEditRow { role, editor, applied_count, skipped_count, edits, .. } in
-            &self.member_edits
-        {
-            writeln!(
-                formatter,
-                "Edits by {editor:?} ({role}): {applied_count} applied, {skipped_count} skipped"
-            )?;
-            write_edits(formatter, edits)?;
+            approval_text.iter().try_for_each(|text| writeln!(formatter, "  {text}"))?;
         }
         Ok(())
     }

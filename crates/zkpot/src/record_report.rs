@@ -24,7 +24,7 @@ pub struct RecordReport {
     entries: Vec<SubmissionRow>,
     registrations: Vec<RegistrationRow>,
     #[serde(flatten)]
-    edits: EditReport,
+    pub edits: EditReport,
 }
 
 #[derive(Serialize)]

@@ -106,21 +106,30 @@ impl LedgerReader {
         &self,
         header: &Header,
     ) -> Result<Option<Verified<InclusionProof>>, ReadError> {
-        let lacks_sender =
-            |configuration: &Configuration| configuration.find_bank_id(&header.sender).is_none();
-        if matches!(header.body.get_kind(), BodyKind::Submission | BodyKind::Registration)
-            && lacks_sender(&self.get_configuration(header.round))
-        {
+        let may_lack_sender = |configuration: &Configuration| {
+            matches!(header.body.get_kind(), BodyKind::Submission | BodyKind::Registration)
+                && configuration.find_bank_id(&header.sender).is_none()
+        };
+        let lacks_sender = async || {
             let final_header = self.fetch_header(header.round).await?;
-            let configuration =
-                Box::pin(self.fetch_header_configuration(&final_header.header)).await?;
-            if final_header.header.configuration_hash == configuration.get_hash()
-                && lacks_sender(&configuration)
-            {
-                return Ok(None);
-            }
+            let configuration = self.fetch_header_configuration(&final_header.header).await?;
+            let is_known = final_header.header.configuration_hash == configuration.get_hash();
+            Ok::<_, ReadError>(is_known && may_lack_sender(&configuration))
+        };
+        if may_lack_sender(&self.get_configuration(header.round))
+            && Box::pin(lacks_sender()).await?
+        {
+            return Ok(None);
         }
-        self.fetch_inclusion_proof(header.round, header.compute_id()).await
+        match self.fetch_inclusion_proof(header.round, header.compute_id()).await {
+            // The known members may be older than the bank's removal.
+            Err(ReadError::Failed { cause, .. })
+                if is_denial(&cause) && Box::pin(lacks_sender()).await == Ok(true) =>
+            {
+                Ok(None)
+            }
+            result => result,
+        }
     }
 
     /// Returns the entry of `id` in the final record of `round`, or `None` if it has none.

@@ -83,6 +83,16 @@ impl fmt::Display for Report {
                     formatter,
                     "Transactions: {transaction_count}, {proof_count} with proofs"
                 )?;
+                let AuditSummary {
+                    member_edit_count, applied_proposal_count, frozen_count, ..
+                } = **summary;
+                if member_edit_count + applied_proposal_count + frozen_count > 0 {
+                    writeln!(
+                        formatter,
+                        "Membership:   {member_edit_count} edits by members, {applied_proposal_count} applied \
+                         proposals, {frozen_count} transactions of frozen keys"
+                    )?;
+                }
                 writeln!(formatter, "Rewards:      {}", summary.total_rewards)?;
                 writeln!(formatter, "Last record:  {}", summary.record_hash)?;
                 write!(formatter, "{}{}", summary.trusted, summary.unverified_registrations)

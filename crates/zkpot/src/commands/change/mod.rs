@@ -18,6 +18,7 @@ use zkpot_output::Output;
 use zkpot_secrets::KeyLocation;
 
 use self::draft::{ChangeFiles, ChangeSource};
+pub use self::list::fetch_open_proposals;
 use self::propose::{EditSource, ProposalArguments, RepairArguments};
 use self::report::Report;
 use self::review::Readiness;

@@ -13,21 +13,24 @@ use zkpot_bank::{ReceiptReport, fetch_record_if_final, verify_receipt};
 use zkpot_client::{LedgerReader, ReadError, Session, StoredReceipt, get_time_ms};
 use zkpot_files::FileFormat;
 use zkpot_ledger::{
-    BankId, ChainError, ChainId, ConfigurationHash, FinalRecord, Header, Outcome, Round, Timing,
+    Bank, BankId, ChainError, ChainId, Digest, FinalRecord, Header, Outcome, Round, Timing,
 };
 
 use super::availability::{AvailabilityReport, fetch_availability};
 use super::error::LookupError;
 use super::history::{BankHistory, HistoryCache};
 use super::id_prefix::IdPrefix;
+use super::members::{BankNames, EditSummary, Governance, ServedMembers, describe_bank};
 use super::membership::Member;
 use super::timeline::Timeline;
+use crate::edit_report::EditDescription;
 use crate::health;
 use crate::record_report::RecordReport;
 
 struct Explorer {
     member: Member,
     history: HistoryCache,
+    served_members: ServedMembers,
 }
 
 type SharedExplorer = State<Arc<Explorer>>;
@@ -43,10 +46,12 @@ pub fn build_router(session: Session) -> Router {
         .route("/rounds/{round}/timeline", get(fetch_timeline))
         .route("/banks", get(list_bank_names))
         .route("/banks/{bank_id}", get(fetch_history))
+        .route("/governance", get(fetch_governance))
         .route("/receipts", post(explain_receipt))
         .with_state(Arc::new(Explorer {
             member: Member::new(session),
             history: HistoryCache::default(),
+            served_members: ServedMembers::default(),
         }))
 }
 
@@ -56,7 +61,7 @@ struct Consortium {
     timing: Timing,
     time_ms: u64,
     /// The page fetches the banks' names only when this changes.
-    configuration_hash: ConfigurationHash,
+    members_hash: Digest,
     /// The banks that have not left.
     member_bank_count: usize,
     own_bank_id: Option<BankId>,
@@ -72,17 +77,31 @@ async fn describe_consortium(State(explorer): SharedExplorer) -> Json<Consortium
         chain_id: configuration.chain_id,
         timing: configuration.timing,
         time_ms: get_time_ms(),
-        configuration_hash: configuration.get_hash(),
+        members_hash: configuration.compute_content_hash(),
         member_bank_count: configuration.get_member_count(),
         own_bank_id: membership.bank_id,
         last_readable_round: membership.last_round,
     })
 }
 
-/// The result is indexed by bank id.
-async fn list_bank_names(State(explorer): SharedExplorer) -> Json<Vec<String>> {
+#[derive(Deserialize)]
+struct NameQuery {
+    /// The `members_hash` of the names that the page has.
+    known_hash: Option<Digest>,
+}
+
+async fn list_bank_names(
+    State(explorer): SharedExplorer,
+    Query(NameQuery { known_hash }): Query<NameQuery>,
+) -> Json<BankNames> {
     let chain = explorer.member.get_session().get_reader().get_chain();
-    Json(chain.get_newest().banks.iter().map(|bank| bank.name.clone()).collect())
+    Json(explorer.served_members.list_names(chain.get_newest(), known_hash))
+}
+
+async fn fetch_governance(
+    State(explorer): SharedExplorer,
+) -> Result<Json<Governance>, LookupError> {
+    Ok(Json(Governance::fetch(&explorer.member).await?))
 }
 
 async fn query_availability(State(explorer): SharedExplorer) -> Json<AvailabilityReport> {
@@ -91,7 +110,9 @@ async fn query_availability(State(explorer): SharedExplorer) -> Json<Availabilit
 
 /// Unlike `query_status`, this does not wait for every validator.
 async fn fetch_final_round(State(explorer): SharedExplorer) -> Result<Json<Round>, LookupError> {
-    Ok(Json(explorer.member.get_session().get_reader().fetch_final_round().await?.value))
+    let final_round = explorer.member.get_session().get_reader().fetch_final_round().await?.value;
+    explorer.member.follow_members().await;
+    Ok(Json(final_round))
 }
 
 #[derive(Serialize)]
@@ -123,6 +144,7 @@ struct RoundReport {
     record: RecordReport,
     /// The best rank whose score does not beat a constant classifier.
     first_ineligible_rank: Option<u32>,
+    edit_summaries: Vec<EditSummary>,
 }
 
 async fn fetch_round(
@@ -141,7 +163,11 @@ async fn fetch_round(
     });
     let first_ineligible_rank = ineligible_ranks.min();
     let record = RecordReport::new(&*reader.fetch_configuration(round).await?, final_record);
-    Ok(Json(RoundReport { record, first_ineligible_rank }))
+    let summarize_row = |EditDescription { title, edits, approval_text }| {
+        EditSummary::new(approval_text.into_iter().fold(title, |a, b| format!("{a}. {b}")), edits)
+    };
+    let edit_summaries = record.edits.describe_rows().map(summarize_row).collect();
+    Ok(Json(RoundReport { record, first_ineligible_rank, edit_summaries }))
 }
 
 async fn fetch_timeline(
@@ -152,13 +178,23 @@ async fn fetch_timeline(
     Ok(Json(Timeline::fetch(explorer.member.get_session().get_reader(), round).await?))
 }
 
+#[derive(Serialize)]
+struct BankReport {
+    #[serde(flatten)]
+    history: BankHistory,
+    bank: Option<Bank>,
+}
+
 async fn fetch_history(
     State(explorer): SharedExplorer,
     Path(bank_id): Path<BankId>,
-) -> Result<Json<BankHistory>, LookupError> {
+) -> Result<Json<BankReport>, LookupError> {
     let session = explorer.member.get_session();
     let last_round = explorer.member.get_membership().last_round;
-    Ok(Json(explorer.history.fetch_history(session.get_reader(), bank_id, last_round).await?))
+    let history = explorer.history.fetch_history(session.get_reader(), bank_id, last_round).await?;
+    explorer.member.follow_members().await;
+    let bank = describe_bank(session.get_reader().get_chain().get_newest(), bank_id);
+    Ok(Json(BankReport { history, bank }))
 }
 
 #[derive(Deserialize)]
@@ -176,8 +212,12 @@ struct Lookup<T> {
 }
 
 impl<T> Lookup<T> {
-    fn new(reader: &LedgerReader, header: &Header, report: T) -> Self {
-        let configuration = reader.get_configuration(header.round);
+    async fn new(reader: &LedgerReader, header: &Header, report: T) -> Self {
+        let mut configuration = reader.get_configuration(header.round);
+        if reader.is_known_final(header.round) {
+            // The sender's key may have been replaced since then.
+            configuration = reader.fetch_configuration(header.round).await.unwrap_or(configuration);
+        }
         let bank_id = configuration.find_bank_id(&header.sender);
         Self { report, bank: bank_id.map(|id| configuration.banks[id as usize].name.clone()) }
     }
@@ -196,7 +236,7 @@ async fn explain_entry(
         .with_context(|| format!("the record of round {round} does not contain {prefix}"))?;
     let header = &entries[index].header;
     let explanation = explain_transaction(&session, header).await?;
-    Ok(Json(Lookup::new(session.get_reader(), header, explanation)))
+    Ok(Json(Lookup::new(session.get_reader(), header, explanation).await))
 }
 
 async fn explain_receipt(
@@ -207,5 +247,5 @@ async fn explain_receipt(
     let session = explorer.member.get_session();
     let report = ReceiptReport::explain_receipt(&session, &proof).await?;
     let reader = session.get_reader();
-    Ok(Json(Lookup::new(reader, verify_receipt(reader, &proof)?, report)))
+    Ok(Json(Lookup::new(reader, verify_receipt(reader, &proof)?, report).await))
 }

@@ -49,6 +49,17 @@ impl Member {
         cache.get_or_insert_with(|| (inputs, find_membership(&session, &key))).1
     }
 
+    /// Learns the members as of the newest verified record. After a failure, the known ones are shown.
+    pub async fn follow_members(&self) {
+        let session = self.get_session();
+        let reader = session.get_reader();
+        if let Some(newest) = reader.get_newest_record()
+            && !reader.is_newest_record_provisional()
+        {
+            let _ = reader.follow_members(newest.round).await;
+        }
+    }
+
     /// Fails if the key's bank left before `round`.
     pub fn check_access(&self, round: Round) -> anyhow::Result<()> {
         match self.get_membership().last_round {

@@ -5,6 +5,7 @@ mod availability;
 mod error;
 mod history;
 mod id_prefix;
+mod members;
 mod membership;
 mod routes;
 mod timeline;

@@ -12,7 +12,7 @@ use zkpot_client::Session;
 use super::api;
 
 const JAVASCRIPT: &str = "text/javascript; charset=utf-8";
-const ASSETS: [(&str, &str, &str); 16] = [
+const ASSETS: [(&str, &str, &str); 17] = [
     ("/", "text/html; charset=utf-8", include_str!("assets/index.html")),
     ("/explorer.css", "text/css; charset=utf-8", include_str!("assets/explorer.css")),
     ("/banks.js", JAVASCRIPT, include_str!("assets/banks.js")),
@@ -20,6 +20,7 @@ const ASSETS: [(&str, &str, &str); 16] = [
     ("/dom.js", JAVASCRIPT, include_str!("assets/dom.js")),
     ("/explorer.js", JAVASCRIPT, include_str!("assets/explorer.js")),
     ("/format.js", JAVASCRIPT, include_str!("assets/format.js")),
+    ("/governance.js", JAVASCRIPT, include_str!("assets/governance.js")),
     ("/header.js", JAVASCRIPT, include_str!("assets/header.js")),
     ("/health.js", JAVASCRIPT, include_str!("assets/health.js")),
     ("/history.js", JAVASCRIPT, include_str!("assets/history.js")),

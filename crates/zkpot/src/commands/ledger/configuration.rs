@@ -1,11 +1,12 @@
 //! `zkpot ledger configuration`: the members, rules and benchmark schedule that are in force.
 
+use std::collections::BTreeSet;
 use std::fmt;
 
 use clap::Args;
 use serde::Serialize;
 use zkpot_client::RecordReference;
-use zkpot_ledger::{ACTIVATION_DELAY, Round, ScheduledBenchmark};
+use zkpot_ledger::{ACTIVATION_DELAY, Configuration, Registrar, Round, ScheduledBenchmark};
 use zkpot_output::Output;
 
 use crate::arguments::ConfigArgument;
@@ -41,10 +42,23 @@ impl Arguments {
             round,
             current: ConfigurationReport::new(&current),
             next_configuration: (next != current).then(|| ConfigurationReport::new(&next)),
+            changed_names: (next != current && next.get_hash() == current.get_hash())
+                .then(|| list_changed_names(&current, &next)),
             upcoming_benchmarks,
             newest_record: reader.get_newest_record(),
         })
     }
+}
+
+fn list_changed_names(current: &Configuration, next: &Configuration) -> Vec<String> {
+    let is_changed = |registrar: &&Registrar| {
+        current.find_registrar(&registrar.name) != next.find_registrar(&registrar.name)
+    };
+    let registrars = current.registrars.iter().chain(&next.registrars).filter(is_changed);
+    let registrars =
+        BTreeSet::from_iter(registrars.map(|entry| format!("registrar {:?}", entry.name)));
+    let banks = next.compute_members_delta(current).banks.into_iter();
+    registrars.into_iter().chain(banks.map(|entry| format!("{:?}", entry.bank.name))).collect()
 }
 
 #[derive(Serialize)]
@@ -55,6 +69,9 @@ struct Report<'a> {
     current: ConfigurationReport<'a>,
     /// That of the following round, if a recorded change takes effect then.
     next_configuration: Option<ConfigurationReport<'a>>,
+    /// The registrars and banks that differ in that round, unless any rule does too.
+    #[serde(skip)]
+    changed_names: Option<Vec<String>>,
     /// The benchmarks of `round` and later rounds.
     upcoming_benchmarks: Vec<ScheduledBenchmark>,
     newest_record: Option<RecordReference>,
@@ -63,7 +80,13 @@ struct Report<'a> {
 impl fmt::Display for Report<'_> {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         writeln!(formatter, "The configuration of round {}:\n\n{}", self.round, self.current)?;
-        if let Some(next) = &self.next_configuration {
+        if let Some(changed_names) = &self.changed_names {
+            let names = changed_names.join(", ");
+            writeln!(
+                formatter,
+                "Recorded edits change these members in the next round: {names}\n"
+            )?;
+        } else if let Some(next) = &self.next_configuration {
             writeln!(formatter, "A recorded change replaces it in the next round with:\n\n{next}")?;
         }
         for benchmark in &self.upcoming_benchmarks {

@@ -9,16 +9,18 @@ const MAX_MATCH_COUNT = 10;
 const [searchInput, matchList] = ["bank", "bank-matches"].map(getElement);
 /** Indexed by bank id, or null until the names are known. */
 export let bankNames = null;
-let loadedConfigurationHash = null;
+let loadedHash = null;
+let isLoading = false;
 
-/** Fetches the names once for each configuration. */
-export async function loadBankNames(configurationHash) {
-  if (configurationHash === loadedConfigurationHash) return;
-  loadedConfigurationHash = configurationHash;
-  const { data } = await fetchResult("banks");
-  if (configurationHash !== loadedConfigurationHash) return;
-  if (!data) loadedConfigurationHash = null;
-  bankNames = data ?? bankNames;
+/** Fetches the names that differ from the loaded ones, unless those have `membersHash`. */
+export async function loadBankNames(membersHash) {
+  if (membersHash === loadedHash || isLoading) return;
+  isLoading = true;
+  const { data } = await fetchResult(loadedHash ? `banks?known_hash=${loadedHash}` : "banks");
+  isLoading = false;
+  if (!data) return;
+  bankNames = Object.assign(bankNames ?? [], data.names);
+  loadedHash = data.members_hash;
   renderMatches();
 }
 

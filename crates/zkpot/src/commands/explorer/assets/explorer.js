@@ -3,6 +3,7 @@
 import { bankNames, connectBankSearch, findBankId, loadBankNames } from "./banks.js";
 import { getElement, setText } from "./dom.js";
 import { formatTime } from "./format.js";
+import { updateGovernance } from "./governance.js";
 import { getTimeMs, renderHeader } from "./header.js";
 import { resetHealth, updateAvailability, updateStatus } from "./health.js";
 import { updateHistory } from "./history.js";
@@ -58,6 +59,7 @@ function updatePanels() {
   updateTimeline(view);
   updateHistory(view);
   updateLookup(view);
+  updateGovernance(view);
 }
 
 async function checkConnection() {
@@ -68,7 +70,7 @@ async function checkConnection() {
   if (!isConnected) return resetHealth();
   consortium = data;
   renderHeader(consortium);
-  loadBankNames(consortium.configuration_hash).then(updatePanels);
+  loadBankNames(consortium.members_hash).then(updatePanels);
 }
 
 async function checkFinalRound() {

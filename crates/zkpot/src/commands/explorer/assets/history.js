@@ -4,6 +4,7 @@ import { bankNames } from "./banks.js";
 import { drawChart } from "./chart.js";
 import { createCell, createElement, getElement, setText } from "./dom.js";
 import { describeMetric, formatAmount, formatScore, formatTime } from "./format.js";
+import { describeBank } from "./governance.js";
 import { Panel } from "./panel.js";
 import { fetchResult } from "./request.js";
 
@@ -16,12 +17,19 @@ export function updateHistory({ bankText, selectedBankId, finalRound }) {
 }
 
 function clearHistory() {
+  setText(getElement("bank-status"), "");
   getElement("charts").replaceChildren();
   getElement("standings").replaceChildren();
   setText(getElement("history-metric"), "Score");
 }
 
-function renderHistory({ first_round: firstRound, last_round: lastRound, standings }) {
+function renderHistory({ bank, ...history }) {
+  const summary = renderStandings(history);
+  setText(getElement("bank-status"), bank ? describeBank(bank) : "");
+  return summary;
+}
+
+function renderStandings({ first_round: firstRound, last_round: lastRound, standings }) {
   const rounds = `rounds ${firstRound} to ${lastRound}`;
   if (standings.length === 0) {
     clearHistory();

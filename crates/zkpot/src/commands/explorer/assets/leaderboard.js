@@ -2,11 +2,13 @@
 
 import { createCell, createElement, getElement, setText } from "./dom.js";
 import { describeMetric, describeRanking, formatAmount, formatCount, formatDuration, formatHash, formatScore, formatTime } from "./format.js";
+import { renderRoundEdits } from "./governance.js";
 import { Panel } from "./panel.js";
 import { fetchRoundResult } from "./request.js";
 
 /** The browser needs seconds to lay out a table of 12,000 rows. */
 const PAGE_LENGTH = 200;
+const MAX_FROZEN_NAME_COUNT = 3;
 
 const panel = new Panel("round-summary", renderRecord, clearRecord);
 const tableBody = getElement("entries");
@@ -62,6 +64,7 @@ export function moveFocus(event) {
 }
 
 function clearRecord() {
+  renderRoundEdits([]);
   shownRound = null;
   renderLateness();
   [rankedEntries, pageIndex, isScrollPending] = [[], 0, markedBanks.isExplicit];
@@ -74,6 +77,7 @@ function renderRecord(record) {
   const { round, deadline, metric, benchmark, upcoming, entries, record_hash, signature_count } = record;
   rankedEntries = entries.filter((entry) => entry.rank !== null);
   shownRound = round;
+  renderRoundEdits(record.edit_summaries ?? []);
   renderLateness();
   renderPage();
   setText(getElement("metric"), describeMetric(metric).title);
@@ -82,13 +86,19 @@ function renderRecord(record) {
   const result = benchmark
     ? `${formatCount(rankedEntries.length, "bank")} ${describeRanking(record)}`
     : "no benchmark was in force, so it paid nothing";
-  return `Round ${round}, closed ${formatTime(deadline)}: ${result}.${explainZeroRewards(record)}`;
+  return `Round ${round}, closed ${formatTime(deadline)}: ${result}.${explainZeroRewards(record)}${describeFrozenBanks(entries)}`;
 }
 
 function explainZeroRewards({ entries, reward_pool: pool, first_ineligible_rank: rank }) {
   if (rank === 1) return " No bank earns a reward, because a constant prediction scores at least as well.";
   if (entries[0]?.reward === 0) return ` A leader's share of the pool of ${formatAmount(pool)} rounds down to 0.`;
   return rank ? ` Banks from rank ${rank} on earn no reward, because a constant prediction scores at least as well.` : "";
+}
+
+function describeFrozenBanks(entries) {
+  const names = [...new Set(entries.filter((entry) => entry.is_frozen).map((entry) => entry.bank))];
+  const omitted = names.length > MAX_FROZEN_NAME_COUNT ? ` and ${formatAmount(names.length - MAX_FROZEN_NAME_COUNT)} more` : "";
+  return names.length ? ` Not ranked, because of a frozen key: ${names.slice(0, MAX_FROZEN_NAME_COUNT).join(", ")}${omitted}.` : "";
 }
 
 function describeNextHoldout(round, holdouts) {
@@ -99,6 +109,7 @@ function describeNextHoldout(round, holdouts) {
 function createRow(entry) {
   const button = createElement("button", { value: entry.bank_id, title: entry.bank, tabIndex: -1 }, entry.bank);
   const bank = createElement("td", { className: "subject" }, button);
+  if (entry.group) bank.append(" ", createElement("small", {}, `group ${entry.group}`));
   const figures = [...formatScore(entry), formatAmount(entry.reward)];
   return createElement("tr", {}, createCell(entry.rank), bank, ...figures.map(createCell));
 }
