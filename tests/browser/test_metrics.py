@@ -32,7 +32,7 @@ def test_formats_each_metric_and_extreme_values(page, scenario):
         ("accuracy", 0.99942, "Accuracy", "99.942%"),
         ("f1", 0.8, "F1", "0.80000"),
         ("mcc", -0.25, "MCC", "-0.25000"),
-        ({"recall_at_fpr": {"max_false_positives_per_million": 9}}, 0.5, "Recall at FPR", "50.000%"),
+        ({"recall_at_fpr": {"max_false_positives_per_million": 9}}, 1, "Recall at FPR", "100.000%"),
         ({"cost": {"false_alarm_price": 1, "miss_price": 10**15}}, 1e17, "Cost", f"{10**17:,}"),
     ]
     record = dict(scenario.record)
