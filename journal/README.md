@@ -75,6 +75,7 @@ its writing, so [the manual](../README.md#manual) is the authority on today's be
 - [Self-repair and restoration](self-repair.md)
 - [Linking reads to the newest record](linked-reads.md)
 - [A client's configuration history](configuration-history.md)
+- [Following edits of the members](following-edits.md)
 - [Audit speed](audit-speed.md)
 - [Reads that do not grow with the record](record-indexes.md)
 - [An audit of only the payments](payment-audits.md)

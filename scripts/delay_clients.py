@@ -23,14 +23,14 @@ from pathlib import Path
 TUNSETIFF = 0x400454CA
 IFF_TUN_NO_PI = 0x1001
 SERVER_SETUP = """
-    ip link set server up txqueuelen 100000
+    ip link set server up txqueuelen 10000
     ip route add 10.0.0.2/32 dev server
     echo 1 > /proc/sys/net/ipv4/conf/server/route_localnet
 """
 CLIENT_SETUP = """
     echo 1 > /proc/sys/net/ipv4/conf/client/route_localnet
     ip address add 10.0.0.2/32 dev client
-    ip link set client up txqueuelen 100000
+    ip link set client up txqueuelen 10000
     ip route add 127.0.0.1/32 dev client src 10.0.0.2
 """
 
