@@ -85,6 +85,7 @@ its writing, so [the manual](../README.md#manual) is the authority on today's be
 - [Holdout rounds and configuration changes](ledger-and-governance.md)
 - [Registrars, recovery keys and approvals on the ledger](membership.md)
 - [Limiting the rewards of a group](group-rewards.md)
+- [The commands of registrars and operators](member-commands.md)
 - [Versioned rules](versioning.md)
 - [Rolling holdouts and schema changes](rolling-holdouts.md)
 - [Refusing broken holdouts](holdout-checks.md)

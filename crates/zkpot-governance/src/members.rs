@@ -5,6 +5,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::net::IpAddr;
 
+use unicode_normalization::UnicodeNormalization;
 use url::{Position, Url};
 use zkpot_client::normalize_host;
 use zkpot_ledger::{BenchmarkDigest, Evaluation, Settings, Validator};
@@ -78,9 +79,12 @@ fn iterate_names(settings: &Settings) -> impl Iterator<Item = (&'static str, &st
     validators.chain(banks).chain(auditors).chain(curators).chain(registrars)
 }
 
-/// Removes differences of case, of the kind and amount of whitespace, and of zero-width spaces.
+/// Removes differences of case, of Unicode form, of the kind and amount of whitespace, and of zero-width
+/// spaces.
 pub(crate) fn normalize_name(name: &str) -> String {
-    let visible = name.replace(['\u{200b}', '\u{2060}', '\u{feff}'], "").to_lowercase();
+    let visible = String::from_iter(name.nfkc())
+        .replace(['\u{200b}', '\u{2060}', '\u{feff}'], "")
+        .to_lowercase();
     Vec::from_iter(visible.split_whitespace()).join(" ")
 }
 

@@ -52,8 +52,8 @@ pub enum RowError {
     Repeated(RowLabel),
     #[error("there is no bank with this name")]
     UnknownBank,
-    #[error("the name differs from that of bank {0:?} only in whitespace or case")]
-    SimilarName(String),
+    #[error("its {field} differs from the {field} {other:?} only in whitespace, case or encoding")]
+    SimilarName { field: &'static str, other: String },
     #[error("the bank is already a member, with another `{0}`")]
     OtherMember(&'static str),
     #[error("the bank is a former member; `member add` readmits it")]

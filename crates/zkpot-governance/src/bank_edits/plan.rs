@@ -1,11 +1,12 @@
 //! Turns a request into the edits that a configuration lacks. It does no I/O.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
+use unicode_normalization::UnicodeNormalization;
 use zkpot_ledger::{
     Bank, BankId, Body, ChangeError, Configuration, Ed25519, Edit, EditList, MemberRole, PublicKey,
-    Round, SignedRecovery,
+    Round, Settings, SignedRecovery,
 };
 
 use super::{BankEditError, BankRow, RowError, RowLabel};
@@ -115,34 +116,62 @@ impl<'a> Editor<'a> {
         if matches!(operation, BankOperation::Add | BankOperation::Remove) {
             self.get_registrar()?;
         }
-        let mut names = BTreeMap::new();
-        if *operation == BankOperation::Add {
-            let banks = self.configuration.banks.iter();
-            names.extend(banks.map(|bank| (normalize_name(&bank.name), bank.name.clone())));
-        }
         let mut labels = BTreeMap::new();
         for BankRow { label, .. } in rows.iter_mut() {
-            label.name = match (&self.role, label.name.trim()) {
-                (MemberRole::RecoveryKey(id) | MemberRole::BankKey(id), "") => {
-                    self.configuration.banks[*id as usize].name.clone()
-                }
-                (_, name) => name.to_owned(),
+            label.name = self.resolve_name(&label.name);
+            let cause = match labels.insert(label.name.clone(), label.clone()) {
+                _ if label.name.is_empty() => RowError::MissingField("name"),
+                Some(other) => RowError::Repeated(other),
+                None => continue,
             };
-            let is_new = self.configuration.find_bank_by_name(&label.name).is_none();
-            let similar_name =
-                is_new.then(|| names.insert(normalize_name(&label.name), label.name.clone()));
-            let cause =
-                match (labels.insert(label.name.clone(), label.clone()), similar_name.flatten()) {
-                    _ if label.name.is_empty() => RowError::MissingField("name"),
-                    (Some(other), _) => RowError::Repeated(other),
-                    (_, Some(other)) if *operation == BankOperation::Add => {
-                        RowError::SimilarName(other)
-                    }
-                    _ => continue,
-                };
             return Err(BankEditError::Row { label: label.clone(), cause });
         }
+        if *operation == BankOperation::Add {
+            self.check_spellings(rows)?;
+        }
         Ok(rows.len())
+    }
+
+    /// Returns the name of the bank that `text` stands for. Systems differ in how they encode accents.
+    fn resolve_name(&self, text: &str) -> String {
+        match (&self.role, text.trim()) {
+            (MemberRole::RecoveryKey(id) | MemberRole::BankKey(id), "") => {
+                self.configuration.banks[*id as usize].name.clone()
+            }
+            (_, name) if self.find_bank(name).is_some() => name.to_owned(),
+            (_, name) => name.nfc().collect(),
+        }
+    }
+
+    /// Checks that no new bank's name or group is another spelling of an earlier one. Such a group would
+    /// have its own limit.
+    fn check_spellings(&self, rows: &[BankRow]) -> Result<(), BankEditError> {
+        let Settings { banks, registrars, .. } = &**self.configuration;
+        let mut names =
+            BTreeMap::from_iter(banks.iter().map(|bank| (normalize_name(&bank.name), &bank.name)));
+        let known_groups =
+            banks.iter().map(|bank| &bank.group).chain(registrars.iter().map(|entry| &entry.group));
+        let known_groups = BTreeSet::from_iter(known_groups.flatten());
+        let mut groups =
+            BTreeMap::from_iter(known_groups.iter().map(|group| (normalize_name(group), *group)));
+        for BankRow { label, group, .. } in
+            rows.iter().filter(|row| self.find_bank(&row.label.name).is_none())
+        {
+            let reject = |field, other: &String| {
+                let cause = RowError::SimilarName { field, other: other.clone() };
+                Err(BankEditError::Row { label: label.clone(), cause })
+            };
+            if let Some(other) = names.insert(normalize_name(&label.name), &label.name) {
+                return reject("name", other);
+            }
+            if let Some(group) = group.as_ref().filter(|group| !known_groups.contains(group))
+                && let other = *groups.entry(normalize_name(group)).or_insert(group)
+                && other != group
+            {
+                return reject("group", other);
+            }
+        }
+        Ok(())
     }
 
     /// Returns the edits that the configuration lacks, once the ledger's rules have accepted them all.

@@ -67,7 +67,7 @@ fn operators_appoint_a_registrar_that_adds_banks_up_to_its_limit() {
     let first_round = apply_command(&cluster, add("first", &first_key));
     for (command, expected) in [
         (add("second", &second_key), "max_bank_count of 1"),
-        (add("First", &second_key), "only in whitespace or case"),
+        (add("First", &second_key), "only in whitespace, case"),
         (add("first", &second_key), "already a member"),
         (
             "member freeze --config registrar.toml --name bank-0".into(),
@@ -302,4 +302,15 @@ fn a_group_takes_only_the_positions_of_its_limit() {
         "{explained}"
     );
     cluster.run_command(format!("audit {AUDITOR} --payments-only")).unwrap();
+}
+
+#[test]
+fn another_spelling_makes_no_second_bank_or_group() {
+    let cluster = start_cluster(1, |consortium| consortium.assign_groups(3));
+    let key = cluster.generate_key("new.key");
+    let add = |options| format!("member add {REGISTRAR} --public-key {key} {options}");
+    let failure = cluster.get_failure(add("--name new --group Group-0"));
+    assert!(failure.contains("differs from the group \"group-0\""), "{failure}");
+    apply_command(&cluster, add("--name Z\u{fc}rich --group group-0"));
+    assert_eq!(cluster.run_command(add("--name Zu\u{308}rich")).unwrap()["outcome"], "unchanged");
 }
