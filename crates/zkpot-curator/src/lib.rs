@@ -27,6 +27,7 @@ mod source_id;
 mod store;
 #[cfg(test)]
 mod tests;
+mod transposition;
 mod withdraw;
 mod withdrawal_sync;
 

@@ -6,9 +6,10 @@
 use std::collections::BTreeMap;
 
 use ndarray::{Array1, Array2};
-use zkpot_model::{Benchmark, CODE_COUNT, FeatureColumn, to_code};
+use zkpot_model::{Benchmark, CODE_COUNT, FeatureColumn};
 
 use crate::share::compute_g_statistic;
+use crate::transposition::iterate_columns;
 
 /// The quantile bins of the negative rows, and of the positive ones.
 const BIN_COUNTS: [usize; 2] = [16, 4];
@@ -72,11 +73,10 @@ impl Profile {
         let correlation_row_count = rows.get_row_count().div_ceil(step);
         let mut ranks = Array2::zeros((column_indexes.len(), correlation_row_count));
         let mut distributions = Vec::new();
-        for ((index, code_values), mut ranks) in
-            column_indexes.iter().zip(code_values).zip(ranks.rows_mut())
+        for ((codes, code_values), mut ranks) in
+            iterate_columns(rows, column_indexes).zip(code_values).zip(ranks.rows_mut())
         {
-            let codes = rows.iter_rows().map(|row| usize::from(to_code(row[*index])));
-            let values = Vec::from_iter(codes.map(|code| code_values[code]));
+            let values = Vec::from_iter(codes.iter().map(|code| code_values[usize::from(*code)]));
             let pair = [false, true].map(|expected| {
                 let cells = values.iter().zip(rows.get_labels());
                 let mut values =

@@ -70,12 +70,12 @@ impl<'a> Association<'a> {
     }
 
     fn compare_scores(&self, scores: &[Vec<f32>; 2], min_auc: f64) -> Option<String> {
-        let (expected, expected_variance) = compute_auc(&scores[0], self.labels[0])?;
+        let (expected, expected_variance) =
+            compute_auc(&scores[0], self.labels[0]).filter(|(auc, _)| *auc > min_auc)?;
         let (actual, actual_variance) = compute_auc(&scores[1], self.labels[1])?;
         let sampling_error =
             MIN_STANDARD_ERROR_COUNT * (expected_variance + actual_variance).sqrt();
-        let is_gross = expected > min_auc
-            && expected - actual > sampling_error
+        let is_gross = expected - actual > sampling_error
             && actual - 0.5 < (expected - 0.5) * MIN_RETAINED_SIGNAL;
         is_gross.then(|| {
             format!("the labels with an AUC of {actual:.2}, and the benchmark's with {expected:.2}")

@@ -8,7 +8,9 @@ mod columns;
 mod duplicates;
 mod labels;
 
-use zkpot_model::{Benchmark, to_code};
+use zkpot_model::Benchmark;
+
+use crate::transposition::iterate_columns;
 
 /// Describes each deviation of `actual` from `expected`, with its figures.
 pub fn find_deviations(
@@ -19,9 +21,10 @@ pub fn find_deviations(
     let mut deviations = Vec::from_iter(labels::compare_positive_shares(expected, actual));
     let mut association = labels::Association::new([expected.get_labels(), actual.get_labels()]);
     let mut stable_indexes = Vec::new();
-    for (index, column) in expected.get_schema().get_columns().iter().enumerate() {
-        let codes = [expected, actual]
-            .map(|rows| Vec::from_iter(rows.iter_rows().map(|row| to_code(row[index]))));
+    let indexes = Vec::from_iter(0..expected.get_feature_count());
+    let code_pairs = iterate_columns(expected, &indexes).zip(iterate_columns(actual, &indexes));
+    for (index, codes) in code_pairs.map(<[_; 2]>::from).enumerate() {
+        let column = &expected.get_schema().get_columns()[index];
         let pair = columns::ColumnPair::new(column, &codes);
         let mut deviation = pair.compare_missing_values();
         if !drifting_columns.contains(&column.name) {

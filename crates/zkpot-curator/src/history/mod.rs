@@ -346,8 +346,9 @@ fn hash_rows(benchmark: &Benchmark) -> Vec<u64> {
 
 /// A collision only leaves one new row out.
 fn hash_row(schema: &FeatureSchema, features: impl Iterator<Item = i16>) -> u64 {
-    let prefix = get_hash_prefix(schema).into_iter().flatten();
-    compute_index_hash(Vec::from_iter(prefix.chain(features.flat_map(i16::to_le_bytes))))
+    let (prefix, values) =
+        (get_hash_prefix(schema), Vec::from_iter(features.map(i16::to_le_bytes)));
+    compute_index_hash([prefix.as_slice().as_flattened(), values.as_flattened()].concat())
 }
 
 fn compute_index_hash(bytes: impl AsRef<[u8]>) -> u64 {

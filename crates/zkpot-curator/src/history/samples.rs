@@ -9,10 +9,13 @@ use std::hash::{DefaultHasher, Hasher};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use zkpot_ledger::BenchmarkDigest;
-use zkpot_model::{Benchmark, FEATURE_BITS, FeatureColumn, FeatureSchema, MISSING_CODE, to_code};
+use zkpot_model::{
+    Benchmark, CODE_COUNT, FEATURE_BITS, FeatureColumn, FeatureSchema, MISSING_CODE, to_code,
+};
 
 use crate::row_matching::{self, is_same_column};
 use crate::share::Share;
+use crate::transposition::iterate_columns;
 
 const SAMPLE_ROW_COUNT: usize = 64;
 const MAX_COLLISION_SHARE: f64 = 0.15;
@@ -116,19 +119,23 @@ impl SampleMatcher {
     }
 
     fn without_grids(sample_schema: &FeatureSchema, file: &Benchmark) -> Self {
-        let find_column = |(file_index, column): (usize, &FeatureColumn)| {
+        let find_column = |(file_index, (column, codes)): (usize, (&FeatureColumn, Vec<u16>))| {
             let is_categorical = column.get_categories().is_some();
             let mut sample_columns = sample_schema.get_columns().iter().enumerate();
             let (sample_index, source) =
                 sample_columns.find(|(_, source)| is_same_column(source, column))?;
+            let mut is_present = vec![false; CODE_COUNT];
+            codes.into_iter().for_each(|code| is_present[usize::from(code)] = true);
             let present_codes =
-                BTreeSet::from_iter(file.iter_rows().map(|row| to_code(row[file_index])));
+                (0..=MISSING_CODE).filter(|code| is_present[usize::from(*code)]).collect();
             let file_codes = (0..=MISSING_CODE)
                 .map(|code| convert_code(source, column, &present_codes, code))
                 .collect();
             Some(SharedColumn { sample_index, file_index, is_categorical, file_codes })
         };
-        let columns = file.get_schema().get_columns().iter().enumerate().filter_map(find_column);
+        let indexes = Vec::from_iter(0..file.get_feature_count());
+        let columns = file.get_schema().get_columns().iter().zip(iterate_columns(file, &indexes));
+        let columns = columns.enumerate().filter_map(find_column);
         Self { columns: columns.collect(), grids: Vec::new() }
     }
 
@@ -173,11 +180,13 @@ impl SampleMatcher {
     }
 
     fn compute_cell(&self, grid: &Grid, row: &[i16], read_code: CodeReader) -> u64 {
-        let mut hasher = DefaultHasher::new();
-        for column in grid.column_indexes.iter().map(|index| &self.columns[*index]) {
+        let encode_code = |index: &usize| {
+            let column = &self.columns[*index];
             let shift = if column.is_categorical { 0 } else { grid.ignored_bit_count };
-            hasher.write_u16(read_code(column, row) >> shift);
-        }
+            (read_code(column, row) >> shift).to_le_bytes()
+        };
+        let mut hasher = DefaultHasher::new();
+        hasher.write(Vec::from_iter(grid.column_indexes.iter().map(encode_code)).as_flattened());
         hasher.finish()
     }
 }
