@@ -64,6 +64,8 @@ its writing, so [the manual](../README.md#manual) is the authority on today's be
 - [The cost of an idle validator](idle-cost.md)
 - [The validator's crates and modules](node-layout.md)
 - [One pipelined fetcher](fetcher.md)
+- [Distributing a holdout of 500,000 × 433](holdout-compression.md)
+- [A validator's size, and its check of its limits](sizing.md)
 - [Voting before the admissions are fetched](early-votes.md)
 - [Sending differences of id sets](id-differences.md)
 

@@ -48,7 +48,20 @@ Blocks also end a known issue: over a shared link of 300 kbit/s a file took 5.1 
 
 - At 10 Mbit/s four least windows already count as slow, so half of the link is used. At 1 Mbit/s and below, at least 87% is.
 - Records are requested one reply at a time, because each needs the state before it. Beyond 16 rounds a state replaces them.
-- The client's download scheduler stays separate. It has the opposite goal: 12,000 banks share the validators' uplinks, so each uses one source, and cancels its requests.
+
+## The client's scheduler
+
+It stays separate, because it has the opposite goal. A validator fills its own link from idle peers, so a late reply means a faulty source. Thousands of banks share the validators' uplinks, so a late reply means
+that all are busy, and asking again adds to the queue. [This experiment](../experiments/client-fetcher) gives the fetcher to the 62 clients of [the burst in virtual time](downloads.md#slow-validators), with the client's own first hedge delay.
+
+| Traffic over the payload, without faults | Links that need 0.5 s | 9.4 s | 94 s |
+| --- | --- | --- | --- |
+| The client's scheduler | at most 1.2 | at most 1.2 | 1.006 |
+| The fetcher | 1.00 | 8.97 | abandoned at 10 |
+| The fetcher with one source at first | 1.00 | 1.10 | abandoned at 10 |
+
+Beside ten validators that send wrong bytes, the last row has 1.27 and 1.60. To serve both, the fetcher would need a hedge delay that grows with the open requests, cancellation, and no release of overdue items until the end.
+That is all of the client's scheduler, behind a switch.
 
 ## Measurements
 
@@ -63,4 +76,8 @@ All runs have a round trip of 250 ms and no limit on bandwidth, and all their pr
 | A holdout of 128 MB, from six peers of which one is silent and one corrupts its blocks | 4 MB/s | 47 MB/s: 2.75 s from the first link to the last block. Checking and storing it take 1.1 s more. |
 
 The holdout misses half of a gigabit link, which is 62.5 MB/s. Its time includes the query for manifests and about three round trips in which the windows grow. On the simulated link, 512 MiB beside f liars reach at least 56%.
+
+A later measurement has 433 incompressible columns, the same two liars and a load average of 115, and counts from the link's first byte. In three fetches each, 130 MB reached 34, 41 and 36 MB/s, and 434 MB reached 53, 69 and 69.
+The traffic was 1.01 times the file. About 2 s of each fetch do not depend on its length, so a holdout of the target size reaches half of a gigabit link, and a smaller one does not.
+
 The backfill of real proofs beside liars has not been measured.
