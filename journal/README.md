@@ -66,6 +66,7 @@ its writing, so [the manual](../README.md#manual) is the authority on today's be
 - [One pipelined fetcher](fetcher.md)
 - [Distributing a holdout of 500,000 × 433](holdout-compression.md)
 - [A validator's size, and its check of its limits](sizing.md)
+- [A trial of stolen keys](independent-trial-membership.md)
 - [Voting before the admissions are fetched](early-votes.md)
 - [Sending differences of id sets](id-differences.md)
 

@@ -84,4 +84,7 @@ The upload took twice the calculated time, which leaves out the curator's compre
 
 ## Through the commands
 
-COMMANDS
+These are single runs on generated Parquet of 500,000 × 433, on four cores of a host with a load average of 100 to 300, so they give CPU time.
+
+`curator check` took 86 CPU-s and 2.8 GiB, which was the worst gap. A third of it was each column's AUC in the file, although it is compared only if the benchmark's is high. A fifth was
+three passes over all rows for each column. With an early return, and 32 columns in each pass, it takes 52 CPU-s.
