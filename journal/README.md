@@ -32,6 +32,7 @@ its writing, so [the manual](../README.md#manual) is the authority on today's be
 - [A bank's total verification cost in a round](sender-weight.md)
 - [Batches at the validator](batched-admission.md)
 - [The submitter of a batch](batching-submitter.md)
+- [The submitter's side of relays](relaying-submitter.md)
 - [Overload adds no work](overload.md)
 - [The submitter timeout](submitter-timeout.md)
 - [The rules of relays](relays.md)

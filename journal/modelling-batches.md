@@ -43,7 +43,7 @@ The first three were found on paper, and the model confirms each as the removal 
 | A refusal is reported at once, and its batch then discloses nothing more. | B is unauthorized or over its limit, and is refused before A has its votes. A is on time, and never gets its certificate. | The refusal waits until every other member is certified or has failed too. f + 1 verdicts of an invalid proof stop no disclosure. |
 | Any disclosed vote makes all its members `unknown`. | The liar's vote includes every member, and is in A's certificate. So no other member gets an explicit refusal. | A member is `unknown` once the votes of f + 1 signers for it are disclosed. |
 | A member whose call times out is `refused`. | Its batch continues, A's certificate includes B, and the liar admits B. | It is `unknown`. |
-| Relays: the submitter withdraws once a quorum has answered with at most f votes. | One validator has voted, one is late, and the liar says `late`. The third was on time but has not decoded, and has closed or answered `Missing`. The withdrawal ends the last open vote, and the round seals. | A validator that is decoding or has answered `Missing` counts as a voter in that test. So it must tell the submitter at once that it has accepted the member. |
+| Relays: the submitter withdraws once a quorum has answered with at most f votes. | One validator has voted, one is late, and the liar says `late`. The third was on time but has not decoded, and has closed or answered `Missing`. The withdrawal ends the last open vote, and the round seals. | A validator that has answered `Missing` counts as a voter in that test, and one that is decoding gets no withdrawal. |
 
 `rule.rs` has 61 rules, each with a scenario that fails without it. Ten are for relays, which [were built later](relays.md):
 

@@ -8,7 +8,7 @@ use zkpot_ledger::{MemberSet, PublicKey, Signature, ValidatorIndex};
 
 use self::Phase::*;
 use crate::refusal::is_transient;
-use crate::schedule::{DECODING_TIMEOUT, MAX_CLOCK_SKEW, RENEWAL_INTERVAL, Retry, Schedule};
+use crate::schedule::{MAX_CLOCK_SKEW, RENEWAL_INTERVAL, Retry, Schedule};
 use crate::{RequestError, RequestKind};
 
 /// No phase has a timeout. Only the driver can tell a dead connection from a slow validator, and a
@@ -105,8 +105,6 @@ pub(crate) struct Recipient {
     pub missing: MemberSet,
     /// The relayed members whose proofs it gets directly.
     pub repaired: MemberSet,
-    /// Until when it counts as decoding its last relayed request, if that is unanswered.
-    pub decoding_end_time: Duration,
     /// The members whose arrival it may have recorded, which makes a repetition on time (rule A1).
     arrived: MemberSet,
     /// The members for which it has been told that the round need not wait.
@@ -150,7 +148,6 @@ impl Recipient {
             verified: MemberSet::EMPTY,
             missing: MemberSet::EMPTY,
             repaired: MemberSet::EMPTY,
-            decoding_end_time: Duration::ZERO,
             arrived: MemberSet::EMPTY,
             withdrawn: MemberSet::EMPTY,
             request_count: 0,
@@ -190,13 +187,6 @@ impl Recipient {
     /// Returns the members for which it has voted, or asked for a proof or for witnesses.
     pub fn select_responded(&self) -> MemberSet {
         self.stored | self.missing | self.late
-    }
-
-    /// Returns the members that may have been on time at it, and whose relayed proofs it lacks.
-    pub fn select_undecoded(&self, context: &Context) -> MemberSet {
-        let is_decoding = context.now < self.decoding_end_time;
-        let decoding = if is_decoding { self.unanswered } else { MemberSet::EMPTY };
-        (decoding & context.relayed | self.missing) - self.select_members([Excluded])
     }
 
     /// Returns the members with a receipt whose ack it still owes on its open connection.
@@ -248,9 +238,6 @@ impl Recipient {
         self.unanswered |= members;
         self.refused -= members;
         self.withdrawn -= members;
-        if !self.select_relayed(members, context).is_empty() {
-            self.decoding_end_time = context.now + DECODING_TIMEOUT;
-        }
     }
 
     /// Returns those of `members` for which a vote request has a piece instead of the proof.

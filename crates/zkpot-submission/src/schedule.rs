@@ -11,9 +11,6 @@ pub const ON_TIME_MARGIN: Duration = Duration::from_millis(400);
 pub const REQUEST_TIMEOUT: Duration = Duration::from_secs(10);
 /// The interval between two renewals of the votes (rule B5).
 pub(crate) const RENEWAL_INTERVAL: Duration = Duration::from_secs(2);
-/// How long a validator that has not answered a relayed request counts as decoding it (rule B5). After that it
-/// is slow or silent like any other.
-pub(crate) const DECODING_TIMEOUT: Duration = Duration::from_secs(3);
 /// Postpones a retry while a quorum of the other validators may still answer.
 const QUORUM_RETRY_DELAY: Duration = Duration::from_millis(500);
 const FIRST_RETRY_DELAY: Duration = Duration::from_millis(125);

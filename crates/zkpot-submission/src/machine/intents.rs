@@ -30,14 +30,10 @@ impl SubmissionMachine {
         self.send_renewals(submitter, uncertified - abandoned, context);
     }
 
-    pub(super) fn list_intent_times(&self, context: &Context) -> impl Iterator<Item = Duration> {
+    pub(super) fn list_renewal_times(&self, context: &Context) -> impl Iterator<Item = Duration> {
         let members = context.undecided - context.certified;
         let is_open = move |r: &&Recipient| !(r.select_open_members() & members).is_empty();
-        // Votes are withdrawn once the others no longer count as decoding.
-        let has_late_member = !self.unite_members(|r| r.late & members).is_empty();
-        let decoders = self.recipients.iter().filter(move |_| has_late_member);
-        (self.recipients.iter().filter(is_open).map(|recipient| recipient.renewal_time))
-            .chain(decoders.map(|recipient| recipient.decoding_end_time))
+        self.recipients.iter().filter(is_open).map(|recipient| recipient.renewal_time)
     }
 
     /// Withdraws the votes for `members`, and for those that have `ended` also the votes that may follow.

@@ -211,7 +211,7 @@ impl SubmissionMachine {
             return action;
         }
         let retry_times = self.recipients.iter().filter_map(|r| Some(r.find_retry(&context)?.1));
-        let time = (retry_times.chain(self.list_intent_times(&context)))
+        let time = (retry_times.chain(self.list_renewal_times(&context)))
             .chain(self.schedule.list_times())
             .chain(self.find_certificate_time())
             .chain(repair_time)

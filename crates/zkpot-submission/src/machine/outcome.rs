@@ -135,7 +135,7 @@ impl SubmissionMachine {
             if is_timed_out { self.undecided } else { self.select_infeasible(context) };
         let lacking_votes = self.select_uncertified() - context.with_enough_votes;
         let answered = self.select_answered(lacking_votes - infeasible);
-        Prospects { unlikely: answered - self.select_undecoded(answered, context), infeasible }
+        Prospects { unlikely: answered - self.select_undecoded(answered), infeasible }
     }
 
     /// Returns the members for which no quorum can sign, if the answers that are outstanding cannot change

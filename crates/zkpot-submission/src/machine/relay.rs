@@ -138,13 +138,15 @@ impl SubmissionMachine {
     }
 
     /// Rule B5: returns those of `members` that get f + 1 votes if the validators that lack their proofs vote.
-    pub(super) fn select_undecoded(&self, members: MemberSet, context: &Context) -> MemberSet {
+    /// One that is still decoding gets no withdrawal and keeps the round open itself, so it need not count.
+    pub(super) fn select_undecoded(&self, members: MemberSet) -> MemberSet {
         if members.is_empty() {
             return members;
         }
         members
             & self.select_members(Threshold::OneCorrect, |recipient| {
-                self.votes.get_members(recipient.index) | recipient.select_undecoded(context)
+                self.votes.get_members(recipient.index)
+                    | recipient.missing & recipient.select_open_members()
             })
     }
 }

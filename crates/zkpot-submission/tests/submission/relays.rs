@@ -222,7 +222,7 @@ fn a_request_after_a_reconnect_has_the_piece_again() {
 }
 
 #[test]
-fn no_vote_is_withdrawn_while_on_time_validators_may_decode() {
+fn a_validator_that_still_decodes_gets_no_withdrawal() {
     let network = Network { remaining_ms: 200, ..create_network(3) };
     let run = run_relay(&network, |call| match call.index {
         0 => call.decode_after(DECODING_TIME),
@@ -230,11 +230,29 @@ fn no_vote_is_withdrawn_while_on_time_validators_may_decode() {
         _ => call.answer_members(|_| Treatment::RequireWitnesses),
     });
     assert_eq!(check_outcomes(&network, &run), ["saved"; 3]);
-    assert_eq!((list_intents(&run, Intent::Withdraw).count(), list_uploads(&run)), (0, vec![]));
+    let withdrawals = Vec::from_iter(list_intents(&run, Intent::Withdraw));
+    let validators = &network.consortium.settings.validators;
+    assert!(withdrawals.iter().all(|(time, signed)| {
+        *time > 2 * SECOND || signed.validator == validators[0].public_key
+    }));
+    // The vote that completes the witnesses stays open.
+    assert_eq!((withdrawals.len(), list_uploads(&run)), (FAULT_LIMIT, vec![]));
 }
 
 #[test]
-fn a_vote_is_withdrawn_once_the_silent_validators_no_longer_count_as_decoding() {
+fn no_vote_is_withdrawn_while_repairs_can_complete_the_witnesses() {
+    let network = Network { remaining_ms: 200, ..create_network(3) };
+    let run = run_relay(&network, |call| match call.index {
+        0 => call.decode_after(DECODING_TIME),
+        1..=FAULT_LIMIT => call.require_upload(),
+        _ => call.answer_members(|_| Treatment::RequireWitnesses),
+    });
+    assert_eq!(check_outcomes(&network, &run), ["saved"; 3]);
+    assert_eq!(list_intents(&run, Intent::Withdraw).count(), 0);
+}
+
+#[test]
+fn silent_validators_do_not_delay_the_withdrawal_of_a_minority_vote() {
     let network =
         Network { remaining_ms: 200, absence_time: Some(9 * SECOND), ..create_network(3) };
     let run = run_relay(&network, |call| match call.index {
@@ -244,7 +262,7 @@ fn a_vote_is_withdrawn_once_the_silent_validators_no_longer_count_as_decoding() 
     });
     assert_eq!(check_outcomes(&network, &run), ["late"; 3]);
     let (time, _) = list_intents(&run, Intent::Withdraw).next().unwrap();
-    assert_eq!(time, 2 * ROUND_TRIP + 3 * SECOND);
+    assert_eq!(time, 3 * ROUND_TRIP + DECODING_TIME);
 }
 
 #[test]

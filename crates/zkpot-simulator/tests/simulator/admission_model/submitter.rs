@@ -121,16 +121,22 @@ impl AdmissionModel {
         });
         let unlikely = filter_members(answered, |member| {
             let undecoded_count = state.count_validators(|v| {
-                let exchange = &v.exchanges[batch];
                 self.has_rule(Rule::NoWithdrawalWhileUndecoded)
-                    && (exchange.decoding | exchange.answers.missing).contains(member)
+                    && v.exchanges[batch].answers.missing.contains(member)
             });
             self.has_rule(Rule::WithdrawFromMinority)
                 && tally.count_votes(member) + undecoded_count < self.get_witness_count()
         });
         for (index, validator) in state.validators.iter().enumerate() {
-            steps.push(self.withdraw_votes(state, index, batch, unlikely | infeasible));
             let exchange = validator.exchanges[batch];
+            let unanswered =
+                select_if(self.has_rule(Rule::NoWithdrawalWhileUndecoded), exchange.decoding);
+            steps.push(self.withdraw_votes(
+                state,
+                index,
+                batch,
+                (unlikely - unanswered) | infeasible,
+            ));
             // The guarantee does not cover a request that overtakes the on-time one of another batch.
             let would_overtake = batch > 0
                 && !parameters.guaranteed.is_empty()
