@@ -56,11 +56,11 @@ that all are busy, and asking again adds to the queue. [This experiment](../expe
 
 | Traffic over the payload, without faults | Links that need 0.5 s | 9.4 s | 94 s |
 | --- | --- | --- | --- |
-| The client's scheduler | at most 1.2 | at most 1.2 | 1.006 |
+| The client's scheduler | 1.00 | 1.00 | 1.01 |
 | The fetcher | 1.00 | 8.97 | abandoned at 10 |
 | The fetcher with one source at first | 1.00 | 1.10 | abandoned at 10 |
 
-Beside ten validators that send wrong bytes, the last row has 1.27 and 1.60. To serve both, the fetcher would need a hedge delay that grows with the open requests, cancellation, and no release of overdue items until the end.
+Beside ten validators that send wrong bytes, the last row has 1.27 and 1.60, against 1.02 and 1.03. To serve both, the fetcher would need a hedge delay that grows with the open requests, cancellation, and no release of overdue items until the end.
 That is all of the client's scheduler, behind a switch.
 
 ## Measurements

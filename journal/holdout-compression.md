@@ -87,4 +87,6 @@ The upload took twice the calculated time, which leaves out the curator's compre
 These are single runs on generated Parquet of 500,000 × 433, on four cores of a host with a load average of 100 to 300, so they give CPU time.
 
 `curator check` took 86 CPU-s and 2.8 GiB, which was the worst gap. A third of it was each column's AUC in the file, although it is compared only if the benchmark's is high. A fifth was
-three passes over all rows for each column. With an early return, and 32 columns in each pass, it takes 52 CPU-s.
+three passes over all rows for each column. With an early return, and 32 columns in each pass, it takes 52 CPU-s. The running curator and the agent were not timed again at this size.
+
+With a file of 50,000 × 433, clients and validators of release 0.4.2 uploaded, fetched and downloaded beside new ones, and every download equalled the original.
