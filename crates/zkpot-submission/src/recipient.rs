@@ -310,16 +310,19 @@ impl Recipient {
             }
             // The relay has failed or was for another committee, or it has lost its disk since its vote.
             Some(ErrorCode::MissingProof) => {
-                self.stored -= members;
                 let missing = if is_vote { members } else { MemberSet::EMPTY };
+                // The upload after a discarded plan is no retry, so `retry_timeout` must not prevent it.
+                let unrelayed = missing - context.relayed - self.stored - self.repaired;
+                self.stored -= members;
                 if self.select_open_members().is_empty() {
                     self.renewal_time = context.now + RENEWAL_INTERVAL;
                 }
                 self.missing |= missing;
                 self.arrived |= missing;
                 let relayed = self.select_relayed(missing, context);
-                self.set_phase(relayed, Missing);
-                self.record_failure(members - relayed, context);
+                self.set_phase(relayed | unrelayed, Missing);
+                self.start_repair(unrelayed);
+                self.record_failure(members - relayed - unrelayed, context);
             }
             Some(code) if !is_transient(code) => self.set_phase(members, Excluded),
             _ => self.record_failure(members, context),

@@ -44,6 +44,13 @@ pub struct BankProcess {
     pub(super) reaches_ready_quorum: bool,
 }
 
+impl BankProcess {
+    /// Returns whether it was cancelled, or may not repeat a request that others of its own key displaced.
+    pub(super) fn has_given_up(&self) -> bool {
+        self.is_cancelled || self.is_displaced && self.submission.retry_timeout.is_some()
+    }
+}
+
 impl Cluster {
     pub(super) fn start_bank_process(&mut self, submission: Submission) -> Result<(), Violation> {
         let transaction = self.create_transaction(&submission);

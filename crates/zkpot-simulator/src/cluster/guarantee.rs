@@ -109,7 +109,7 @@ impl Cluster {
         });
         let needs_witnesses = !round_log.is_quorum(accepted);
         let is_covered = bank.submission.fault == BankFault::None
-            && !bank.is_cancelled
+            && !bank.has_given_up()
             && round_log.has_reached(Threshold::OneCorrect, accepted)
             && (!needs_witnesses || self.can_use_witnesses(header.round, accepted | late))
             && !self.is_over_limit(header)
@@ -146,9 +146,10 @@ impl Cluster {
     /// waiting for banks (rule S7). A slow verdict makes a validator behind, which rules out the bound.
     fn compute_max_cutoff_ms(&self, round: Round) -> u64 {
         let verdict_ms = self.setup.max_verification_delay_ms;
-        let wait_ms = verdict_ms + 2 * self.setup.max_disk_delay_ms;
-        let wait_count =
-            u64::from(u128::from(wait_ms) >= MIN_CLIENT_WAIT.as_millis()) * MAX_WAIT_COUNT;
+        // A wait can grow by `MIN_CLIENT_WAIT` before it is announced again.
+        let wait_ms =
+            self.short_waits_ms.get(&round).map(|ms| ms + MIN_CLIENT_WAIT.as_millis() as u64);
+        let waits_ms = MAX_WAIT_COUNT * wait_ms.unwrap_or(0);
         let has_relay =
             |log: &RequestLog| log.request.get_round() == round && log.get_plan().is_some();
         let relay_ms = u64::from(self.requests.iter().any(has_relay)) * MAX_REPAIR_WAIT_MS;
@@ -160,7 +161,7 @@ impl Cluster {
                 + log.get_submitter_timeout_ms()
                 + credit_ms
                 + verdict_ms
-                + wait_count * wait_ms
+                + waits_ms
                 + relay_ms
         })
     }

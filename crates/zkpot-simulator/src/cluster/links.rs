@@ -3,7 +3,9 @@
 use std::rc::Rc;
 
 use rand::RngExt;
-use zkpot_consensus::{Event, Message, NEWEST_WIRE_VERSION, RoundMessage, WIRE_VERSION};
+use zkpot_consensus::{
+    Event, MAX_CLIENT_WAIT, Message, NEWEST_WIRE_VERSION, RoundMessage, WIRE_VERSION,
+};
 use zkpot_ledger::{PublicKey, Signer};
 
 use super::host::Host;
@@ -111,6 +113,12 @@ impl Cluster {
         }
         for addressee in (addressees & self.links.intercepted_hosts).iter() {
             self.links.intercepted_messages.push((sender, addressee, message.clone()));
+        }
+        if let Message::Round(round, RoundMessage::Behind(wait_ms)) = message
+            && u128::from(wait_ms) < MAX_CLIENT_WAIT.as_millis()
+        {
+            let longest_ms = self.short_waits_ms.entry(round).or_default();
+            *longest_ms = u64::from(wait_ms).max(*longest_ms);
         }
         let is_crashing = match self.hosts[sender].armed_crash.map(|crash| crash.trigger) {
             Some(CrashTrigger::DuringSend(kinds)) if kinds.contains(kind) => {

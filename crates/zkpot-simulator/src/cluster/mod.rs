@@ -17,6 +17,7 @@ mod requests;
 mod submitters;
 mod verifier;
 
+use std::collections::BTreeMap;
 use std::fmt::{self, Write as _};
 use std::ops::{Range, RangeInclusive};
 use std::rc::Rc;
@@ -198,6 +199,8 @@ pub struct Cluster {
     latest_input_ms: u64,
     /// For each notice, the time from its arrival until its use, its timeout or its connection's end.
     notice_periods_ms: Vec<Range<u64>>,
+    /// For each round, the longest wait that a validator has announced without being behind (rule S8).
+    short_waits_ms: BTreeMap<Round, u64>,
     trace: String,
 }
 
@@ -226,6 +229,7 @@ impl Cluster {
             healthy: None,
             latest_input_ms: 0,
             notice_periods_ms: Vec::new(),
+            short_waits_ms: BTreeMap::new(),
             trace: String::new(),
             setup,
             genesis,

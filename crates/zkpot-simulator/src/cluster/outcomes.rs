@@ -24,11 +24,9 @@ impl Cluster {
         let bank = &self.banks[index];
         let header = bank.transaction.get_header();
         let needs_witnesses = bank.obligation == Some(Obligation::OnTimeWithWitnesses);
-        let has_given_up =
-            bank.is_cancelled || bank.is_displaced && bank.submission.retry_timeout.is_some();
         let is_owed = bank.obligation.is_some()
             && is_valid
-            && !has_given_up
+            && !bank.has_given_up()
             && !self.is_over_limit(header)
             && !self.is_out_of_time(bank, needs_witnesses);
         let restart_counter = match bank.is_hosted {
