@@ -43,7 +43,7 @@ The options were compared on paper.
 | Option | Result |
 | --- | --- |
 | A final `missing_proof` after 1 s | In a spike the validators read one request seconds apart. The first would give up just before the k-th piece, and each would then need an upload. |
-| A message "decoding" before each vote | It costs a packet for each validator and batch. The submitter only needs it to withdraw safely, and can count an unanswered request instead. |
+| A message "decoding" before each vote | It costs a packet for each validator and batch. The submitter does not need it to withdraw safely, because a validator that is decoding keeps the round open itself. |
 | Waiting until the round is sealed | 2,000 faulty banks could hold 600 MB for a whole round. |
 | **`missing_proof` after 2 s, with the request still open** | The submitter, which sees all answers, decides whether to upload. Late pieces still give a vote. A validator that is behind says nothing, since the pieces may be in its own backlog. |
 
@@ -68,7 +68,7 @@ The charges are journaled when a relay ends. A write at its start would add an f
 ## The exhaustive model
 
 [Its ten relay rules](modelling-batches.md) were written before the code. It now also has what the code added: a member stays decodable after `missing_proof` or a withdrawal, and a validator that does not relay a plan does not decode it either.
-The removal of each rule still breaks a promise. It has no quota in bytes; one validator simply relays nothing.
+A submitter now counts only `missing_proof` against a withdrawal. The removal of each rule still breaks a promise. It has no quota in bytes; one validator simply relays nothing.
 
 | Scenario | States |
 | --- | --- |
@@ -88,6 +88,10 @@ Five of eleven seeds relay, with the production assembler and submission machine
 | 2 of 12,000 | A lone bank's request without a proof waited for another batch's relay. Its encoding has only final refusals, so it was answered twice. | Such a request ends with its `missing_proof`. |
 | 1 of 12,000 | A submitter learned of a new committee from the response that said `missing_proof`. It had just dropped its plan, took the answer for a lost disk, and forgot that it had been on time. It lost its round, and did not withdraw. | Every `missing_proof` is an arrival. |
 | 12 of 12,000 | The monitor expected a vote although the submitter had crashed or reached fewer than k validators, or a backlog lasted until T + S. | After `missing_proof`, the vote is owed to the upload. |
+| 1, with other random choices | A liar sent a vote with a false signature, and closed its connection. The repair still counted that vote, so the last correct validator got no upload, and an on-time submission was lost. | It counts only the votes that a certificate can use. |
+| 5 of 50,000, and 1 of 200 with 31 validators | After a plan for an outdated committee, the upload counted as a retry. A submitter without retries lost its round. | It uploads at once. |
+| 2 of 50,000 | The monitor's bound on the cutoff assumed that no wait exceeds one verdict and two writes, but overlapping verdicts are one wait. | It uses the announced waits. |
+| 1 of 50,000 | A colluding process of the same bank displaced a request with 12 plans, and the bank did not retry. The check of outcomes already excused that. | The check of records does too. |
 
 A wrong guess, found by reading: the kept proofs of late requests first shared the limit of all relays. They stay until their round ends, so 128 MB of them would have made a validator behind for the whole settlement interval.
 
