@@ -24,7 +24,7 @@ use zkpot_proof::{BenchmarkTable, ProofVersion, Prover, TableKind, Verifier, est
 static HEAP: PeakAlloc = PeakAlloc;
 
 /// Each is dominated by other terms of the bounds.
-const DEFAULT_CASES: [&str; 16] = [
+const DEFAULT_CASES: [&str; 17] = [
     "100x1:16x16d8c",
     "100x512:16x256d64c",
     "500000x1:16x16d8c",
@@ -41,6 +41,7 @@ const DEFAULT_CASES: [&str; 16] = [
     "2000x30:8192x64d16c",
     "2000x30:2048x256d64c",
     "2000x512:256x256d8r249",
+    "3000x30:16x256d255c",
 ];
 /// About half of the generated codes are at most this one.
 const MEDIAN_CODE: u16 = 6670;

@@ -127,7 +127,9 @@ pub(super) fn estimate_memory(
         level_bytes,
         sample_bytes,
         opening_bytes as f64,
-        (2.0 * features + depth + 4.0 * threads) * CODE_COUNT as f64 * ELEMENT_BYTES
+        ((2.0 * features + depth).max(2.0 * depth) + 4.0 * threads)
+            * CODE_COUNT as f64
+            * ELEMENT_BYTES
             + rows * ELEMENT_BYTES,
         ((depth + 2.0) * ELEMENT_BYTES + (threads.min(depth) + 1.0) * 32.0) * leaves,
         (layout.count_slot_inputs() + 1) as f64 * slots * 36.0,

@@ -24,6 +24,8 @@ use crate::sizes::get_proof_length;
 
 /// The bound on the time is this many times the estimate for the costliest model.
 const TIME_MARGIN: f64 = 1.5;
+/// A forest's bound also has this much for a new process, which dominates the smallest proofs.
+const START_MARGIN: Duration = Duration::from_millis(150);
 /// The bound for a forest in version 2 is about this many times an ordinary forest's time.
 const VERSION_2_BOUND_RATIO: u32 = 6;
 /// A generator, which the process keeps.
@@ -93,17 +95,17 @@ pub fn estimate_proof(
 /// That of a forest in version 2 is for a processor without AVX-512, and the others are for this machine.
 pub fn bound_proving_time(shape: &ModelShape, row_count: usize, version: ProofVersion) -> Duration {
     let format = ProofFormat::new(version);
-    let terms = match shape {
-        ModelShape::Network(architecture) => {
-            network::list_terms(&Layout::new(architecture, row_count).select_format(format))
-        }
+    let bound_time = |terms: Vec<Term>| MachineSpeed::get().sum_time(&terms).mul_f64(TIME_MARGIN);
+    match shape {
+        ModelShape::Network(architecture) => bound_time(network::list_terms(
+            &Layout::new(architecture, row_count).select_format(format),
+        )),
         ModelShape::Forest(shape) if format.has_table => {
             let layout = ForestLayout::new(shape, row_count).select_format(format);
-            forest::list_terms(&layout, &ForestWork::bound(&layout))
+            START_MARGIN + bound_time(forest::list_terms(&layout, &ForestWork::bound(&layout)))
         }
-        ModelShape::Forest(shape) => return bound_version_2_time(shape, row_count),
-    };
-    MachineSpeed::get().sum_time(&terms).mul_f64(TIME_MARGIN)
+        ModelShape::Forest(shape) => bound_version_2_time(shape, row_count),
+    }
 }
 
 fn bound_version_2_time(shape: &ForestShape, row_count: usize) -> Duration {
