@@ -59,7 +59,7 @@ backend in use, and doubles the sum. The backend is no secret of the model. Thre
 | `256-16x64d64`; 20,000 | 25 | 22 | 75 |
 
 The delay is the bound divided by up to eight threads. It is about three to six times an ordinary forest's time, and ten times for ordinary trees of 256 leaves, so the largest classes still wait for minutes on two cores.
-The client now prints the delay. Measuring the machine's speed during the proof would allow a smaller margin, and was not built.
+The client now prints the delay. [A later change](production-models.md#the-estimate) measures the machine's speed, and replaced these prices and the margin.
 
 `cargo run --release -p zkpot-proof --example check_prover_bounds` proves the costliest forests of 16 extreme shapes, and fails if one exceeds the bound or `estimate_prover_memory`. They have chains that keep
 every row to the full depth, or one split of 249 slots that a whole level shares. On the busy Zen 5:
