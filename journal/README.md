@@ -33,6 +33,7 @@ its writing, so [the manual](../README.md#manual) is the authority on today's be
 - [Batches at the validator](batched-admission.md)
 - [The submitter of a batch](batching-submitter.md)
 - [The submitter's side of relays](relaying-submitter.md)
+- [The validator's side of relays](relay-service.md)
 - [Overload adds no work](overload.md)
 - [The submitter timeout](submitter-timeout.md)
 - [The rules of relays](relays.md)

@@ -151,6 +151,18 @@ tests:
 
   - interval: 1m
     input_series:
+      - {series: 'zkpot_peer_invalid_pieces_total{job="zkpot-validator", instance="a", peer="west"}', values: 0x4 1x9}
+    alert_rule_test:
+      - {alertname: ZkpotInvalidPieces, eval_time: 4m}
+      - alertname: ZkpotInvalidPieces
+        eval_time: 5m
+        exp_alerts:
+          - exp_labels: {severity: warning, job: zkpot-validator, instance: a, peer: west}
+            exp_annotations:
+              summary: west has relayed invalid pieces of proofs, which no correct validator does. Run zkpot ledger timeline.
+
+  - interval: 1m
+    input_series:
       - {series: 'zkpot_peer_late{job="zkpot-validator", instance="a", peer="west"}', values: 0x4 1x39}
       - {series: 'zkpot_peer_late{job="zkpot-validator", instance="a", peer="east"}', values: 0x4 1x9 0x29}
     alert_rule_test:

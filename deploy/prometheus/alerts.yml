@@ -85,6 +85,12 @@ groups:
         annotations:
           summary: "{{ $labels.peer }} has made conflicting signatures. Run zkpot ledger evidence export."
 
+      - alert: ZkpotInvalidPieces
+        expr: increase(zkpot_peer_invalid_pieces_total[1d]) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.peer }} has relayed invalid pieces of proofs, which no correct validator does. Run zkpot ledger timeline."
+
       - alert: ZkpotPeerLate
         expr: zkpot_peer_late == 1
         for: 30m

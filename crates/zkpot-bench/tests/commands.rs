@@ -113,6 +113,26 @@ fn a_stalling_bank_holds_the_round_open_while_hosted_and_proving_banks_are_saved
 }
 
 #[test]
+fn relayed_proofs_get_receipts_beside_faulty_validators_and_no_correct_one_is_blamed() {
+    let directory = tempfile::tempdir().unwrap();
+    let workload = concat!(env!("CARGO_MANIFEST_DIR"), "/../../workloads/relay-liars.toml");
+    let data_directory = directory.path().join("run");
+    let arguments =
+        ["run", workload, "--require-receipts", "--directory", data_directory.to_str().unwrap()];
+    let (is_success, summary) = run_command(&arguments, directory.path());
+    assert!(is_success && summary["outcomes"]["honest"] == json!({ "saved": 10 }), "{summary:#}");
+    assert_eq!(summary["breakdown"]["relays"]["relayed_count"], 10, "{summary:#}");
+    for index in [0, 5, 6] {
+        let path = data_directory.join(format!("validator-{index}/data/timelines/0001.json"));
+        let timeline: Value = serde_json::from_slice(&std::fs::read(path).unwrap()).unwrap();
+        let relays = &timeline["relays"];
+        assert!(relays["decoded_count"].as_u64() > Some(0), "{relays}");
+        // A corrupt piece that follows the first k is never noticed.
+        assert!(relays["invalid_piece_counts"].as_object().unwrap().keys().all(|key| key == "1"));
+    }
+}
+
+#[test]
 fn fails_a_run_whose_generator_lacks_file_descriptors() {
     let directory = tempfile::tempdir().unwrap();
     let path = directory.path().join("workload.toml");

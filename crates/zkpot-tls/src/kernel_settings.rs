@@ -54,6 +54,16 @@ pub fn keep_congestion_window(socket: impl AsFd) {
     let _ = socket;
 }
 
+/// Returns whether a connection of this host keeps its window after [`keep_congestion_window`].
+pub fn can_keep_congestion_window() -> bool {
+    #[cfg(target_os = "linux")]
+    if let Ok(socket) = socket2::Socket::new(socket2::Domain::IPV4, socket2::Type::STREAM, None) {
+        keep_congestion_window(&socket);
+        return !is_idle_window_reset(&socket);
+    }
+    true
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;

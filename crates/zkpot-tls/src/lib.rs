@@ -33,7 +33,8 @@ use zeroize::Zeroizing;
 pub use rustls;
 
 pub use crate::kernel_settings::{
-    check_sender_settings, is_idle_window_reset, keep_congestion_window, read_kernel_setting,
+    can_keep_congestion_window, check_sender_settings, is_idle_window_reset,
+    keep_congestion_window, read_kernel_setting,
 };
 use crate::signer::HandshakeSigner;
 pub use crate::tcp::connect_tcp;

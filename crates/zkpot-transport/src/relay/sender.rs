@@ -2,7 +2,7 @@
 
 use std::convert::Infallible;
 use std::pin::pin;
-use std::sync::Arc;
+use std::sync::{Arc, Once};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -22,6 +22,8 @@ use crate::{Context, Peer};
 const WRITE_LENGTH: usize = 32 << 10;
 /// Linux's default send buffer allows no larger window.
 const MAX_BURST_LENGTH: usize = 4 << 20;
+/// A new window reaches this length within one round trip.
+const MAX_COLD_LENGTH: usize = 28 << 10;
 /// The connections start their padding at random within this time for each peer, or it would fill the link.
 const WARMING_STAGGER: Duration = Duration::from_millis(50);
 
@@ -57,6 +59,18 @@ fn configure_socket(stream: &TcpStream) {
     // Without the option, only the order of a backlog is worse.
     #[cfg(target_os = "linux")]
     let _ = socket2::SockRef::from(stream).set_tcp_notsent_lowat(WRITE_LENGTH as u32);
+}
+
+fn warn_of_idle_windows() {
+    static CHECK: Once = Once::new();
+    CHECK.call_once(|| {
+        if !zkpot_tls::can_keep_congestion_window() {
+            tracing::warn!(
+                "net.ipv4.tcp_slow_start_after_idle is 1 and the module tcp_bbr is not loaded, \
+                 expected 0 or the module: relayed proofs take extra round trips in a burst"
+            );
+        }
+    });
 }
 
 struct Sender {
@@ -95,6 +109,9 @@ impl Sender {
                 }
                 () = &mut warming_start, if is_warming_due && !is_in_burst => {
                     let length = (*rates.borrow() as f64 * self.round_trip.as_secs_f64()) as usize;
+                    if length > MAX_COLD_LENGTH {
+                        warn_of_idle_windows();
+                    }
                     (self.warming, is_warming_due) = (Warming::new(length.min(MAX_BURST_LENGTH)), false);
                 }
             }
