@@ -6,7 +6,7 @@ use crate::GovernanceError;
 use crate::descriptions::build_change;
 
 /// The first pass frees the keys that banks have swapped, and the second one assigns them.
-const MAX_PASS_COUNT: usize = 3;
+const MAX_PASS_COUNT: usize = 2;
 
 /// The operators' change that gives a registrar a new key, and undoes its edits since an earlier round.
 #[derive(Clone, Debug)]
@@ -15,6 +15,8 @@ pub struct RegistrarRepair {
     pub change: Change,
     /// Whether it also restores the banks' keys. If those edits do not fit, it freezes all the banks.
     pub restores_banks: bool,
+    /// The banks that it leaves as former members, because another member has taken one of their earlier keys.
+    pub removed_names: Vec<String>,
 }
 
 impl RegistrarRepair {
@@ -35,19 +37,38 @@ impl RegistrarRepair {
             Edit::ReplaceRegistrar(Registrar { public_key, is_frozen: false, ..registrar.clone() }),
         ];
         let mut edits = replacement.to_vec();
+        let apply_edits = |edits: &[Edit]| {
+            let edits = edits.iter().cloned().collect();
+            Change { parent_hash: newest.get_hash(), edits }.apply_to(newest, activation_round)
+        };
         for _ in 0..MAX_PASS_COUNT {
-            let change = Change { parent_hash: newest.get_hash(), edits: edits.clone().into() };
-            let result = change.apply_to(newest, activation_round)?;
-            edits.extend(list_repairing_edits(&result, earlier, name));
+            for edit in list_repairing_edits(&apply_edits(&edits)?, earlier, name) {
+                // A removal by operators takes the bank from its registrar, which could not readmit it then.
+                let reassignment = match &edit {
+                    Edit::RemoveBank { name: bank } => Some(Edit::SetRegistrar {
+                        name: bank.clone(),
+                        registrar: Some(name.into()),
+                    }),
+                    _ => None,
+                };
+                edits.extend([edit].into_iter().chain(reassignment));
+            }
         }
+        let result = apply_edits(&edits)?;
+        let removed = result.banks.iter().zip(&earlier.banks).filter(|(bank, original)| {
+            bank.registrar.as_deref() == Some(name)
+                && bank.public_key.is_none()
+                && original.public_key.is_some()
+        });
+        let removed_names = removed.map(|(bank, _)| bank.name.clone()).collect();
         match build_change(edits, newest, activation_round) {
             Err(GovernanceError::ChangeTooLarge { .. }) => {
                 let edits = [Edit::FreezeBanks { registrar: name.into() }].into_iter();
                 let edits = edits.chain(replacement).collect();
                 let change = build_change(edits, newest, activation_round)?;
-                Ok(Self { change, restores_banks: false })
+                Ok(Self { change, restores_banks: false, removed_names })
             }
-            result => Ok(Self { change: result?, restores_banks: true }),
+            result => Ok(Self { change: result?, restores_banks: true, removed_names }),
         }
     }
 }

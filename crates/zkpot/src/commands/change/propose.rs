@@ -78,6 +78,12 @@ impl EditSource {
                 "The old key is not frozen, so it can make further edits; afterwards {command}"
             );
         }
+        for name in &repair.removed_names {
+            eprintln!(
+                "warning: another member has taken an earlier key of bank {name:?}, so it stays a former \
+                 member until `zkpot member add` readmits it with a new key"
+            );
+        }
         Ok(repair.change)
     }
 }
