@@ -72,10 +72,10 @@ A submitter now counts only `missing_proof` against a withdrawal. The removal of
 
 | Scenario | States |
 | --- | --- |
-| On time, with unverified votes | 1,012,939 |
+| On time, with unverified votes | 1,155,014 |
 | A power loss | 304,578 |
 | One validator over its quota | 255,748 |
-| A submitter that cannot upload, without and with a member over its limit | 65,488 and 215,116 |
+| A submitter that cannot upload, without and with a member over its limit | 77,438 and 249,720 |
 | Around the deadline, beside a crashed validator | 10,575 |
 
 ## The simulator
