@@ -95,7 +95,7 @@ Five of eleven seeds relay, with the production assembler and submission machine
 
 A wrong guess, found by reading: the kept proofs of late requests first shared the limit of all relays. They stay until their round ends, so 128 MB of them would have made a validator behind for the whole settlement interval.
 
-There are 26 new mutants. For one check, they and the four rewritten ones of S8 were compiled into one binary, as alternative expressions that an environment variable selects. The directed tests catch each.
+There are 26 new mutants. For one check, they and the four rewritten ones of S8 were compiled into one binary, as alternative expressions that an environment variable selects. The directed tests caught all but `s8-slow-vote`, which got a test and then failed it.
 That a piece sets no arrival has no mutant, because no piece reaches the replica.
 
 ## The history checkers

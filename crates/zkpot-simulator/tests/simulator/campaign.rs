@@ -41,6 +41,12 @@ fn over_limit_members_in_a_spike_break_no_promise() {
     assert_no_failure(&run_campaign(62_086..62_087, 6..=6, 1));
 }
 
+/// Its pieces are for the genesis validators, and its `retry_timeout` is zero.
+#[test]
+fn a_bank_without_retries_uploads_after_a_plan_for_an_outdated_committee() {
+    assert_no_failure(&run_campaign(37_376..37_377, 4..=4, 1));
+}
+
 /// A known issue: two of the four validators that the bank knows are retired, and it does not retry.
 #[test]
 #[should_panic(expected = "but it reached a healthy quorum")]
