@@ -94,6 +94,8 @@ with a flush every 16 ms, in ms from a relay's start to its decoded proofs. The 
 | Default, with BBR selected for the socket, and padding | 137 to 143 | 157 to 201 |
 | `tcp_slow_start_after_idle=0`, CUBIC, and padding | 133 to 137 | 149 to 231 |
 
+One later run with BBR and the common flush, on six cores instead of 32, had medians of 141 to 147 and p99s of 189 to 274.
+
 So a validator selects BBR unless the setting is 0, and pads as a processor does, with the same code. The unit loads the module, which an unprivileged process cannot.
 Without either, only continuous padding would hold a window: half of it every 450 ms, or about 200 Mbit/s with 99 peers. The validator warns instead.
 
