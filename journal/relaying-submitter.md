@@ -48,6 +48,8 @@ A lone bank keeps its single request and receipt whenever it is known to upload 
 A connected bank now sends 12 KB to all validators at one moment. That costs a validator less than one proof for each connection.
 A processor now also fills 80% of its uplink directly instead of 67%, and collects for 50 ms while it relays.
 
+**A bug.** The assumed 20 Mbit/s was also a floor for measurements. In a trial with 10 validators and 0.5 Mbit/s, nothing was relayed, and 18 of 48 submissions were lost. A rate at which padding has queued for 250 ms now replaces it.
+
 **Voters first.** 100 certificates are 550 KB, or 220 ms on 20 Mbit/s. Sending the 67 voters' first saves a computed 75 ms when the others are paused.
 
 ## Measurements
@@ -83,5 +85,5 @@ It held about 1,400 further files: the sampler of the breakdown kept one open fo
 ## What stands in the way
 
 - A bank with default kernel settings has a window of 14 KB after any idle time, so it relays every longer proof, at 125 ms more than a warm direct upload.
-- A slow uplink near the validators is taken for a fast one: at 10 ms the client assumes 500 Mbit/s, and uploads up to 1.5 MB directly.
+- A slow uplink that padding has not measured, as near the validators, is taken for a fast one: at 10 ms the client assumes 500 Mbit/s, and uploads up to 1.5 MB directly.
 - On 20 Mbit/s, 100 requests with pieces take about 105 ms, and 67 certificates 150 ms. With 2.5 round trips that is 0.88 s before any validator computes.

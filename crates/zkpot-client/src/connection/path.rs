@@ -15,6 +15,9 @@ const MAX_INTERVAL_COUNT: usize = 16;
 /// A round trip is known only within this fraction of itself, so no interval counts as shorter.
 const ROUND_TRIP_ERROR_DIVISOR: u32 = 16;
 
+/// Padding that takes this much longer than a round trip has filled the uplink. Validators only discard it.
+const MIN_SATURATION_DELAY: Duration = Duration::from_millis(250);
+
 /// The link that all connections of a [`ConnectionSet`](crate::ConnectionSet) share.
 #[derive(Debug, Default)]
 pub(crate) struct Uplink(Mutex<UplinkState>);
@@ -25,6 +28,7 @@ struct UplinkState {
     intervals: VecDeque<Interval>,
     /// In bytes per second.
     max_rate: f64,
+    is_saturated: bool,
     /// When it will have sent all that [`Uplink::reserve_time`] was called for.
     idle_time: Option<Instant>,
     /// When the last batch was relayed.
@@ -44,6 +48,11 @@ impl Uplink {
     /// this is the highest one.
     pub fn get_rate(&self) -> f64 {
         lock_mutex(&self.0).max_rate
+    }
+
+    /// Returns whether padding has ever filled it, so that [`Self::get_rate`] is near its real rate.
+    pub fn has_been_saturated(&self) -> bool {
+        lock_mutex(&self.0).is_saturated
     }
 
     /// Returns how long it is reserved from now on.
@@ -118,6 +127,14 @@ impl Path {
 
     pub(super) fn set_probe(&self, probe: DeliveryProbe) {
         lock_mutex(&self.state).probe = probe;
+    }
+
+    /// Notes that the validator has answered `length` bytes of padding after `duration`.
+    pub(super) fn record_padding(&self, duration: Duration, length: usize) {
+        self.record_answer(Instant::now() - duration, length);
+        if self.get_round_trip().is_some_and(|time| duration >= time + MIN_SATURATION_DELAY) {
+            lock_mutex(&self.uplink.0).is_saturated = true;
+        }
     }
 
     /// Notes that the validator has just answered `length` bytes that were queued at `send_time`.

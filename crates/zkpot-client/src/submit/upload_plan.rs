@@ -12,7 +12,8 @@ use crate::ConnectionSet;
 
 /// Assumed before any handshake has ended. It only makes a lone bank keep the option of a relay.
 const UNKNOWN_ROUND_TRIP: Duration = Duration::from_millis(250);
-/// An uplink is assumed to carry this many bytes a second (20 Mbit/s) unless it has shown more.
+/// An uplink is assumed to carry this many bytes a second (20 Mbit/s) unless it has shown more, or padding has
+/// saturated it.
 const MIN_ASSUMED_RATE: f64 = 2.5e6;
 /// It is also assumed to carry this many bytes in a round trip, because nearby validators suggest a fast link.
 const MIN_ASSUMED_ROUND_TRIP_LENGTH: f64 = 625e3;
@@ -45,12 +46,9 @@ impl UploadConditions {
         let round_trips = endpoints.iter().filter_map(|each| each.get_path().get_round_trip());
         let round_trip = find_median(round_trips).unwrap_or(UNKNOWN_ROUND_TRIP);
         let uplink = connections.get_uplink();
-        Self::new(
-            committee.get_validator_count(),
-            round_trip,
-            uplink.get_rate(),
-            uplink.get_backlog(),
-        )
+        let (validator_count, rate) = (committee.get_validator_count(), uplink.get_rate());
+        let conditions = Self::new(validator_count, round_trip, rate, uplink.get_backlog());
+        if uplink.has_been_saturated() { Self { rate, ..conditions } } else { conditions }
     }
 
     fn new(validator_count: usize, round_trip: Duration, rate: f64, backlog: Duration) -> Self {

@@ -471,7 +471,7 @@ impl Task {
             }
             let warming = self.get_stream_mut(index).warming.as_mut();
             if let Some((duration, length)) = warming.and_then(|w| w.handle_ping_answer(now)) {
-                self.pool.path.record_answer(Instant::now() - duration, length);
+                self.pool.path.record_padding(duration, length);
             }
             let stream = self.get_stream_mut(index);
             let is_awaiting = !stream.awaited_requests.is_empty();

@@ -183,6 +183,18 @@ async fn a_connected_bank_measures_its_uplink_and_relays_only_on_a_slow_one() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_measured_uplink_below_the_assumed_rate_relays_short_proofs_too() {
+    for is_processor in [false, true] {
+        let (network, reader) = DelayedNetwork::create_reader(4, DISTANT, SLOW_RATE / 10.0);
+        let submitter =
+            if is_processor { Submitter::for_processor(reader) } else { Submitter::new(reader) };
+        submitter.open_connections(1);
+        sleep(Duration::from_secs(60)).await;
+        assert_eq!(network.submit_proof(&submitter, 0, 5_000).await.repair_count, Some(0));
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_bank_without_measurements_uploads_directly_once_a_handshake_is_fast() {
     let (network, reader) = DelayedNetwork::create_reader(4, NEAR, FAST_RATE);
     let report = network.submit_proof(&Submitter::new(reader), 0, 100_000).await;
