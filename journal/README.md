@@ -182,6 +182,7 @@ its writing, so [the manual](../README.md#manual) is the authority on today's be
 - [A second verifier for proof version 3](reference-verifier-v3.md)
 - [An independent trial of rules version 4](independent-trial-rules-4.md)
 - [An independent trial of batches](independent-trial-batches.md)
+- [An independent trial of relayed proofs](independent-trial-relays.md)
 - [Fault tests that changed with batches](changed-fault-tests-batches.md)
 
 ## Bugs
