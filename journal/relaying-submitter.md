@@ -30,7 +30,7 @@ The model had withdrawn from decoding validators too, and the machine never does
 | --- | --- | --- |
 | Uplink | n proofs at the rate, and four times the backlog | n pieces at the rate |
 | Slow start, at the median validator | the round trips for the proofs and twice the bytes in flight | the round trips for a piece |
-| Fixed | | half a round trip and 20 ms |
+| Fixed | | half a round trip, and 20 ms for coding and coalescing, or 37 with 100 validators |
 
 A backlog delays both ways alike, so a fair comparison would choose direct uploads while the queue grows without bound. Hence only they are charged for it.
 

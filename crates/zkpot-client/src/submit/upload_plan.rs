@@ -17,8 +17,11 @@ const UNKNOWN_ROUND_TRIP: Duration = Duration::from_millis(250);
 const MIN_ASSUMED_RATE: f64 = 2.5e6;
 /// It is also assumed to carry this many bytes in a round trip, because nearby validators suggest a fast link.
 const MIN_ASSUMED_ROUND_TRIP_LENGTH: f64 = 625e3;
-/// What a relay takes besides its hop: encoding, the validators' coalescing, and decoding.
-const RELAY_PROCESSING_TIME: Duration = Duration::from_millis(20);
+/// What a relay takes for encoding and decoding.
+const CODING_TIME: Duration = Duration::from_millis(12);
+/// A piece waits on average this long for its validator's next write, for each peer.
+const FLUSH_WAIT_PER_VALIDATOR: Duration = Duration::from_micros(250);
+const MIN_FLUSH_WAIT: Duration = Duration::from_millis(8);
 /// The bytes of a plan and of a Merkle path in one request.
 const PIECE_OVERHEAD: usize = 320;
 /// The bytes of one vote in a certificate.
@@ -73,8 +76,9 @@ impl UploadConditions {
         if 3 * piece_length > 2 * proof_length {
             return false;
         }
+        let flush_wait = MIN_FLUSH_WAIT.max(FLUSH_WAIT_PER_VALIDATOR * self.validator_count as u32);
         let relay_time =
-            self.round_trip / 2 + RELAY_PROCESSING_TIME + self.get_upload_time(piece_length);
+            self.round_trip / 2 + CODING_TIME + flush_wait + self.get_upload_time(piece_length);
         let direct_time = self.get_upload_time(proof_length) + self.backlog * BACKLOG_WEIGHT;
         if direct_time > relay_time {
             return true;
