@@ -79,6 +79,9 @@ The first two columns are from 500 rounds with operators' changes, on the same c
 So an edit costs a validator 534 bytes and about 0.1 ms. An empty validator starts as fast after 10,000 edits as after ten. **A new client does not quite:** it needs each bank that differs from the genesis once,
 which is 78 bytes, and indexes it at each start. That is bounded by the number of banks, and not by the number of edits. Avoiding it needs the Merkle path above, and a configuration with only some banks.
 
+With 65,536 banks, an edit costs the same 532 bytes. After 10 and 10,000 edits, a new client's `ledger show` took 0.41 and 0.44 s and received 15 and 865 KB, and its `submit` took 0.83 and 0.51 s.
+The other times of that run were not kept. They were within the test's limit, which is three times the figure after ten edits, plus 0.3 s.
+
 With three agents, 12,000 banks and rounds of 4 s, no agent missed any of 20 rounds in which `member add` added a bank. The median receipt took 4.8 ms, against 4.3 ms in 20 rounds without edits, and the slowest 30 against 19 ms.
 That is one run each; a receipt's requests are the same in both. An agent received 5.6 KB in each round instead of 3.7 KB.
 
