@@ -14,6 +14,8 @@ It used only `zkpot`'s commands, on two devnets of four validators and eight ban
 | 3. The same claim turns the repair of a bank into its removal. | A registrar's thief replaces a bank's key. Another member claims the old key. `change undo-registrar` applies, and leaves that bank a former member. |
 | 4. A registrar without a `group` can take a key out of one. | It removes the bank, and adds the key under a new name, with a new id and no balance. |
 
+Findings 1 to 3 are [fixed](membership.md#faults-found-afterwards).
+
 ## What held
 
 | Key | Refused | Allowed, as documented |

@@ -61,6 +61,10 @@ because no single entry has all its approvals.
 
 - Admission ran each freeze. A refused transaction uses none of its sender's limit, so a few bytes could cost 24 ms again and again. Admission now only authorizes freezes, in 0.015 ms, and a proposal has at most 16 edits that scan all banks.
 - A header with a proposal of 128 KiB, and an entry of the same length, made an inclusion proof longer than a response may be. A proposal that reaches the header now has at most 48 KiB of edits.
+- [A trial with stolen keys](independent-trial-membership.md) replayed a signed freeze after the bank had unfrozen its key. The request named only the bank's key, on the wrong guess that every request replaces it. It now names a counter in the bank's entry.
+  A list of used hashes would have let one recovery key grow the state.
+- In the same trial, a member blocked a proposal by giving its own bank a key that the proposal names. A proof of possession would need each bank's signature in a registrar's file. Reserving the keys of open proposals would let one faulty operator
+  block a registrar's rotations. So a proposal evicts a later claimant when it applies, and the repair of a registrar evicts an earlier one explicitly.
 - Backfill and the fork check hashed each stored configuration whole, so they refused every successor. Five existing tests caught it, after the change had been merged.
 
 ## On real processes

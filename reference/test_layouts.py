@@ -201,7 +201,13 @@ def test_an_exported_state_has_the_hash_in_its_header(files: dict[str, Any]) -> 
 def compute_membership_vectors() -> list[bytes]:
     banks = [{"name": str(index), "public_key": None, "delegate": None} for index in range(17)]
     absent_fields = dict.fromkeys(["recovery_key", "registrar", "group", "departure"])
-    frozen_bank = {**banks[16], **absent_fields, "marker": 2, "is_frozen": True}
+    frozen_bank = {
+        **banks[16],
+        **absent_fields,
+        "marker": 2,
+        "recovery_count": 0,
+        "is_frozen": True,
+    }
     nodes = [
         compute_hash(13, "[Bank]", banks[:16]),
         compute_hash(13, "[ExtendedBank]", [frozen_bank]),
@@ -213,7 +219,7 @@ def compute_membership_vectors() -> list[bytes]:
     return [
         compute_hash(16, "{ count: u32, root, registrars: [Registrar] }", members),
         compute_hash(11, "Proposal", {**terms, "committee_round": 1}),
-        compute_hash(18, "RecoveryRequest", {**terms, "bank_key": b"\3" * 32}),
+        compute_hash(18, "RecoveryRequest", {**terms, "recovery_count": 0, "bank_key": b"\3" * 32}),
     ]
 
 

@@ -142,9 +142,10 @@ impl ChangeDraft {
     pub fn to_change(&self, newest: &Configuration) -> Change {
         match &self.subject {
             Subject::Change(change) => change.clone(),
-            Subject::Proposal(Proposal { edits, .. }) => {
-                Change { parent_hash: newest.get_hash(), edits: edits.clone() }
-            }
+            Subject::Proposal(proposal) => Change {
+                parent_hash: newest.get_hash(),
+                edits: proposal.list_effective_edits(newest),
+            },
         }
     }
 
@@ -157,7 +158,7 @@ impl ChangeDraft {
     ) -> Result<(), ChangeError> {
         let _child = match &self.subject {
             Subject::Change(change) => change.apply_to(newest, activation_round)?,
-            Subject::Proposal(proposal) => proposal.apply_to(newest, activation_round)?,
+            Subject::Proposal(proposal) => proposal.apply_admitted(newest, activation_round)?,
         };
         let hash = hash_replaced_settings(self.subject.get_edits(), newest);
         if self.origin.as_ref().is_some_and(|origin| origin.replaced_settings_hash != hash) {

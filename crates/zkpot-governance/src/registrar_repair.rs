@@ -1,6 +1,8 @@
 //! The edits that undo what a stolen registrar key did.
 
-use zkpot_ledger::{BankId, Change, Configuration, Edit, PublicKey, Registrar, Round};
+use zkpot_ledger::{
+    Bank, BankId, Change, Configuration, Edit, EditList, PublicKey, Registrar, Round,
+};
 
 use crate::GovernanceError;
 use crate::descriptions::build_change;
@@ -15,7 +17,7 @@ pub struct RegistrarRepair {
     pub change: Change,
     /// Whether it also restores the banks' keys. If those edits do not fit, it freezes all the banks.
     pub restores_banks: bool,
-    /// The banks that it leaves as former members, because another member has taken one of their earlier keys.
+    /// The banks that it leaves as former members, because their earlier keys are frozen or have another role.
     pub removed_names: Vec<String>,
 }
 
@@ -41,6 +43,9 @@ impl RegistrarRepair {
             let edits = edits.iter().cloned().collect();
             Change { parent_hash: newest.get_hash(), edits }.apply_to(newest, activation_round)
         };
+        // Another member can have claimed a key that the thief replaced.
+        let discarded = apply_edits(&edits)?;
+        edits.extend(discarded.list_evicting_edits(&list_earlier_keys(earlier, &discarded, name)));
         for _ in 0..MAX_PASS_COUNT {
             for edit in list_repairing_edits(&apply_edits(&edits)?, earlier, name) {
                 // A removal by operators takes the bank from its registrar, which could not readmit it then.
@@ -71,6 +76,27 @@ impl RegistrarRepair {
             result => Ok(Self { change: result?, restores_banks: true, removed_names }),
         }
     }
+}
+
+/// Returns edits that give each bank of `registrar` its unfrozen keys of `earlier`.
+fn list_earlier_keys(
+    earlier: &Configuration,
+    current: &Configuration,
+    registrar: &str,
+) -> EditList {
+    let is_own = |bank: &Bank| bank.registrar.as_deref() == Some(registrar);
+    let banks = earlier.banks.iter().zip(&current.banks);
+    let edits =
+        banks.filter(|(bank, later)| is_own(bank) && is_own(later)).flat_map(|(bank, _)| {
+            let name = || bank.name.clone();
+            let rotation = bank
+                .get_active_key()
+                .map(|public_key| Edit::RotateBankKey { name: name(), public_key });
+            rotation
+                .into_iter()
+                .chain([Edit::SetRecoveryKey { name: name(), recovery_key: bank.recovery_key }])
+        });
+    edits.collect()
 }
 
 /// Returns [`Configuration::list_restoring_edits`], with a freeze of each key that they replace.

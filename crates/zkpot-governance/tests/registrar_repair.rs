@@ -30,9 +30,18 @@ fn swapped_keys_return_to_their_banks() {
 }
 
 #[test]
-fn a_bank_whose_key_another_member_has_taken_is_named_and_keeps_its_registrar() {
-    let (_, result, removed_names) = repair_edit(|Settings { banks, .. }| {
+fn a_key_that_another_member_has_claimed_returns_to_its_bank() {
+    let (earlier, result, removed_names) = repair_edit(|Settings { banks, .. }| {
         banks[2].public_key = banks[0].public_key.replace(create_key(2));
+    });
+    assert_eq!((&result.banks[0], removed_names.len()), (&earlier.banks[0], 0));
+    assert_eq!(result.banks[2].public_key, None);
+}
+
+#[test]
+fn a_bank_whose_key_has_another_role_is_named_and_keeps_its_registrar() {
+    let (_, result, removed_names) = repair_edit(|Settings { banks, validators, .. }| {
+        validators[0].operator_key = banks[0].public_key.replace(create_key(2)).unwrap();
     });
     assert_eq!(removed_names, ["bank-0"]);
     assert_eq!(

@@ -47,6 +47,13 @@ pub struct Bank {
     /// How its membership ended, if that was under rules version 4.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub departure: Option<Departure>,
+    /// The number of records that have applied a [`RecoveryRequest`](crate::RecoveryRequest) for it.
+    #[serde(default, skip_serializing_if = "is_zero")]
+    pub recovery_count: u32,
+}
+
+fn is_zero(count: &u32) -> bool {
+    *count == 0
 }
 
 /// The end of a bank's membership.
@@ -81,6 +88,7 @@ impl Bank {
             || self.group.is_some()
             || self.is_frozen
             || self.departure.is_some()
+            || self.recovery_count > 0
     }
 }
 
@@ -90,8 +98,14 @@ impl BorshSerialize for Bank {
         let public_key = MarkedOption { is_extended, value: self.public_key };
         borsh::to_writer(&mut *writer, &(&self.name, public_key, &self.delegate))?;
         if is_extended {
-            let fields =
-                (self.recovery_key, &self.registrar, &self.group, self.is_frozen, self.departure);
+            let fields = (
+                self.recovery_key,
+                &self.registrar,
+                &self.group,
+                self.is_frozen,
+                self.departure,
+                self.recovery_count,
+            );
             borsh::to_writer(writer, &fields)?;
         }
         Ok(())
@@ -102,7 +116,7 @@ impl BorshDeserialize for Bank {
     fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
         let (name, MarkedOption { is_extended, value: public_key }, delegate) =
             decode_value(reader)?;
-        let (recovery_key, registrar, group, is_frozen, departure) =
+        let (recovery_key, registrar, group, is_frozen, departure, recovery_count) =
             if is_extended { decode_value(reader)? } else { Default::default() };
         let bank = Self {
             name,
@@ -113,6 +127,7 @@ impl BorshDeserialize for Bank {
             group,
             is_frozen,
             departure,
+            recovery_count,
         };
         // Each value has one encoding.
         if is_extended != bank.has_version_4_fields() {

@@ -86,7 +86,10 @@ pub enum ChangeError {
     UnexplainedSuccessor(Round),
     #[error("edit {}: {cause}", index + 1)]
     InvalidEdit { index: usize, cause: Box<ChangeError> },
-    #[error("{recovery_key} is not the recovery key of a member whose key is {bank_key}")]
+    #[error(
+        "{recovery_key} is not the recovery key of a member whose key is {bank_key}, or a request of \
+         it has been applied since this one was made"
+    )]
     StaleRecovery { recovery_key: PublicKey, bank_key: PublicKey },
     #[error("the recovery key's signature is invalid")]
     InvalidRecoverySignature,

@@ -97,7 +97,7 @@ STRUCTS = {
     "Validator": "name:string public_key operator_key peer_address:string api_url:string",
     "PlainBank": "name:string public_key:b32? delegate:string?",
     "ExtendedBank": "name:string marker:u8 public_key:b32? delegate:string? recovery_key:b32? registrar:string?"
-    " group:string? is_frozen:u8 departure:Departure?",
+    " group:string? is_frozen:u8 departure:Departure? recovery_count:u32",
     "Departure": "last_round:u64 last_key:b32?",
     "Registrar": "name:string public_key max_bank_count:u32? group:string? is_frozen:u8",
     "Enrollment": "name:string public_key delegate:string? recovery_key:b32? group:string? registrar:string?",
@@ -148,7 +148,15 @@ ENUMS = {
     " schedule_schema:SchemaChange set_settlement_interval_seconds:u32"
     " set_submitter_timeout_seconds:u32 enroll_bank:Enrollment freeze_bank:string unfreeze_bank:string",
 }
-EMPTY_BANK = {"marker": 2, "recovery_key": None, "registrar": None, "group": None, "is_frozen": 0, "departure": None}
+EMPTY_BANK = {
+    "marker": 2,
+    "recovery_key": None,
+    "registrar": None,
+    "group": None,
+    "is_frozen": 0,
+    "departure": None,
+    "recovery_count": 0,
+}
 STRUCTS["Change"] = "parent_hash edits:[Edit]"
 ERROR_CODES = [
     "late",

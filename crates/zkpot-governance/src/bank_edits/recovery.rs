@@ -26,11 +26,11 @@ pub async fn prepare_recovery(
         let bank = &configuration.banks[id as usize];
         row.label.name.clone_from(&bank.name);
         let bank_key = bank.public_key.ok_or(RowError::FormerMember)?;
-        Ok((bank_key, bank.recovery_key.ok_or(RowError::NoRecoveryKey)?))
+        Ok((bank_key, bank.recovery_key.ok_or(RowError::NoRecoveryKey)?, bank.recovery_count))
     });
     let label = row.label.clone();
     let reject = |cause| BankEditError::Row { label: label.clone(), cause };
-    let (bank_key, recovery_key) = keys.map_err(reject)?;
+    let (bank_key, recovery_key, recovery_count) = keys.map_err(reject)?;
     let plan = Editor::new(configuration, recovery_key)?
         .plan_edits(&BankRequest::Banks(operation, vec![row]))?;
     let mut edits = plan.into_iter().next().ok_or_else(|| reject(RowError::Unchanged))?.edits;
@@ -43,6 +43,7 @@ pub async fn prepare_recovery(
     let request = RecoveryRequest {
         chain_id: configuration.chain_id,
         bank_key,
+        recovery_count,
         expiry_round: configuration.get_max_expiry_round(round),
         edits: edits.into(),
     };

@@ -136,9 +136,15 @@ fn find_editor(entry: &Entry, parent: &Configuration) -> Option<PublicKey> {
     match &entry.header.body {
         Body::MemberEdits(_) => Some(entry.header.sender),
         Body::Recovery(signed) => {
-            let keys = (Some(signed.request.bank_key), Some(signed.recovery_key));
-            let is_current =
-                parent.banks.iter().any(|bank| (bank.public_key, bank.recovery_key) == keys);
+            let keys = (
+                Some(signed.request.bank_key),
+                Some(signed.recovery_key),
+                signed.request.recovery_count,
+            );
+            let is_current = parent
+                .banks
+                .iter()
+                .any(|bank| (bank.public_key, bank.recovery_key, bank.recovery_count) == keys);
             is_current.then_some(signed.recovery_key)
         }
         _ => None,

@@ -238,6 +238,14 @@ pub(crate) fn apply_member_edits<'a>(
             }
         }
     }
+    for (id, _, _, role, applied_count) in &transactions {
+        if let (Body::Recovery(signed), Some(MemberRole::RecoveryKey(bank_id)), 1..) =
+            (&headers[id].body, role, applied_count)
+        {
+            let count = signed.request.recovery_count.wrapping_add(1);
+            draft.settings.banks[*bank_id as usize].recovery_count = count;
+        }
+    }
     let outcomes = transactions.into_iter().map(|(id, _, edits, _, applied_count)| {
         (id, Outcome::Edited { applied_count, skipped_count: edits.len() as u32 - applied_count })
     });

@@ -2,6 +2,7 @@
 //! proposals that collect approvals on the ledger.
 
 mod authority;
+mod eviction;
 mod members;
 mod open_proposals;
 mod proposal;

@@ -126,20 +126,14 @@ impl Proposal {
     }
 
     /// Returns the configuration that replaces `parent` from `activation_round` on, if a record applies
-    /// only this proposal.
+    /// only this proposal. A round admits it only if this succeeds, so it hides no eviction.
     pub fn apply_to(
         &self,
         parent: &Configuration,
         activation_round: Round,
     ) -> Result<Configuration, ChangeError> {
-        parent.require_membership_rules()?;
-        self.check_terms(parent, activation_round.saturating_sub(ACTIVATION_DELAY))?;
-        self.check_committee(parent)?;
-        let (length, max_length) = (self.edits.get_encoded_length(), MAX_RULE_EDITS_LENGTH);
-        if length > max_length && self.changes_rules() {
-            return Err(ChangeError::RuleEditsTooLarge { length, max_length });
-        }
-        Ok(self.apply_to_draft(&Draft::new(parent, activation_round))?.finish().0)
+        self.check_admissible(parent, activation_round)?;
+        Ok(self.apply_edits(&Draft::new(parent, activation_round))?.finish().0)
     }
 
     /// Returns whether it edits more than the members, and so makes a configuration with another hash.
@@ -147,12 +141,55 @@ impl Proposal {
         self.edits.iter().any(|edit| !edit.is_member_edit())
     }
 
+    /// Returns the edits that a record applies to `configuration` once this proposal is open. They begin
+    /// by evicting each bank that has claimed one of its keys since it was admitted.
+    pub fn list_effective_edits(&self, configuration: &Configuration) -> EditList {
+        configuration
+            .list_evicting_edits(&self.edits)
+            .into_iter()
+            .chain(self.edits.iter())
+            .collect()
+    }
+
+    /// Like [`Self::apply_to`], for a proposal that was admitted earlier and so evicts banks.
+    pub fn apply_admitted(
+        &self,
+        parent: &Configuration,
+        activation_round: Round,
+    ) -> Result<Configuration, ChangeError> {
+        self.check_admissible(parent, activation_round)?;
+        Ok(self.apply_to_draft(&Draft::new(parent, activation_round))?.finish().0)
+    }
+
     pub(super) fn apply_to_draft<'a>(&self, draft: &Draft<'a>) -> Result<Draft<'a>, ChangeError> {
+        let evictions = draft.settings.list_evicting_edits(&draft.index, &self.edits);
+        if evictions.is_empty() {
+            return self.apply_edits(draft);
+        }
+        self.apply_edits(&draft.apply_operator_edits(&evictions.into(), |_, error| error)?)
+    }
+
+    fn apply_edits<'a>(&self, draft: &Draft<'a>) -> Result<Draft<'a>, ChangeError> {
         let mut draft = draft.clone();
         if self.changes_rules() {
             draft.begin_successor();
         }
         draft.apply_operator_edits(&self.edits, ChangeError::locate_edit)
+    }
+
+    fn check_admissible(
+        &self,
+        parent: &Settings,
+        activation_round: Round,
+    ) -> Result<(), ChangeError> {
+        parent.require_membership_rules()?;
+        self.check_terms(parent, activation_round.saturating_sub(ACTIVATION_DELAY))?;
+        self.check_committee(parent)?;
+        let (length, max_length) = (self.edits.get_encoded_length(), MAX_RULE_EDITS_LENGTH);
+        if length > max_length && self.changes_rules() {
+            return Err(ChangeError::RuleEditsTooLarge { length, max_length });
+        }
+        Ok(())
     }
 
     /// Checks the chain, and that the record of `round` can apply this proposal.

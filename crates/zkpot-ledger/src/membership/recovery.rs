@@ -16,8 +16,10 @@ use crate::{
 pub struct RecoveryRequest {
     /// The ledger.
     pub chain_id: ChainId,
-    /// The bank's key, frozen or not. Once that is replaced, a replay has no effect.
+    /// The bank's key, frozen or not. The request is void once that is replaced.
     pub bank_key: PublicKey,
+    /// The bank's `recovery_count`. Applying a request raises it, so a replay has no effect.
+    pub recovery_count: u32,
     /// The last round that admits it.
     pub expiry_round: Round,
     /// Each is `freeze_bank`, `rotate_bank_key` or `set_recovery_key`.
@@ -67,18 +69,21 @@ impl SignedRecovery {
         if !scheme.is_valid(&request.compute_hash(), recovery_key, signature) {
             return Err(ChangeError::InvalidRecoverySignature);
         }
-        // A thief could replay it after each later freeze of the same key.
+        // Whoever withholds it could lift a later freeze of the same key.
         if let Some(edit) = request.edits.iter().find(|e| matches!(e, Edit::UnfreezeBank { .. })) {
             return Err(ChangeError::ForbiddenEdit { role: "recovery request", edit: edit.into() });
         }
         configuration.check_member_edits(recovery_key, &request.edits)
     }
 
-    /// Returns the role of the signer, if it is the recovery key of the bank that has `bank_key`.
+    /// Returns the role of the signer, if it is the recovery key of the bank that has `bank_key` and
+    /// `recovery_count`.
     pub(super) fn find_role(&self, configuration: &Configuration) -> Option<MemberRole> {
         configuration.find_role(&self.recovery_key).filter(|role| {
-            matches!(role, MemberRole::RecoveryKey(id)
-                if configuration.banks[*id as usize].public_key == Some(self.request.bank_key))
+            let MemberRole::RecoveryKey(id) = role else { return false };
+            let (bank, request) = (&configuration.banks[*id as usize], &self.request);
+            (bank.public_key, bank.recovery_count)
+                == (Some(request.bank_key), request.recovery_count)
         })
     }
 }

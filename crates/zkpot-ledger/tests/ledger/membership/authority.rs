@@ -127,7 +127,9 @@ fn sign_request(ledger: &TestLedger, key: &SecretKey, edits: Vec<Edit>) -> Signe
     let (chain_id, bank_key) =
         (ledger.consortium.settings.chain_id, &ledger.consortium.bank_keys[0]);
     let bank_key = bank_key.get_public_key();
-    RecoveryRequest { chain_id, bank_key, expiry_round: 9, edits: edits.into() }.sign(key)
+    let recovery_count = ledger.get_newest().banks[0].recovery_count;
+    RecoveryRequest { chain_id, bank_key, recovery_count, expiry_round: 9, edits: edits.into() }
+        .sign(key)
 }
 
 #[test]
@@ -149,6 +151,26 @@ fn an_offline_recovery_request_applies_once_whoever_sends_it() {
         ledger.check_admission(&send(&ledger, 0)),
         Err(HeaderError::UnknownParticipant(_))
     ));
+}
+
+#[test]
+fn a_signed_freeze_cannot_be_replayed_after_the_key_is_unfrozen() {
+    let (mut ledger, key) = (create_ledger(), derive_recovery_key(0));
+    let send = |ledger: &TestLedger, signed: &SignedRecovery| {
+        ledger.sign_body(&ledger.consortium.bank_keys[5], Body::Recovery(Box::new(signed.clone())))
+    };
+    let signed = sign_request(&ledger, &key, vec![freeze_bank(0)]);
+    assert_eq!(ledger.record_outcomes([send(&ledger, &signed)]), [describe_edited(1, 0)]);
+    let unfreeze =
+        ledger.sign_member_edits(&key, vec![Edit::UnfreezeBank { name: format_name(0) }]);
+    let outcomes = ledger.record_outcomes([send(&ledger, &signed), unfreeze]);
+    assert_eq!(outcomes, [describe_edited(0, 1), describe_edited(1, 0)]);
+    assert!(matches!(
+        ledger.find_refusal(&send(&ledger, &signed)),
+        ChangeError::StaleRecovery { .. }
+    ));
+    let second = sign_request(&ledger, &key, vec![freeze_bank(0)]);
+    assert_eq!(ledger.record_outcomes([send(&ledger, &second)]), [describe_edited(1, 0)]);
 }
 
 #[test]

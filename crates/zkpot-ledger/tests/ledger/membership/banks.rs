@@ -84,7 +84,7 @@ fn a_configuration_with_too_many_banks_is_refused() {
 fn a_bank_has_one_encoding() {
     let plain = borsh::to_vec(&("a", 0u8, 0u8)).unwrap();
     assert_eq!(borsh::to_vec(&Bank { name: "a".to_owned(), ..Bank::default() }).unwrap(), plain);
-    let marked = |is_frozen| borsh::to_vec(&("a", 2u8, [0u8; 5], is_frozen, 0u8)).unwrap();
+    let marked = |is_frozen| borsh::to_vec(&("a", 2u8, [0u8; 5], is_frozen, [0u8; 5])).unwrap();
     assert!(borsh::from_slice::<Bank>(&marked(true)).unwrap().is_frozen);
     assert!(borsh::from_slice::<Bank>(&marked(false)).is_err());
 }
@@ -101,6 +101,7 @@ fn the_manual_has_the_right_test_vectors() {
     let request = zkpot_ledger::RecoveryRequest {
         chain_id,
         bank_key: [3; 32].into(),
+        recovery_count: 0,
         expiry_round: 9,
         edits: edits.into(),
     };

@@ -280,3 +280,29 @@ fn the_longest_entry_and_the_longest_applied_proposal_fit_one_response() {
     let length = borsh::object_length(&proof).unwrap() + (32 << 10);
     assert!(length <= zkpot_ledger::DirectResponse::MAX_ENCODED_LENGTH, "{length}");
 }
+
+#[test]
+fn a_member_that_claims_a_key_of_an_open_proposal_loses_it() {
+    let mut ledger = create_ledger();
+    let proposal =
+        ledger.create_proposal(vec![rotate_key(0, 0), set_recovery_key(0, 1), rotate_key(5, 2)]);
+    ledger.settle_round(&[ledger.sign_proposal(&proposal, 2)]);
+    ledger.settle_round(&[
+        ledger.sign_member_edits(&derive_recovery_key(2), vec![rotate_key(2, 0)]),
+        ledger.sign_member_edits(&derive_recovery_key(4), vec![set_recovery_key(4, 1)]),
+        ledger.sign_member_edits(&derive_recovery_key(0), vec![rotate_key(0, 2)]),
+    ]);
+    ledger.settle_round(&[]);
+    // A new proposal cannot hide an eviction from its approvers.
+    let refusal = ledger.find_refusal(&ledger.sign_operator_edits(vec![rotate_key(1, 0)]));
+    assert!(refusal.to_string().contains("occurs twice"));
+    let expected = proposal.apply_admitted(&ledger.get_newest(), 6).unwrap();
+    assert_eq!(ledger.record_results([ledger.sign_approval(&proposal, 2)]), [Applied]);
+    let newest = ledger.get_newest();
+    assert_eq!(*newest, expected);
+    let keys = [0, 2, 4, 5].map(|id| (newest.banks[id].public_key, newest.banks[id].recovery_key));
+    let [first, second, third] = [0, 1, 2].map(|index| Some(derive_new_public_key(index)));
+    let unchanged = Some(ledger.consortium.bank_keys[4].get_public_key());
+    assert_eq!(keys, [(first, second), (None, None), (unchanged, None), (third, None)]);
+    assert_eq!(newest.banks[2].registrar.as_deref(), Some("north"));
+}

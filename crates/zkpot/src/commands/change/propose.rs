@@ -80,7 +80,7 @@ impl EditSource {
         }
         for name in &repair.removed_names {
             eprintln!(
-                "warning: another member has taken an earlier key of bank {name:?}, so it stays a former \
+                "warning: an earlier key of bank {name:?} is frozen or has another role, so it stays a former \
                  member until `zkpot member add` readmits it with a new key"
             );
         }

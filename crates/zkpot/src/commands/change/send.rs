@@ -326,8 +326,11 @@ impl<'a> ChangeSender<'a> {
 fn is_early(draft: &ChangeDraft, session: &Session, round: Round) -> bool {
     let Subject::Proposal(proposal) = &draft.subject else { return false };
     let current = session.get_reader().get_configuration(round);
-    *session.get_reader().get_chain().get_newest() != current
-        && (proposal.apply_to(&current, round + ACTIVATION_DELAY).is_err()
+    let chain = session.get_reader().get_chain();
+    let is_admissible =
+        |configuration| proposal.apply_to(configuration, round + ACTIVATION_DELAY).is_ok();
+    *chain.get_newest() != current
+        && ((is_admissible(chain.get_newest()) && !is_admissible(&current))
             || !draft.approvals.iter().all(|approval| current.is_operator(&approval.operator_key)))
 }
 
