@@ -25,7 +25,7 @@ So 3,700 trees have a shorter proof than 2,000. Those could gain the same, with 
 The cost of version 3 also lost a term for version 2's level polynomials, which had kept 2,048 trees of depth 64 over the limit: 306 is now 242. Depth classes go to 256, which holds every tree of 256 leaves.
 Merging splits cannot replace that, because a path can test more than 64 different columns.
 
-The verification time of extended shapes was compared with `time_extreme_shapes` on 2,000 × 513 and AVX2: a first formula gave ratios of 0.88 to 1.15 for 14 extended shapes. It then got a smaller term for the table
+The verification time of extended shapes was compared with `time_extreme_shapes` on 2,000 × 513 and AVX2: a first formula gave ratios of 0.86 to 1.15 for 16 extended shapes. It then got a smaller term for the table
 and a cap of 3,500 instead of 4,000 µs on the key's term, since both counted the same key and their sum exceeded 72 ms. That last form was not measured on a large benchmark.
 
 | The large model on 500,000 × 1,024, with a new genesis and one validator on four cores | |

@@ -97,3 +97,23 @@ fn refuses_a_benchmark_with_another_schema_at_release_and_admission() {
     let refusal = cluster.submit_to(0, &cluster.prove_score(0, 1)).unwrap_err();
     assert_eq!(refusal.get_code(), Some(ErrorCode::BenchmarkUnavailable));
 }
+
+#[test]
+fn stores_a_benchmark_of_over_512_features_only_under_rules_version_4() {
+    let benchmark = zkpot_proof::testing::generate_code_benchmark(2, 513, 1);
+    let digest = BenchmarkDigest(benchmark.get_digest());
+    for (rules_version, expected) in [(3, Err(Some(ErrorCode::TooLarge))), (4, Ok(()))] {
+        let mut cluster = TestCluster::new(1, ApiAccess::Plaintext);
+        let settings = &mut cluster.consortium.settings;
+        settings.rules_version = rules_version;
+        settings.schema_digest = Digest(benchmark.get_schema().get_digest());
+        settings.schedule[0].digest = digest;
+        cluster.configs[0].benchmarks.clear();
+        cluster.start_node(0);
+        cluster.wait_for_availability(0, Availability::NoBenchmark);
+        let (endpoint, release) = (cluster.connect_to(0), BenchmarkRelease { signature: None });
+        let upload = endpoint.store_benchmark(digest, release, benchmark.encode_file().into());
+        let actual = cluster.runtime.block_on(upload).map_err(|error| error.get_code());
+        assert_eq!(actual, expected, "rules version {rules_version}");
+    }
+}
