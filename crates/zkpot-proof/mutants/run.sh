@@ -88,7 +88,7 @@ for case in \
 done
 run_case table-opening rejects_sumcheck_on_another_table "$accepted" \
   "$sumcheck" 'digit * -ONE' "digit * $zero" \
-  matrix.rs 'plane_eq[plane] *' "$zero * plane_eq[plane] *"
+  matrix.rs 'plane_eq[run[0].0] *' "$zero * plane_eq[run[0].0] *"
 
 # The challenges.
 run_case beta rejects_false_gate_weights "$accepted" \
@@ -210,7 +210,7 @@ run_case forest-code-bits forest::false_tables::rejects_forest_inference_on_anot
   "$forest" 'sumcheck.require_summand(cell_weight' 'drop(cell_weight'
 run_case forest-table-opening rejects_digit_sumcheck_on_another "$accepted" \
   "$sumcheck" 'digit * -ONE' "digit * $zero" \
-  matrix.rs 'plane_eq[plane] *' "$zero * plane_eq[plane] *"
+  matrix.rs 'plane_eq[run[0].0] *' "$zero * plane_eq[run[0].0] *"
 
 # Forests: the constraints.
 no_forest_range_check=(
