@@ -128,6 +128,13 @@ fn check_seed(seed: u64) -> Result<[usize; 3], String> {
     for round in 1..=last_round {
         let (report, hosts) = combine_timelines(&cluster, round, liars);
         let late_hosts = list_late_hosts(&report, &hosts);
+        // A new validator can need over a short round to catch up (rule R11), and is then truly absent.
+        let rows = report.validators.iter().zip(&hosts).filter(|(row, host)| {
+            **host >= scenario.setup.validator_count
+                && row.lateness == Some(CauseKind::Absent)
+                && row.waits_ms.contains_key(&Wait::Recovery)
+        });
+        let late_hosts = late_hosts - (HostSet::of(rows.map(|(_, host)| *host)) - liars);
         let is_accused = |host: &HostIndex| {
             let key = get_validator_signer(*host).get_public_key();
             late_hosts.contains(*host)
