@@ -67,6 +67,7 @@ impl LedgerReader {
     /// Learns the members that the final round `min_round`, or a later one, has scheduled.
     pub async fn follow_members(&self, min_round: Round) -> Result<(), ReadError> {
         let _guard = self.member_cache.update_lock.lock().await;
+        self.follow_scheduled_configuration(min_round).await?;
         let chain = self.get_chain();
         let is_unchanged = self.records.find_recent_header(min_round).is_some_and(|recent| {
             let scheduled = recent.header.membership.as_ref().map(|members| members.scheduled.hash);
@@ -79,9 +80,26 @@ impl LedgerReader {
         self.download_newest_members(min_round).await
     }
 
+    /// Learns any configuration that the verified header of `round` shows to be scheduled. Reading a header
+    /// needs only its own, and the members of one that is hashed with them seem to be current.
+    async fn follow_scheduled_configuration(&self, round: Round) -> Result<(), ReadError> {
+        let is_unknown = self.records.find_recent_header(round).is_some_and(|recent| {
+            let (chain, header) = (self.get_chain(), &recent.header);
+            header
+                .scheduled_configuration_hash
+                .is_some_and(|hash| !chain.contains_configuration(hash))
+                || (header.membership.is_some() && chain.get_newest().is_hashed_with_members())
+        });
+        if is_unknown {
+            Box::pin(self.configurations.synchronize()).await?;
+        }
+        Ok(())
+    }
+
     /// Returns the configuration of `round` with that round's members. The round is final, or one of the
     /// two after a final one, and the reader has synchronized or read a record since the round before last.
     pub async fn fetch_configuration(&self, round: Round) -> Result<Arc<Configuration>, ReadError> {
+        self.follow_scheduled_configuration(round.saturating_sub(ACTIVATION_DELAY)).await?;
         let chain = self.get_chain();
         let known = Arc::clone(chain.get_committee(round)?.get_configuration());
         if chain.has_exact_members(round) {
