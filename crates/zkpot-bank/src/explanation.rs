@@ -35,7 +35,7 @@ pub struct Explanation {
     #[serde(flatten)]
     score: Option<ScoreReport>,
     record_hash: Option<RecordHash>,
-    rank: Option<u32>,
+    pub(crate) rank: Option<u32>,
     reward: Option<u64>,
     explanation: String,
     /// For an agent that ran at the round's deadline, the time of [`Phase::Result`](crate::Phase::Result).

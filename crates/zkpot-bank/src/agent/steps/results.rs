@@ -32,6 +32,11 @@ impl StepContext {
                 let duration = Duration::from_millis(get_time_ms().saturating_sub(deadline_ms));
                 explanation.phases.add_duration(Phase::Result, duration);
             }
+            // The key may be frozen, and then cannot read the members once the next round is final. The
+            // result is reported even if this read fails.
+            if matches!(explanation.status, Status::Included) && explanation.rank.is_none() {
+                let _ = Box::pin(reader.follow_members(round)).await;
+            }
             // This also replaces a damaged receipt with an inclusion proof.
             let mut receipt = send_log.find_receipt(header);
             if send_log.is_unanswered(header)? || receipt.is_err() {
