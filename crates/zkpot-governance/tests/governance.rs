@@ -176,15 +176,21 @@ fn a_change_is_checked_for_new_mistakes_only() {
 #[test]
 fn refuses_a_change_that_its_approvals_would_make_too_large() {
     let genesis = read_genesis(&format!("{GENESIS}{PUBLIC_ENTRY}")).unwrap();
-    let read_change = |edit_count| {
+    let find_refused_length = |rules_version, edit_count| {
+        let settings = Settings {
+            rules_version,
+            submitter_timeout_seconds: None,
+            ..Settings::clone(&genesis)
+        };
         let text = "[[edits]]\nset_max_hidden_units = 1\n".repeat(edit_count);
-        create_change(&write_description(&text).1, &genesis, 3)
+        match create_change(&write_description(&text).1, &settings.try_into().unwrap(), 3) {
+            Err(GovernanceError::ChangeTooLarge { length }) => Some(length),
+            result => result.map(|_| None).unwrap(),
+        }
     };
-    read_change(26_172).unwrap();
-    assert!(matches!(
-        read_change(26_173),
-        Err(GovernanceError::ChangeTooLarge { length: 131_074 })
-    ));
+    assert_eq!([26_172, 26_173].map(|count| find_refused_length(3, count)), [None, Some(131_074)]);
+    // Rules version 4 sends a proposal, which has 16 bytes more.
+    assert_eq!([26_169, 26_170].map(|count| find_refused_length(4, count)), [None, Some(131_075)]);
 }
 
 #[test]
