@@ -148,7 +148,7 @@ async fn registers_again_if_the_record_lacks_its_saved_registration() {
     let agent = Agent::new(Bank::open(&directory.path().join("bank.toml")).unwrap(), &model_path);
     let (mut saved_count, mut has_cause) = (0, false);
     let run = agent.unwrap().run_rounds(Round::MAX, |event| {
-        has_cause |= event.to_string().contains("lacks this bank's saved registration");
+        has_cause |= event.to_string().contains("does not count this bank's saved registration");
         saved_count +=
             u32::from(matches!(event, Event::Registration(r) if r.outcome == OutcomeName::Saved));
         if saved_count == 2 { Err(has_cause) } else { Ok(()) }
@@ -240,7 +240,9 @@ async fn an_unknown_key_continues_from_the_newest_progress_of_each_bank() {
         const MAGIC: [u8; 8] = *b"ZKPOTAGS";
         const MAX_LENGTH: u64 = 1 << 22;
     }
-    let (cluster, directory) = (MockCluster::start(12).await, tempfile::tempdir().unwrap());
+    // The releases that wrote one file for all banks support only rules versions 1 to 3.
+    let cluster = MockCluster::start_with(12, |c| c.settings.rules_version = 3).await;
+    let directory = tempfile::tempdir().unwrap();
     let (consortium, session) = (cluster.get_consortium(), cluster.open_session(&directory));
     let [second, third] = [0, 1].map(|index| derive_key(1, "rotated", index));
     let rotate_key = |public_key| {
