@@ -6,6 +6,7 @@ its writing, so [the manual](../README.md#manual) is the authority on today's be
 ## The main job
 
 - [Where the time goes at the target size](where-the-time-goes.md)
+- [Where the time goes with 31 validators and 600 banks](brief-size-table.md)
 - [Round timelines](round-timelines.md)
 - [From the deadline to the report](report-latency.md)
 
