@@ -442,7 +442,8 @@ fn bounds_the_queue_of_a_stalled_peer_and_serves_other_peers_and_classes() {
     for _ in 0..64 {
         sender.send_to(&[1, 2], &message);
         assert!(healthy.receive_message().1 == message);
-        assert!(sender.transport.count_queued_bytes() < 8 << 20);
+        // The healthy peer's copy counts until its write returns, which can follow its delivery.
+        wait_until(|| sender.transport.count_queued_bytes() < 8 << 20);
     }
     assert!(sender.get_metrics().dropped_messages.get() > 0);
     assert!(stalled.get_metrics().received_bytes.get() < 6 << 20);
