@@ -88,7 +88,14 @@ impl History {
             let result = cluster.runtime.block_on(request);
             is_served &= result.inspect(|actual| assert_eq!(actual, expected)).is_ok();
         }
-        is_served && cluster.fetch_text("/v1/configurations").1.contains("bank-3")
+        // The changed configuration is served without its members, which have their own route.
+        let header = &self.records[0].record.header;
+        let members_hash = header.membership.as_ref().unwrap().scheduled.hash;
+        let members = cluster.fetch_text(&format!("/v1/rounds/3/members/{members_hash}")).1;
+        let configurations = cluster.fetch_text("/v1/configurations").1;
+        is_served
+            && configurations.contains(&header.configuration_hash.to_string())
+            && members.contains("bank-3")
     }
 }
 
