@@ -12,11 +12,13 @@ use super::delivery::{DeliveryProbe, lock_mutex};
 /// A new interval starts with the first delivery of bytes that were sent this long after the last one's start.
 const INTERVAL_SPACING: Duration = Duration::from_millis(100);
 const MAX_INTERVAL_COUNT: usize = 16;
-/// A round trip is known only within this fraction of itself, so no interval counts as shorter.
+/// A round trip is known only within this fraction of itself, so each interval counts as that much longer.
 const ROUND_TRIP_ERROR_DIVISOR: u32 = 16;
 
 /// Padding that takes this much longer than a round trip has filled the uplink. Validators only discard it.
 const MIN_SATURATION_DELAY: Duration = Duration::from_millis(250);
+/// The delay of an answer counts for this long, and the rate is halved at most once in it.
+const CONGESTION_INTERVAL: Duration = Duration::from_secs(1);
 
 /// The link that all connections of a [`ConnectionSet`](crate::ConnectionSet) share.
 #[derive(Debug, Default)]
@@ -29,6 +31,8 @@ struct UplinkState {
     /// In bytes per second.
     max_rate: f64,
     is_saturated: bool,
+    /// When `max_rate` was last halved.
+    congestion_time: Option<Instant>,
     /// When it will have sent all that [`Uplink::reserve_time`] was called for.
     idle_time: Option<Instant>,
     /// When the last batch was relayed.
@@ -48,6 +52,15 @@ impl Uplink {
     /// this is the highest one.
     pub fn get_rate(&self) -> f64 {
         lock_mutex(&self.0).max_rate
+    }
+
+    /// Notes that requests queue, although the reservations allow for them. The rate is then too high: a
+    /// sample was wrong, the link has become slower, or others use it. Later deliveries can raise it again.
+    pub fn record_congestion(&self) {
+        let UplinkState { max_rate, congestion_time, .. } = &mut *lock_mutex(&self.0);
+        if congestion_time.is_none_or(|time| time.elapsed() >= CONGESTION_INTERVAL) {
+            (*max_rate, *congestion_time) = (*max_rate / 2.0, Some(Instant::now()));
+        }
     }
 
     /// Returns whether padding has ever filled it, so that [`Self::get_rate`] is near its real rate.
@@ -82,11 +95,11 @@ impl Uplink {
             intervals.push_back(Interval { start_time: send_time, end_time: send_time, length: 0 });
         }
         let departure_time = send_time + send_time.elapsed().saturating_sub(round_trip);
-        let min_duration = (round_trip / ROUND_TRIP_ERROR_DIVISOR).max(Duration::from_millis(1));
+        let error = (round_trip / ROUND_TRIP_ERROR_DIVISOR).max(Duration::from_millis(1));
         for interval in intervals.iter_mut().take_while(|each| each.start_time <= send_time) {
             interval.length += length;
             interval.end_time = interval.end_time.max(departure_time);
-            let duration = min_duration.max(interval.end_time - interval.start_time);
+            let duration = interval.end_time - interval.start_time + error;
             *max_rate = max_rate.max(interval.length as f64 / duration.as_secs_f64());
         }
     }
@@ -101,6 +114,8 @@ pub(crate) struct Path {
 #[derive(Default)]
 struct PathState {
     round_trip: Option<Duration>,
+    /// When the last request was answered, and how long that took.
+    last_answer: Option<(Instant, Duration)>,
     /// The socket of the stream that carries proofs.
     probe: DeliveryProbe,
 }
@@ -114,6 +129,16 @@ impl Path {
     /// end at a proxy or a load balancer.
     pub fn get_round_trip(&self) -> Option<Duration> {
         lock_mutex(&self.state).round_trip
+    }
+
+    /// Returns by how much a recent answer took longer than its round trip, a relay and a verdict explain.
+    pub fn get_queue_delay(&self) -> Duration {
+        let state = lock_mutex(&self.state);
+        let round_trip = state.round_trip.unwrap_or_default();
+        let answer = state.last_answer.filter(|(time, _)| time.elapsed() < CONGESTION_INTERVAL);
+        let (_, duration) = answer.unzip();
+        let expected = round_trip + round_trip.max(MIN_SATURATION_DELAY);
+        duration.unwrap_or_default().saturating_sub(expected)
     }
 
     /// Returns the window of the stream that carries proofs, if it is open and the kernel reports that.
@@ -131,7 +156,7 @@ impl Path {
 
     /// Notes that the validator has answered `length` bytes of padding after `duration`.
     pub(super) fn record_padding(&self, duration: Duration, length: usize) {
-        self.record_answer(Instant::now() - duration, length);
+        self.record_sample(Instant::now() - duration, length);
         if self.get_round_trip().is_some_and(|time| duration >= time + MIN_SATURATION_DELAY) {
             lock_mutex(&self.uplink.0).is_saturated = true;
         }
@@ -139,6 +164,13 @@ impl Path {
 
     /// Notes that the validator has just answered `length` bytes that were queued at `send_time`.
     pub(super) fn record_answer(&self, send_time: Instant, length: usize) {
+        self.record_sample(send_time, length);
+        if length > 0 {
+            lock_mutex(&self.state).last_answer = Some((Instant::now(), send_time.elapsed()));
+        }
+    }
+
+    fn record_sample(&self, send_time: Instant, length: usize) {
         let duration = send_time.elapsed();
         let round_trip = {
             let round_trip = &mut lock_mutex(&self.state).round_trip;
@@ -176,9 +208,36 @@ mod tests {
     }
 
     #[tokio::test(start_paused = true)]
+    async fn a_round_trip_that_is_slightly_too_long_does_not_raise_the_rate_above_the_real_one() {
+        let (uplink, send_time) = (Uplink::default(), Instant::now());
+        // 125 MB/s carry 3 MB in 24 ms.
+        advance(ROUND_TRIP + Duration::from_millis(24)).await;
+        uplink.record_delivery(send_time, 3_000_000, ROUND_TRIP + Duration::from_millis(10));
+        assert!((60e6..=125e6).contains(&uplink.get_rate()), "{}", uplink.get_rate());
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_slow_answer_is_a_queue_delay_and_congestion_halves_the_rate_once_in_an_interval() {
+        let uplink = Arc::<Uplink>::default();
+        let path = Path::new(Arc::clone(&uplink));
+        for (duration_ms, expected_ms) in [(250, 0), (450, 0), (800, 300)] {
+            let send_time = Instant::now();
+            advance(Duration::from_millis(duration_ms)).await;
+            path.record_answer(send_time, 20_000);
+            assert_eq!(path.get_queue_delay(), Duration::from_millis(expected_ms));
+        }
+        let rate = uplink.get_rate();
+        (0..2).for_each(|_| uplink.record_congestion());
+        assert_eq!(uplink.get_rate(), rate / 2.0);
+        advance(CONGESTION_INTERVAL).await;
+        uplink.record_congestion();
+        assert_eq!((uplink.get_rate(), path.get_queue_delay()), (rate / 4.0, Duration::ZERO));
+    }
+
+    #[tokio::test(start_paused = true)]
     async fn the_rate_is_a_lower_bound_that_a_long_burst_approaches() {
         for (rate, length, delay_ms, min_share) in
-            [(2.5e6, 4_500, 5, 0.6), (125e6, 400_000, 0, 0.6), (125e6, 4_500, 2_000, 0.0)]
+            [(2.5e6, 4_500, 5, 0.55), (125e6, 400_000, 0, 0.6), (125e6, 4_500, 2_000, 0.0)]
         {
             let share = estimate_rate(rate, length, Duration::from_millis(delay_ms)).await / rate;
             assert!(min_share < share && share <= 1.0, "{rate} {length}: {share}");

@@ -49,8 +49,15 @@ impl UploadConditions {
         let round_trips = endpoints.iter().filter_map(|each| each.get_path().get_round_trip());
         let round_trip = find_median(round_trips).unwrap_or(UNKNOWN_ROUND_TRIP);
         let uplink = connections.get_uplink();
+        // The reservations only predict the backlog. If they are wrong, most validators' answers show it.
+        let queue_delays = endpoints.iter().map(|each| each.get_path().get_queue_delay());
+        let queue_delay = find_median(queue_delays).unwrap_or_default();
+        if !queue_delay.is_zero() {
+            uplink.record_congestion();
+        }
         let (validator_count, rate) = (committee.get_validator_count(), uplink.get_rate());
-        let conditions = Self::new(validator_count, round_trip, rate, uplink.get_backlog());
+        let backlog = uplink.get_backlog().max(queue_delay);
+        let conditions = Self::new(validator_count, round_trip, rate, backlog);
         if uplink.has_been_saturated() { Self { rate, ..conditions } } else { conditions }
     }
 
