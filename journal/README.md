@@ -185,6 +185,7 @@ its writing, so [the manual](../README.md#manual) is the authority on today's be
 - [An independent trial of batches](independent-trial-batches.md)
 - [An independent trial of relayed proofs](independent-trial-relays.md)
 - [Fault tests that changed with batches](changed-fault-tests-batches.md)
+- [Fault tests that changed with relays and edits of the members](changed-fault-tests-relays.md)
 
 ## Bugs
 
