@@ -264,15 +264,7 @@ fn a_processors_banks_are_frozen_at_once_and_continue_with_new_keys() {
     };
     wait_for_all("submission", 1);
     apply_command(&cluster, format!("member freeze {REGISTRAR} --all"));
-    // A frozen key cannot read. If the denial precedes the agent's read of the record, it reports an error.
-    wait_until("each bank reports the freeze", || {
-        let mut events = list_events(&agent, "error");
-        events.retain(|event| event["message"].as_str().unwrap().contains("frozen"));
-        events.extend(list_events(&agent, "key_frozen"));
-        ["bank-0", "bank-1", "bank-2"]
-            .iter()
-            .all(|name| events.iter().any(|event| event["bank"] == *name))
-    });
+    wait_for_all("key_frozen", 1);
     let first_round =
         apply_command(&cluster, format!("member replace-key {REGISTRAR} --file keys.csv"));
     for name in ["bank-0", "bank-1", "bank-2"] {
