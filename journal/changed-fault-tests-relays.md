@@ -55,7 +55,7 @@ The remaining scenarios, the directed tests with S = 60 s and the exhaustive mod
 
 | Change | Finding |
 | --- | --- |
-| `a_processors_banks_are_frozen_at_once…` accepts an `error` that contains "frozen". | **Weaker, in response to a failure.** The error for any unknown key contains that word, so nothing requires `key_frozen` from a processor. A later commit made the agent read the members after an unranked result, but left the test loose. The remaining race is a known issue. That the banks resume is still checked. |
+| `a_processors_banks_are_frozen_at_once…` accepts an `error` that contains "frozen". | **Weaker, in response to a failure.** The error for any unknown key contains that word, so nothing requires `key_frozen` from a processor. A later commit made the agent read the members after an unranked result, and after this review the test requires `key_frozen` again, and passed eight times. The remaining race is a known issue. That the banks resume is still checked. |
 | `an_unknown_key_continues…` uses rules version 3. | Justified: only releases without rules version 4 wrote that file. Under version 4 it reported seven results instead of three, so it repeated some and lost none. |
 | `registers_again…` expects another message. | As strict. |
 | `refuses_a_change_that_its_approvals_would_make_too_large` | Stricter: the old boundary under rules version 3, and the exact one under version 4. |
@@ -73,6 +73,5 @@ The remaining scenarios, the directed tests with S = 60 s and the exhaustive mod
 
 1. Let the client upload directly if that fits before T + S and a repair does not. Excuse only a bank that got `missing_proof`, or draw longer settlement intervals beside relays.
 2. Allow `missing_proof` in the simulator only for a member without its proof.
-3. Require `key_frozen` from a processor again.
-4. Limit the excuse in `timelines` to rules version 1 and the timeout of one attempt.
-5. Test the report of a low kernel setting, and check the entry of a `ChangeProof` that has one.
+3. Limit the excuse in `timelines` to rules version 1 and the timeout of one attempt.
+4. Test the report of a low kernel setting, and check the entry of a `ChangeProof` that has one.

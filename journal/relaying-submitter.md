@@ -39,7 +39,7 @@ A backlog delays both ways alike, so a fair comparison would choose direct uploa
 | Round trip | the kernel's | Rejected: it ends at a proxy or load balancer. |
 | | the fastest handshake or answer | **Built.** A lone bank without any sends a batch of one if a relay could win, and decides at its first handshake. |
 | Rate | the time to the votes | Rejected: slow validators would make everybody relay, which costs them more. |
-| | the most bytes that were both sent and answered in an interval, less the round trip | **Built.** It is a lower bound, and only its maximum is kept. A link that has become slower shows in the windows. |
+| | the most bytes that were both sent and answered in an interval, less the round trip | **Built.** It is a lower bound, and its maximum is kept until the answers show congestion. |
 | Window | `TCP_INFO`, halved for idle time as the kernel will | **Built.** |
 
 A lone bank keeps its single request and receipt whenever it is known to upload directly. Encoding runs on a blocking thread, after the notices have left.
@@ -49,6 +49,11 @@ A connected bank now sends 12 KB to all validators at one moment. That costs a v
 A processor now also fills 80% of its uplink directly instead of 67%, and collects for 50 ms while it relays.
 
 **A bug.** The assumed 20 Mbit/s was also a floor for measurements. In a trial with 10 validators and 0.5 Mbit/s, nothing was relayed, and 18 of 48 submissions were lost. A rate at which padding has queued for 250 ms now replaces it.
+
+**A second bug, which lost submissions.** The rate was the highest sample ever, and the backlog only a prediction from that rate. At [full size](where-the-time-goes.md#relays), a processor on 1 Gbit/s uploaded directly through a whole burst that needed 1.7, and lost 2,101 on-time submissions.
+The run did not log its estimate. A round trip that is known 10 ms too long inflates a short sample by half, so each sample now includes that error. The decision also got feedback, which covers a link that becomes slower too:
+if the median validator answers over a round trip, and at least 250 ms, later than its fastest answer, that excess counts as backlog, and halves the rate once a second. The two were measured only together, and no test on one machine reproduces the loss.
+This takes the rejected option above as a last resort, with its cost: saturated validators now cause relays too.
 
 **Voters first.** 100 certificates are 550 KB, or 220 ms on 20 Mbit/s. Sending the 67 voters' first saves a computed 75 ms when the others are paused.
 

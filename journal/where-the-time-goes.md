@@ -336,3 +336,152 @@ No run had production-size forests, AVX2 validators, liars, slow start or a hold
 Question, written before the runs: with relayed proofs, can 30 processors take part, the largest with 42% of the banks, and is the receipt's p99 still within 1 s despite the extra half round trip?
 What do the pieces cost validators that had no idle time in the spike? And what do production-size forests, liars and a large holdout change?
 One machine cannot tell, because each relay sends n² pieces, and 67 live validators need about 270 cores in the spike.
+
+**With 500,000 rows and 30 processors, the receipt's p99 is 1.01 and 1.15 s. That is just over twice the limit of two round trips, and misses the target of 0.9 s. The spike takes 3.0 s, against a target of 1 s.
+One run lost 2,101 on-time submissions to a fault of the client, which is fixed.**
+
+Each validator again had 4 vCPUs with AVX-512, and 20 generators had 8 each. The three largest processors had a generator to themselves. No host was replaced. From run 3 on, the validators' data was on the machines' own disks,
+and in runs 1 and 2 on a loop device, whose kernel threads took about 6% of a host. The links had a delay but no slow start. Processors ran the product's submitter, but not the agent.
+
+### Every run
+
+*Large* means 12,000 forests of 1,000 trees, of which four are trained, on 256 rows: proofs of 12 to 18 KB, at 1.4 to 1.7 ms each. *Full* means the committed workloads: 500,000 rows, 1% of forests with 500 trees, and proofs of 15 to 20 KB.
+Runs 1 and 2, 3 to 7, and 8 to 14 each shared a set of machines. Most rows are one run, and the hosts' steal time differs between runs, so small differences mean nothing.
+
+| Run | Code | Proofs | Workload | Receipt p50; p99, s | Relayed | Last report, s | On-time missing |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 1 | `d04191af` | large | `target-hosted` | 0.83; 1.71 | 54% | 1.97 | 0 |
+| 2 | the same | large | `target-hosted-spike` | 1.22; 3.77 | 54% | 3.69 | 0 |
+| 3 | `22f45240` | large | `target-hosted` | 0.74; 1.42 | 67% | 4.34 | 0 |
+| 4 | that, with votes on headers | large | `target-hosted-spike` | 0.57; 2.31 | 47% | 1.05 | 0 |
+| 5 | `22f45240` | large | `target-hosted-spike` | 0.70; 2.18 | 48% | 2.87 | 0 |
+| 6 | `c84cabf0`, yielding to steal time | large | `target-hosted` | 0.74; 1.50 | 53% | 7.77 | 0 |
+| 7 | as run 4 | large | `target-hosted` | 0.61; 3.44 | 51% | 4.78 | 0 |
+| 8 | `ab471759` | large | `target-hosted`, but the 33 lie | 0.64; 1.12 | 36% | 3.22 | 0 |
+| 9 | the same | 105 KB | `relay-lone-bank`, 12 banks on 20 Mbit/s | 1.00; 1.11 | 100% | 0.90 | 0 |
+| 10 | the same | full | `target-hosted` | 0.62; 21.1 | 5% | 6.88 | **2,101** |
+| 11 | `c4a0921f` | full | `target-hosted` | 0.76; **1.01** | 63% | 1.86 | 0 |
+| 12 | the same | full | `target-hosted-spike` | 0.80; **2.96** | 66% | 3.94 | 0 |
+| 13 | the same | full | `target-hosted`; invalid, because the three largest processors started too late | 0.57; 0.83 | 6% | 2.34 | |
+| 14 | the same | full | `target-hosted` | 0.75; **1.15** | 61% | 1.98 | 0 |
+
+The checker read every history. Run 10 has one violation of `delivered_is_recorded` for each lost submission, and the others have none. No relay needed a repair.
+In run 8, 11 validators corrupted their pieces, 11 withheld pieces and verdicts, and 11 lied to banks and peers.
+
+### Run 11: `target-hosted`
+
+This and the next table omit the lists of starved machines.
+
+Rounds: 1. Receipts: 11958. Validators: 100, of which at least 67 were live. Hosts: 100, with 400 cores in all. Load generators: 20. T is the deadline.
+**The receipt's p99 is 1.01 s, against a limit of 0.625 s.**
+**The last live validator reports after 1.86 s, against a limit of 0.988 s.**
+
+| Phase, in seconds | Limit | Half | 90% | 99% | Last |
+| --- | --- | --- | --- | --- | --- |
+| The generator starts the request | 0.000 | 0.000 | 0.002 | 0.009 | 0.046 |
+| A quorum of votes | 0.375 | 0.479 | 0.556 | 0.634 | 0.770 |
+| Then 34 verdicts | 0.000 | 0.000 | 0.003 | 0.013 | 0.049 |
+| Then a quorum of acks | 0.250 | 0.295 | 0.351 | 0.430 | 0.503 |
+| **Receipt** | 0.625 | 0.764 | 0.894 | 1.01 | 1.11 |
+| Of a proof that was uploaded directly |  | 0.582 | 0.706 | 0.834 | 0.950 |
+| Of a proof that was relayed |  | 0.819 | 0.918 | 1.03 | 1.11 |
+| A live validator has answered every request, after T | 0.000 | 0.031 | 0.149 | 0.354 | 0.354 |
+| It closes | 0.238 | 0.747 | 0.761 | 0.786 | 0.786 |
+| It seals | 0.363 | 0.916 | 0.927 | 0.944 | 0.944 |
+| It has the notarization | 0.738 | 1.40 | 1.41 | 1.43 | 1.43 |
+| It decides | 0.863 | 1.57 | 1.58 | 1.59 | 1.59 |
+| It has stored the record | 0.863 | 1.60 | 1.61 | 1.72 | 1.72 |
+| It has verified every proof | 0.000 | 0.196 | 0.483 | 0.505 | 0.505 |
+| **It reports, after T** | 0.988 | 1.84 | 1.86 | 1.86 | 1.86 |
+| A bank has its result, after T | 1.11 | 2.40 | 2.46 | 2.48 | 2.61 |
+
+A receipt needs 0.500 s of round trips to its nearest quorum, and the longer of two queues: 0.125 s to send 67 copies of the proof over its uplink, or as many pieces and to relay them if that is faster, and 0.000 s for 34 verifications on all cores of the running validators. Each is the 99th percentile for this run's arrivals. A verification costs 1.05 ms in a full batch on generator 0.
+
+The last certificate can arrive at T + 0.238 s, 1.5 round trips after its request. A report needs 3 further round trips of 0.250 s, and the validator's own verification of every proof, which can end at T + 0.000 s. A result needs half a round trip more. Signatures, connections and disks count as free.
+
+| Median host, percent of its cores | Proofs | Signatures | Connections | Consensus, storage | Sending, receiving | Kernel, other | Stolen | Waiting for the disk | Waiting | Disk busy, % | Mbit/s out | Mbit/s in |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| T − 30 to T − 2.43, when 90% of the burst has a receipt | 28 | 3 | 4 | 4 | 3 | 16 | 3 | 1 | 38 | 9 | 82 | 81 |
+| The same, on the busiest host | 34 | 3 | 4 | 5 | 3 | 7 | 39 | 0 | 4 | 25 | 85 | 81 |
+| T to T + 1.86, when 90% have reported | 3 | 0 | 2 | 4 | 2 | 11 | 3 | 0 | 75 | 3 | 20 | 17 |
+| The same, on the busiest host | 7 | 1 | 2 | 3 | 3 | 6 | 50 | 0 | 27 | 5 | 19 | 16 |
+| T + 1.86 to T + 2.46, when 90% have a result | 0 | 0 | 3 | 3 | 2 | 8 | 2 | 0 | 83 | 0 | 7 | 4 |
+| The same, on the busiest host | 0 | 0 | 2 | 3 | 3 | 8 | 53 | 1 | 30 | 5 | 39 | 4 |
+
+- Before T, idle cores wait for requests. From T to its report, a live validator waited on average for `bank` 0.594 s, `ballots` 0.324 s, `stored` 0.240 s, `manifests` 0.198 s, `closed` 0.171 s, `verifier` 0.141 s, `proposal` 0.123 s, `disk` 0.035 s, `fetch` 0.007 s, `requests` 0.006 s.
+- The timelines of round 1 show that a bank held votes without sending its admission (up to 0.603 s, bank-11463, bank-2787); the process was paused, or got no processor (up to 0.323 s, validator-12, validator-17, validator-20, validator-21, validator-22, 28 more).
+- 7499 of 11958 proofs were relayed, and 0 of those were repaired, by 0 uploads. A submitter sent on average 618 KB of proofs and pieces for each, instead of 1613 KB.
+- The 120 slowest receipts took at least 1.01 s. They waited 0.168 s longer than the median for the votes, while the median host was 50% busy. 72% waited last for validator 49, against 19% of all. 99% were sent during the fault pause of 33 validators, against 40% of all. 45% were sent in the second from T − 12, against 3% of all.
+- Validator 43 reported round 1 last, after 1.86 s, against 1.84 for the median. The tail from the 90% is 0.005 s. The reason is waiting for others. Its wait `bank` took 0.639 s, against 0.603. Since the burst began, its CPU time was 43.6 s, against 49.3. The hypervisor took 1% of its host, against 3%.
+
+### Run 12: `target-hosted-spike`
+
+Rounds: 1. Receipts: 12000. Validators: 100, of which at least 67 were live. Hosts: 100, with 400 cores in all. Load generators: 20. T is the deadline.
+**The receipt's p99 is 2.96 s, against a limit of 0.625 s.**
+**The last live validator reports after 3.94 s, against a limit of 0.750 s.**
+
+| Phase, in seconds | Limit | Half | 90% | 99% | Last |
+| --- | --- | --- | --- | --- | --- |
+| The generator starts the request | 0.000 | 0.000 | 0.003 | 0.009 | 0.046 |
+| A quorum of votes | 0.375 | 0.503 | 1.04 | 1.52 | 1.93 |
+| Then 34 verdicts | 0.000 | 0.001 | 1.08 | 1.37 | 1.63 |
+| Then a quorum of acks | 0.250 | 0.299 | 0.527 | 0.913 | 1.75 |
+| **Receipt** | 0.625 | 0.805 | 2.37 | 2.96 | 3.58 |
+| Of a proof that was uploaded directly |  | 0.580 | 2.13 | 2.45 | 3.31 |
+| Of a proof that was relayed |  | 0.858 | 2.48 | 3.05 | 3.58 |
+| A live validator has answered every request, after T | 0.000 | 0.014 | 0.023 | 0.031 | 0.031 |
+| It closes | 0.000 | 0.014 | 0.023 | 0.031 | 0.031 |
+| It seals | 0.125 | 0.198 | 0.214 | 0.222 | 0.222 |
+| It has the notarization | 0.500 | 0.674 | 0.686 | 0.695 | 0.695 |
+| It decides | 0.625 | 0.858 | 0.869 | 0.878 | 0.878 |
+| It has stored the record | 0.625 | 0.882 | 0.898 | 0.921 | 0.921 |
+| It has verified every proof | 0.000 | 0.052 | 0.934 | 2.25 | 2.25 |
+| **It reports, after T** | 0.750 | 1.07 | 2.02 | 3.94 | 3.94 |
+| A bank has its result, after T | 0.875 | 1.68 | 1.80 | 2.58 | 3.51 |
+
+A receipt needs 0.500 s of round trips to its nearest quorum, and the longer of two queues: 0.125 s to send 67 copies of the proof over its uplink, or as many pieces and to relay them if that is faster, and 0.000 s for 34 verifications on all cores of the running validators. Each is the 99th percentile for this run's arrivals. A verification costs 1.31 ms in a full batch on generator 0.
+
+The last certificate can arrive at T + 0.000 s, 1.5 round trips after its request. A report needs 3 further round trips of 0.250 s, and the validator's own verification of every proof, which can end at T + 0.000 s. A result needs half a round trip more. Signatures, connections and disks count as free.
+
+| Median host, percent of its cores | Proofs | Signatures | Connections | Consensus, storage | Sending, receiving | Kernel, other | Stolen | Waiting for the disk | Waiting | Disk busy, % | Mbit/s out | Mbit/s in |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| T − 5 to T − 0.91, when 90% of the burst has a receipt | 50 | 4 | 5 | 7 | 4 | 18 | 9 | 0 | 4 | 9 | 265 | 243 |
+| The same, on the busiest host | 35 | 6 | 5 | 8 | 4 | 5 | 37 | 0 | 2 | 14 | 300 | 246 |
+| T to T + 2.02, when 90% have reported | 23 | 0 | 3 | 3 | 1 | 10 | 10 | 0 | 51 | 0 | 32 | 7 |
+| The same, on the busiest host | 77 | 0 | 2 | 4 | 1 | 11 | 6 | 0 | 0 | 1 | 9 | 7 |
+
+- Before T, idle cores wait for requests. From T to its report, a live validator waited on average for `ballots` 0.331 s, `verifier` 0.294 s, `manifests` 0.197 s, `closed` 0.180 s, `stored` 0.159 s, `proposal` 0.121 s, `disk` 0.028 s, `requests` 0.014 s, `fetch` 0.006 s.
+- The timelines of round 1 show that proofs waited for the verifiers (up to 2.88 s); the process was paused, or got no processor (up to 0.330 s, validator-12, validator-17, validator-20, validator-21, validator-22, 28 more).
+- 7924 of 12000 proofs were relayed, and 0 of those were repaired, by 0 uploads. A submitter sent on average 564 KB of proofs and pieces for each, instead of 1613 KB.
+- The 120 slowest receipts took at least 2.97 s. They waited 1.20 s longer than the median for the votes, while the median host was 98% busy. 100% came from generator 17, against 9% of all. 100% shared the uplink of processor 2, against 9% of all. 89% waited last for validator 60, against 19% of all. 70% were sent during the fault pause of 33 validators, against 35% of all. 95% were sent in the second from T − 5, against 21% of all.
+- Validator 3 reported round 1 last, after 3.94 s, against 1.07 for the median. The tail from the 90% is 1.92 s. The reason is a slower machine. Its wait `verifier` took 3.01 s, against 0.000. Since the burst began, its CPU time was 19.3 s, against 17.1. The hypervisor took 45% of its host, against 7%.
+
+### What changed between the runs
+
+- **Packets.** In run 1 the median host was 82% busy or stolen, against 52% without relays. A write to each of 99 peers every 16 ms cost about a sixth of four cores at any load.
+  [A flush every 49 ms](relay-service.md), verifiers that pause for waiting pieces, and the other disk brought that to 55% in run 3, and the spike from 3.8 to 2.2 s. They were not measured separately.
+- **Reports after 4 s** in runs 3, 6 and 7: a relayed batch that straddled the deadline counted the paused validators as decoding for 3 s. It is now withdrawn like a direct one, and validators close at T + 0.75 s.
+- **Lone banks** all relayed in runs 1 to 7, although their links had no limit. They now [measure their uplink](relaying-submitter.md#when-to-relay) first.
+- **Run 10.** The largest processor needs 1.7 Gbit/s for direct uploads and has 1. It still relayed almost nothing, queued for up to 37 s, and lost its last submissions. [The cause](relaying-submitter.md#when-to-relay) was a decision without feedback.
+
+### Votes on headers
+
+[The alternative](../experiments/header-votes) votes at once, and has every validator verify before its ack. Its median is 0.13 s better in both workloads, which is the relay's hop.
+Its p99 in the spike is no better, 2.31 s against 2.18. In the ordinary burst it was 3.44 s against 1.42, though with a host that lost 57% of its time instead of 48%.
+It makes the slowest validator's verifier part of every receipt, and AVX2 would make that worse. It wins nowhere clearly, so it is not shipped. Each figure is one run, and none had AVX2.
+
+### Starved hosts
+
+In run 3, 96% of the slowest receipts waited for one validator. Samples of its threads show a steal time of 40 to 85% for 13 s, and runnable API threads that waited about ten times as long as they ran.
+Its verifiers used about a core meanwhile, so we guessed that it should [leave proofs to the others](../experiments/starved-hosts). In run 6 that cut the busiest host's verification from 28% to 10%, and the p99 stayed at 1.5 s,
+while the last report took 7.8 s. A host with that much steal time is a 34th failure, and no scheduling inside it helps.
+
+### What stands in the way
+
+1. **The relay's hop.** A relayed receipt has a median of 0.82 s, against 0.58 s for a direct one. The hop is 0.125 s of that, and the longer batch window and the flush about 0.05 s. A processor with 42% of the banks on 1 Gbit/s must relay at least half.
+2. **The slowest host of an exact quorum** adds the other 0.2 s up to the p99, and more when it is starved.
+3. **The spike saturates the validators:** half of their time verifies, 18% is in the kernel and the tunnel, and 9% is stolen. Late certificates then make the backups verify too. The wait for verdicts has a p99 of 1.4 s.
+   Relays were expected to shorten the spike, and did not: it took 1.0 to 1.3 s with 16 equal processors on 10 Gbit/s, before relays. Run 12 relayed 66% of the proofs, and run 5 48%, probably because a submitter now takes slow validators for a congested uplink.
+4. **The report** still waits until T + 0.75 s for submissions that straddle the deadline.
+
+No run had AVX2 validators, slow start, or large forests on 500,000 rows for all banks, whose proofs would take hundreds of core-hours.
