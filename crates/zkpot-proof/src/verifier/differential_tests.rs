@@ -12,6 +12,7 @@ use zkpot_model::{
 };
 
 use super::*;
+use crate::benchmark_sums::StatedLabelSum;
 use crate::field::{Field, ONE, ZERO, decode_field, encode_field, reduce_wide_bytes};
 use crate::forest::constraints::Challenges;
 use crate::forest::digit_forms::DigitForms;
@@ -180,7 +181,6 @@ fn model_weights_do_not_depend_on_the_row_count() {
     let rng = &mut StdRng::seed_from_u64(2);
     let benchmarks = [1, 4097, 50_000, 1 << 20]
         .map(|count| generate_benchmark(count, 1, ValueDistribution::Zero, 1));
-    let verifiers = benchmarks.clone().map(|benchmark| PackedBenchmark::new(benchmark.into()));
     let shapes = [1, 30, 512].into_iter().flat_map(list_forest_shapes);
     for shape in shapes.filter(|shape| !shape.is_extended()).chain(list_forest_shapes(1024)) {
         let base = ForestLayout::new(&shape, 1);
@@ -216,10 +216,11 @@ fn model_weights_do_not_depend_on_the_row_count() {
             score: Default::default(),
         };
         let mut expected = BTreeMap::new();
-        let cases = benchmarks.iter().zip(&verifiers);
-        for ((benchmark, sums), version) in
-            cases.flat_map(|case| [(case, ProofVersion::V2), (case, ProofVersion::V3)])
+        for (benchmark, version) in
+            benchmarks.iter().flat_map(|case| [(case, ProofVersion::V2), (case, ProofVersion::V3)])
         {
+            // The labels enter only through this sum, so a random one stands for any labels.
+            let sums = &StatedLabelSum(sample_fields(1, rng)[0]);
             let layout = &ForestLayout::new(&shape, benchmark.get_row_count())
                 .select_format(ProofFormat::new(version));
             challenges.tau = sample_fields(layout.benchmark_bits, rng);
