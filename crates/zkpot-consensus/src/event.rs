@@ -113,6 +113,9 @@ pub enum Effect {
     /// This transaction is admitted or its round is final, so no receipt waits for its verdict any
     /// more. The host may verify other proofs first (rule A5).
     DeferVerification(TransactionId),
+    /// Replace the [`VerificationJob::due_at`] of this transaction, if its job is in the queue of
+    /// [`Priority::Receipt`] (rule A5).
+    RescheduleVerification(TransactionId, Duration),
     /// Check the own piece, send it to the recipients, collect the peers' pieces, decode them and report
     /// [`Event::RelayEnded`] (rule A10). The host needs no timer: [`Effect::EndRelay`] ends the wait.
     StartRelay(RelayJob),

@@ -154,6 +154,14 @@ impl Peers {
         self.get_suspicion_start(key).is_some()
     }
 
+    /// Returns whether `key` is an unsuspected peer whose heartbeat is not overdue (rule A5). A failure ends
+    /// that over a second before the suspicion, because an error costs only some verifications.
+    pub fn is_active(&self, key: &PublicKey, now: Duration) -> bool {
+        let interval = self.scale_to_peer_count(Parameters::default().heartbeat_interval);
+        let peer = self.get(key).filter(|peer| peer.suspected_since.is_none());
+        peer.and_then(|peer| peer.last_heard_at).is_some_and(|at| now < at + interval * 5 / 4)
+    }
+
     /// Returns what `key`, a peer or this validator, has announced by rule F4.
     pub fn get_write_latency(&self, key: &PublicKey) -> Duration {
         self.get(key).map_or(self.last_sent_write_latency, |peer| peer.write_latency)

@@ -76,6 +76,8 @@ pub(crate) struct Driver {
     new_jobs: Vec<VerificationJob>,
     /// The transactions whose jobs the current effects defer.
     deferred_ids: Vec<TransactionId>,
+    /// The jobs that the current effects give another `due_at`.
+    new_due_times: Vec<(TransactionId, Duration)>,
     /// The unreported rounds whose rewards have not been verified again (rule P4).
     unconfirmed_rounds: BTreeSet<Round>,
     /// The last round whose deadline the verifiers know to have passed.
@@ -107,6 +109,7 @@ impl Driver {
             candidates: Vec::new(),
             new_jobs: Vec::new(),
             deferred_ids: Vec::new(),
+            new_due_times: Vec::new(),
             closed_round: 0,
             last_publication: Instant::now(),
             has_unpublished_request: false,
@@ -329,6 +332,7 @@ impl Driver {
                 self.update_verifiers();
                 self.services.workers.cancel_verification(id);
             }
+            Effect::RescheduleVerification(id, due_at) => self.new_due_times.push((id, due_at)),
             Effect::ConfirmRewards(record) => {
                 self.services.workers.confirm_rewards(record, self.inbox.clone());
             }
@@ -354,6 +358,7 @@ impl Driver {
     fn update_verifiers(&mut self) {
         let bank_count = self.replica.get_ledger().get_configuration().get_member_count();
         self.services.workers.start_verifications(mem::take(&mut self.new_jobs), bank_count);
+        self.services.workers.reschedule_verifications(mem::take(&mut self.new_due_times));
         self.services.workers.defer_verifications(mem::take(&mut self.deferred_ids));
     }
 

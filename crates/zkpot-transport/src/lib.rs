@@ -28,6 +28,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::net::SocketAddr;
 use std::path::PathBuf;
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
 use std::time::{Duration, Instant};
 
 use futures::FutureExt;
@@ -144,6 +145,7 @@ struct Context {
     /// The bytes per second for which each relay connection opens its window, at every change.
     relay_rate: watch::Sender<usize>,
     piece_queued: Notify,
+    is_backlogged: AtomicBool,
 }
 
 /// The validators to keep links to.
@@ -237,6 +239,7 @@ impl Transport {
             last_refusal_log: Mutex::default(),
             relay_rate: watch::Sender::new(0),
             piece_queued: Notify::new(),
+            is_backlogged: false.into(),
         });
         let accept_peers = inbound::accept_peers(Arc::clone(&context), listener);
         (context.spawn_task)("peer listener", accept_peers.boxed());

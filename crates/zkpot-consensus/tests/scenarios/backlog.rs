@@ -1,5 +1,6 @@
 //! A backlog of proofs costs time, but no on-time submission (rules A4, A5 and S2).
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use zkpot_consensus::{Event, Refusal, Response};
@@ -88,6 +89,38 @@ fn the_others_take_over_from_a_slow_validator_that_the_quorum_needs() {
     cluster.nodes[4].verification_cost = 10 * PROOF_COST;
     let wait = measure_longest_wait(&mut cluster, 5);
     assert!(wait < (FULL_BACKLOG * 3 / 4 - seconds(1)) * 5 / 4, "{wait:?}");
+}
+
+#[test]
+fn queued_proofs_are_assigned_anew_before_silent_validators_are_suspected() {
+    let mut cluster = start_cluster(3, PROOF_COST);
+    (5..7).for_each(|index| cluster.restart(index));
+    cluster.run_for(seconds(1));
+    cluster.nodes.iter_mut().for_each(|node| node.verifier.is_busy = true);
+    let send_requests = |cluster: &mut Cluster, bank_index| {
+        let bank = Bank::new(cluster.sign_submission(bank_index, 1));
+        for index in 0..5 {
+            cluster.stream_request(index, 0, bank.build_request(cluster, index), Duration::ZERO);
+        }
+    };
+    (0..20).for_each(|bank_index| send_requests(&mut cluster, bank_index));
+    cluster.partition(0..5);
+    cluster.run_for(milliseconds(400));
+    assert!(cluster.get_status(0).peers.iter().all(|peer| !peer.is_suspected));
+    send_requests(&mut cluster, 20);
+    cluster.run_for(milliseconds(1));
+
+    let mut assigned_counts = BTreeMap::new();
+    for node in &mut cluster.nodes[..5] {
+        let jobs = Vec::from_iter(std::iter::from_fn(|| {
+            node.verifier.is_busy = false;
+            node.verifier.start_next_job()
+        }));
+        for job in jobs.iter().filter(|job| job.due_at == jobs[0].due_at) {
+            *assigned_counts.entry(job.transaction_id).or_insert(0) += 1;
+        }
+    }
+    assert_eq!(Vec::from_iter(assigned_counts.into_values()), [3; 20]);
 }
 
 #[test]

@@ -28,6 +28,13 @@ impl Verifier {
         }
     }
 
+    pub fn reschedule_job(&mut self, id: TransactionId, due_at: Duration) {
+        let job = self.jobs.extract_if(.., |_, job| job.transaction_id == id).next();
+        if let Some((_, job)) = job {
+            self.queue_job(VerificationJob { due_at, ..job });
+        }
+    }
+
     pub fn start_next_job(&mut self) -> Option<VerificationJob> {
         if self.is_busy {
             return None;

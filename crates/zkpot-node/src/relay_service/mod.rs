@@ -241,6 +241,7 @@ impl RelayContext {
             None => Some(job.piece.clone()),
         };
         if let Some(piece) = piece {
+            self.transport.set_backlogged(self.workers.is_backlogged());
             self.transport.send_piece(&job.recipients, job.relay_id, piece, priority);
         }
     }

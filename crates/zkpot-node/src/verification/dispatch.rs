@@ -39,6 +39,8 @@ pub(super) struct Dispatcher<R> {
     saturation_end_ms: AtomicU64,
     /// Likewise, until when no worker starts a batch.
     pause_end_ms: AtomicU64,
+    /// Whether the queue had a backlog when a worker last looked for a batch.
+    has_backlog: AtomicBool,
     /// No worker locks it.
     pause_budget: Mutex<TokenBucket>,
 }
@@ -69,6 +71,7 @@ impl<R> Dispatcher<R> {
             throttle_end_ms: 0.into(),
             saturation_end_ms: 0.into(),
             pause_end_ms: 0.into(),
+            has_backlog: false.into(),
             pause_budget: Mutex::default(),
         }
     }
@@ -79,7 +82,7 @@ impl<R> Dispatcher<R> {
         self.wake_idle_worker();
     }
 
-    /// Equals [`Self::send_edit`] for an edit that only removes jobs, and so needs no idle worker.
+    /// Equals [`Self::send_edit`] for an edit that adds no job, and so needs no idle worker.
     pub fn send_removal(&self, edit: impl FnOnce(&mut JobQueue<R>) + Send + 'static) {
         // The receiver is gone only after `stop_workers`.
         let _ = self.edit_sender.send(Box::new(edit));
@@ -108,6 +111,11 @@ impl<R> Dispatcher<R> {
     /// [`SATURATION_DURATION`].
     pub fn is_saturated(&self) -> bool {
         self.is_throttled() || self.is_mostly_busy() || self.is_before(&self.saturation_end_ms)
+    }
+
+    /// Returns whether the queue has a backlog. It never blocks.
+    pub fn is_backlogged(&self) -> bool {
+        self.has_backlog.load(Ordering::Relaxed)
     }
 
     /// Applies `edit` at once. Only a worker may call it, from its `run_batch`.
@@ -149,6 +157,7 @@ impl<R> Dispatcher<R> {
             let now = Instant::now();
             let (next_batch, next_start_time) =
                 (queue.start_batch(now), queue.find_start_time(now));
+            self.has_backlog.store(queue.has_backlog(), Ordering::Relaxed);
             drop(guard);
             let Some((running, batch)) = next_batch else {
                 match next_start_time {

@@ -41,9 +41,9 @@ use crate::process::threads::{CorePinning, lower_thread_priority, measure_cpu_ti
 /// What a background thread adds to the nice value of a foreground one. It has a seventh of its weight.
 const BACKGROUND_NICENESS_OFFSET: u8 = 9;
 /// That weight would still take a fifth of the verifiers' time in a burst. So a batch for which no client
-/// waits is also postponed while most foreground workers are busy, in steps and up to a limit.
+/// waits is also postponed while most foreground workers are busy, in steps and up to a limit that covers a spike.
 const POSTPONEMENT_STEP: Duration = Duration::from_millis(10);
-const MAX_POSTPONEMENT: Duration = Duration::from_secs(2);
+const MAX_POSTPONEMENT: Duration = Duration::from_secs(4);
 /// A request or a piece that waits longer than this for a thread throttles the workers for [`THROTTLE_DURATION`].
 const MAX_REQUEST_WAIT: Duration = Duration::from_millis(20);
 /// One that waits longer than this pauses them: a receipt needs a quorum's votes, but only f + 1 verdicts.
@@ -159,6 +159,26 @@ impl WorkerPool {
                 });
             }
         }
+    }
+
+    /// Gives each of these jobs a new `due_at`, if a receipt waits for it and it has not started.
+    pub fn reschedule_verifications(&self, due_times: Vec<(TransactionId, Duration)>) {
+        if due_times.is_empty() {
+            return;
+        }
+        self.foreground.send_removal(move |queue| {
+            for (id, due_at) in due_times {
+                if let Some(mut proof) = queue.remove_receipt_proof(id) {
+                    proof.job.due_at = due_at;
+                    queue.push_proof(proof);
+                }
+            }
+        });
+    }
+
+    /// Returns whether receipts wait for several batches of each worker.
+    pub fn is_backlogged(&self) -> bool {
+        self.foreground.is_backlogged()
     }
 
     /// Moves the jobs of the admitted transactions `ids` to the background, unless they have started.

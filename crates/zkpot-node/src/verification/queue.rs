@@ -8,6 +8,7 @@ use std::time::{Duration, Instant};
 
 use zkpot_consensus::Priority;
 use zkpot_ledger::{Round, TransactionId};
+use zkpot_proof::PREFERRED_BATCH_SIZE;
 
 use super::batch_size::MIN_SHARE;
 use super::confirmations::{ConfirmationJob, Confirmations};
@@ -132,6 +133,11 @@ impl<R> JobQueue<R> {
     /// Removes the proof of `id` if a receipt waits for it, unless its batch has started.
     pub fn remove_receipt_proof(&mut self, id: TransactionId) -> Option<QueuedProof> {
         self.receipt_proofs.remove_proof(id)
+    }
+
+    /// Returns whether receipts wait for more than two full batches of each worker.
+    pub fn has_backlog(&self) -> bool {
+        self.receipt_proofs.len() > 2 * PREFERRED_BATCH_SIZE * self.worker_count
     }
 
     /// Removes the proof of `id`, unless its batch has started.

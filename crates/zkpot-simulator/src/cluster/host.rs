@@ -441,6 +441,9 @@ impl Cluster {
                     self.schedule_input(0, index, Input::Event(Box::new(event)));
                 }
                 Effect::DeferVerification(id) => process.verifier.defer_job(id),
+                Effect::RescheduleVerification(id, due_at) => {
+                    process.verifier.reschedule_job(id, due_at)
+                }
                 Effect::Respond(id, draft) => {
                     let response = draft.sign(&get_validator_signer(index));
                     self.write_trace(format_args!("{index} answers request {id}: {response:?}"));

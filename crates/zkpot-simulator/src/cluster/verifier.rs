@@ -29,6 +29,17 @@ impl VerifierQueue {
             self.jobs.insert((Priority::Backfill, Duration::ZERO, arrival_index), job);
         }
     }
+
+    /// Gives the job of `id` another position, if a receipt waits for it and it is queued.
+    pub fn reschedule_job(&mut self, id: TransactionId, due_at: Duration) {
+        let is_awaited = |key: &(_, _, _), job: &mut VerificationJob| {
+            key.0 == Priority::Receipt && job.transaction_id == id
+        };
+        let awaited = self.jobs.extract_if(.., is_awaited).next();
+        if let Some(((.., arrival_index), job)) = awaited {
+            self.jobs.insert((Priority::Receipt, due_at, arrival_index), job);
+        }
+    }
 }
 
 impl Cluster {

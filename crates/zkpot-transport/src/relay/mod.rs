@@ -8,6 +8,7 @@ mod queue;
 mod receiver;
 mod sender;
 
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -57,6 +58,11 @@ impl Transport {
             peer.piece_queue.push_frame(priority, &frame, now);
         }
         self.context.piece_queued.notify_one();
+    }
+
+    /// Says whether the validator's work queues for its cores. Pieces are then written less often.
+    pub fn set_backlogged(&self, is_backlogged: bool) {
+        self.context.is_backlogged.store(is_backlogged, Ordering::Relaxed);
     }
 
     /// Makes each relay connection, and each later one, send enough padding to carry `bytes_per_second`.

@@ -25,7 +25,8 @@ use self::open_requests::{OpenRequest, OpenRequests, RequestKey};
 use self::open_votes::OpenVotes;
 use self::relay_quota::RelayQuotas;
 use self::senders::Senders;
-use self::transactions::{AcceptedTransaction, QueuePosition, Transactions};
+use self::transactions::{AcceptedTransaction, Transactions};
+use self::verification_order::QueuePosition;
 use super::sealing::{PendingWork, Sealer};
 use super::store::{RoundStore, StoredAdmission};
 use crate::checker::{CheckedAdmission, CheckedMember, CheckedVoteRequest};
@@ -135,7 +136,7 @@ impl Admitter {
         arrival: Timestamp,
         round: &mut AdmissionContext,
     ) {
-        let position = QueuePosition::new(&requester, arrival.monotonic, round);
+        let position = QueuePosition::new(&requester, arrival.monotonic);
         let relay_state =
             relay.map_or(Ok(()), |relay| self.start_relay(*relay, &members, arrival, round));
         let round_state = match round.sealer.is_sealed() {
@@ -287,6 +288,7 @@ impl Admitter {
         round: &mut AdmissionContext,
     ) {
         let Some(sender) = self.transactions.record_verdict(&id, verdict) else { return };
+        self.transactions.order.update_ranks(round);
         if verdict == Verdict::Invalid {
             self.senders.record_invalid_proof(sender);
             self.open_votes.remove_votes(id);

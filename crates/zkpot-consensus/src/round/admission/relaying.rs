@@ -9,7 +9,8 @@ use zkpot_ledger::{
 };
 
 use super::open_requests::OpenRequest;
-use super::transactions::{QueuePosition, is_proof_length_valid};
+use super::transactions::is_proof_length_valid;
+use super::verification_order::QueuePosition;
 use super::{AdmissionContext, Admitter};
 use crate::checker::CheckedMember;
 use crate::refusal::Refusal;
@@ -174,8 +175,8 @@ impl Admitter {
             match (transaction, waiters.first()) {
                 (Some(transaction), Some((key, _))) => {
                     let requester = &self.requests.get_request(key).requester;
-                    let position = *position
-                        .get_or_insert_with(|| QueuePosition::new(requester, decoded_at, round));
+                    let position =
+                        *position.get_or_insert_with(|| QueuePosition::new(requester, decoded_at));
                     if let Err(refusal) = self.accept_transaction(id, transaction, position, round)
                     {
                         self.answer_waiters(&id, round, |request, index, _| {

@@ -7,9 +7,8 @@ use zkpot_ledger::{BodyKind, Header, Threshold, Transaction, TransactionId};
 
 use super::AdmissionContext;
 use super::senders::SenderKey;
-use super::verification_order::compute_queue_delay;
+use super::verification_order::{QueuePosition, VerificationOrder};
 use crate::event::{Priority, Verdict};
-use crate::response::Requester;
 use crate::storage::Write;
 use crate::verification::Job;
 
@@ -26,23 +25,6 @@ pub(super) struct AcceptedTransaction {
     pub verdict: Option<Verdict>,
 }
 
-/// How a request has its new proofs queued.
-#[derive(Clone, Copy)]
-pub(super) struct QueuePosition {
-    /// The monotonic time of its arrival.
-    pub arrival: Duration,
-    /// How much later this validator's rank orders a proof, if the request can take unverified votes.
-    pub delay: Option<Duration>,
-}
-
-impl QueuePosition {
-    pub fn new(requester: &Requester, arrival: Duration, round: &AdmissionContext) -> Self {
-        let seed = requester.stream_id.map(|_| requester.batch.get_rank_seed());
-        let delay = seed.map(|seed| compute_queue_delay(&seed, round.scope, round.context));
-        Self { arrival, delay }
-    }
-}
-
 #[derive(Debug, Default)]
 pub(super) struct Transactions {
     accepted: BTreeMap<TransactionId, AcceptedTransaction>,
@@ -51,6 +33,7 @@ pub(super) struct Transactions {
     rejected_proof_bytes: usize,
     /// Whether the host or a verdict has shown that the round's benchmark is stored.
     pub has_benchmark: bool,
+    pub order: VerificationOrder,
 }
 
 impl Transactions {
@@ -90,8 +73,8 @@ impl Transactions {
             verdict: None,
         };
         let mut due_at = position.arrival;
-        if let Some(delay) = position.delay.filter(|_| self.may_vote_unverified(accepted, round)) {
-            due_at += delay;
+        if position.seed.is_some() && self.may_vote_unverified(accepted, round) {
+            due_at = self.order.rank_proof(id, position, round);
             // The write overlaps the verification, so neither kind of vote waits for both in turn.
             if round.store.stored_ids.insert(id) {
                 let write = Write::Transaction(round.scope.get_round(), id, transaction.clone());
