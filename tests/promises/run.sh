@@ -2,6 +2,7 @@
 # Usage: tests/promises/run.sh [WORKLOAD_FILE...]
 # Runs each workload, and checks its history with the built-in checker and with check_history.py. The
 # default is every file in workloads/ beside this script. It needs a release build, and PyNaCl.
+# SEED replaces the files' seeds.
 set -euo pipefail
 script_directory=$(dirname "$(realpath "$0")")
 bench=$script_directory/../../target/release/zkpot-bench
@@ -9,9 +10,9 @@ bench=$script_directory/../../target/release/zkpot-bench
 
 # Arguments: a workload file, and a directory for the run.
 check_workload() {
-  local command=("$bench" run "$1" --directory "$2/run" --history "$2/history.json") status=0
+  local command=("$bench" run "$1" ${SEED:+--seed "$SEED"} --directory "$2/run" --history "$2/history.json") status=0
   grep --quiet '^#.*count as missing' "$1" || command+=(--require-receipts)
-  "$bench" prepare "$1" || return
+  "$bench" prepare "$1" ${SEED:+--seed "$SEED"} || return
   case $(basename "$1" .toml) in
     backlog) command=("$script_directory/run_pinned.sh" 0,1 "${command[@]}") ;;
     repair) python3 "$script_directory/damage_files.py" 1 "$2"/run/validator-{0,1}/data & ;;

@@ -24,7 +24,8 @@ from formats import (
 from nacl.signing import SigningKey
 from relays import build_relays, compute_request_digest
 
-RELAY_LABELS = ("relayed", "inconsistent_pieces")
+# `unrepaired` uploads no proof, so only a successful relay gives it a receipt.
+RELAY_LABELS = ("relayed", "unrepaired", "invalid_pieces", "inconsistent_pieces")
 # How long a relayed request may take before the proofs without a vote are uploaded.
 RELAY_WAIT_SECONDS = 0.5
 
@@ -44,7 +45,7 @@ class BatchAttempt(Attempt):
         self.certificates, self.configuration_hash = {}, None
         proofs, self.relays = [transaction["proof"] for _, transaction in members], None
         if label in RELAY_LABELS:
-            self.relays = build_relays(self.batch_id, proofs, len(self.committee), label == "inconsistent_pieces")
+            self.relays = build_relays(self.batch_id, proofs, len(self.committee), label)
 
     def encode_member(self, index, has_proof):
         key, transaction = self.members[index]
@@ -122,7 +123,8 @@ class BatchAttempt(Attempt):
         signer = self.committee.index(validator)
         task = asyncio.create_task(self.request_votes(validator, indices, has_proofs=False, relay=self.relays[signer]))
         await asyncio.wait([task], timeout=RELAY_WAIT_SECONDS)
-        if missing := [i for i in indices if all(vote["signer"] != signer for vote in self.select_votes(i))]:
+        missing = [i for i in indices if all(vote["signer"] != signer for vote in self.select_votes(i))]
+        if missing and self.label != "unrepaired":
             await self.request_votes(validator, missing)
         await task
 

@@ -156,7 +156,8 @@ class Trial:
         """Returns the piece of `validator`, under a plan that may be malformed."""
         ids = batch.content["member_ids"][:64]
         proofs = [self.transactions[i][1]["proof"] if i in self.transactions else "" for i in ids]
-        batch.relays = batch.relays or build_relays(batch.id, proofs, RUNNING_COUNT + 1, self.is_drawn(0.5))
+        label = "inconsistent_pieces" if self.is_drawn(0.5) else "invalid_pieces"
+        batch.relays = batch.relays or build_relays(batch.id, proofs, RUNNING_COUNT + 1, label)
         if not batch.relays:
             return None
         keys = [self.consortium.public_keys[f"validator-{index}"] for index in range(RUNNING_COUNT)]

@@ -28,6 +28,8 @@ def parse_options():
     parser.add_argument("--seconds", type=int, default=120, help="the duration of the load")
     parser.add_argument("--validators", type=int, default=7)
     parser.add_argument("--agents", type=int, default=6)
+    parser.add_argument("--hosted-banks", type=int, default=12, help="those of one processor's agent")
+    parser.add_argument("--relaying-banks", type=int, default=8, help="each relays one proof in each round")
     parser.add_argument("--round-seconds", type=int, default=8)
     parser.add_argument("--faults", nargs="+", choices=[*sorted(set(FAULT_KINDS)), "none"])
     parser.add_argument("--outage-rate", type=float, default=0.08, help="faults beyond f")
@@ -36,6 +38,10 @@ def parse_options():
     parser.add_argument("--jump-rate", type=float, default=0.15, help="short jumps of all clocks")
     parser.add_argument("--flood", action="store_true", help="one member exceeds its quotas")
     parser.add_argument("--latency-ms", type=int, default=0, help="the maximum one-way delay")
+    parser.add_argument(
+        "--old-binary", type=lambda text: Path(text).resolve(),
+        help="release 0.4.2; it creates the genesis, most validators start on it, and half of their restarts upgrade them",
+    )  # fmt: skip
     parser.add_argument("--faulty-peers", type=int, default=0, help="see faulty_peer.py")
     parser.add_argument("--packet-loss", type=int, default=0, help="dropped packets per thousand")
     parser.add_argument("--public", action="store_true", help="validators have public access")

@@ -10,6 +10,7 @@ import sys
 from collections import Counter, defaultdict
 from pathlib import Path
 
+from batches import RELAY_LABELS
 from formats import (
     compute_fault_limit,
     compute_id,
@@ -26,7 +27,8 @@ STATUS_CODES = {
     403: "unauthorized unknown_bank unknown_operator",
     404: "not_found not_final",
     409: "late round_not_open benchmark_unavailable release_too_early stale_configuration wrong_gateway missing_proof",
-    422: "invalid_proof invalid_signature wrong_chain unregistered_commitment wrong_benchmark",
+    422: "invalid_proof invalid_signature wrong_chain unregistered_commitment wrong_benchmark invalid_change"
+    " insufficient_approvals",
     429: "submission_limit",
     500: "internal",
     503: "recovering no_quorum overloaded",
@@ -38,6 +40,7 @@ FORGERY_CODES = {
     "chain": "wrong_chain",
     "benchmark": "wrong_benchmark",
 }
+FORGED_EDIT_CODES = {"invalid_change", "insufficient_approvals", "invalid_signature", "unauthorized", "unknown_bank"}
 DISK_LOSSES = ("wipe", "rollback", "damage")
 LINK_FAULTS = ("partition", "cut_inbound", "cut_outbound", "isolate")
 # How long a validator counts as faulty after its fault, for reconnection, recovery and rule W1.
@@ -139,7 +142,7 @@ class HistoryCheck(LedgerCheck):
         """Returns the permanent error codes that a transaction may get. A valid one has none."""
         event = self.transactions[transaction_id]
         if event["header"]["body"][0] not in ("submission", "registration"):
-            return set()
+            return FORGED_EDIT_CODES if event["forgery"] else set()
         errors = self.list_header_errors(event["header"])
         return errors | ({FORGERY_CODES.get(event["forgery"], "invalid_proof")} if event["forgery"] else set())
 
@@ -352,7 +355,11 @@ class HistoryCheck(LedgerCheck):
                 self.require("RD-1 listed_changes", is_known, case)
         elif layout == "[ChangeProof]":
             for proof in value:
-                self.check_header(proof["final_header"], case)
+                if (number := self.check_header(proof["final_header"], case)) <= self.last_round:
+                    ids = [i for i in self.ids[number] if self.entries[i]["outcome"] == ["change", 0]]
+                    change = proof["change"]
+                    is_proven = change and self.is_entry_proven(number, change, ids[0]) if ids else not change
+                    self.require("RD-1,RD-10 change_proofs", is_proven, number, case)
 
     def list_ranked_entries(self, number):
         outcomes = ((i, self.entries[i]["outcome"]) for i in self.ids[number])
@@ -404,12 +411,10 @@ class HistoryCheck(LedgerCheck):
             if answer in ("vote", "unverified_vote", "ack"):
                 self.require("AD-10 direct_signatures", self.is_answer_signed(event), case)
                 blocking = errors - ({"invalid_proof"} if answer == "unverified_vote" else set())
-                self.require(
-                    "AD-12,BR-10 no_invalid_vote",
-                    not blocking and (answer == "ack" or event["label"] not in ("misaddressed", "unauthorized")),
-                    errors,
-                    case,
-                )
+                # Another submitter's certificate can admit a member that this one may not send.
+                is_allowed = event["label"] not in ("misaddressed", "unauthorized")
+                is_allowed |= (event["label"], event["request"], answer) == ("unauthorized", "admission", "ack")
+                self.require("AD-12,BR-10 no_invalid_vote", not blocking and is_allowed, errors, case)
             if answer in ("vote", "unverified_vote"):
                 voted_ids[key, self.get_quota_key(header)].add(transaction_id)
                 arrival = first_times[pair] + self.get_offset_range(key, first_times[pair], event["time"])[0]
@@ -534,7 +539,7 @@ class HistoryCheck(LedgerCheck):
             number, start = header["round"], event["start"]
             if (
                 number <= self.end_round
-                and event["label"] in ("plain", "headers_first", "relayed", "inconsistent_pieces")
+                and event["label"] in ("plain", "headers_first", *RELAY_LABELS)
                 and self.get_deadline(number - 1) + self.clock_error + CLOCK_TOLERANCE_SECONDS < start
                 and self.get_deadline(number) - start > LEAD_SECONDS + self.clock_error + 8 * self.latency_seconds
                 and not self.is_key_retired(event["client"], event["time"])
@@ -542,7 +547,10 @@ class HistoryCheck(LedgerCheck):
                 and self.sum_sender_weights(header) <= 8
                 and self.is_round_available(number, start)
             ):
-                self.require("AD-1,AD-2 members_are_saved", event["is_saved"], event)
+                if event["label"] != "unrepaired":
+                    self.require("AD-1,AD-2 members_are_saved", event["is_saved"], event)
+                else:
+                    self.require("AD-1,A10 relays_are_decoded", event["is_saved"], event)
 
     def check_reports(self):
         receipt_ids, reports = set(), defaultdict(list)
@@ -640,6 +648,10 @@ class HistoryCheck(LedgerCheck):
                     self.require("AD-1,AD-2,AG-7,BR-11 on_time_is_saved", is_saved, lead_seconds, case)
                     duration = event["time"] - max(event["start"], self.get_deadline(number - 1) + 1)
                     self.require("AD-8 prompt_receipts", duration < MAX_RECEIPT_SECONDS, duration, case)
+            if "new_key" in event and report.get("result") == "applied":
+                banks = self.get_configuration(report["activation_round"])["banks"]
+                keys = [bank["public_key"] for bank in banks if bank["name"] == event["bank"]]
+                self.require("LG-5 replaced_keys", keys == [event["new_key"]], case)
             if arguments.startswith(("ledger ", "audit ")):
                 self.check_read_command(event, case)
 
@@ -677,9 +689,13 @@ class HistoryCheck(LedgerCheck):
         if arguments.startswith(("ledger show --config", "ledger balances")) and is_available:
             self.require("RD-7 command_reads", number >= final_round, final_round, case)
 
+    def is_frozen(self, number, bank_id):
+        is_voided = bank_id in self.frozen_ids[number] | self.frozen_ids[number - 1]
+        return is_voided or self.get_configuration(number)["banks"][bank_id]["is_frozen"]
+
     def check_agents(self):
         for bank_id, bank in enumerate(self.configurations[0]["banks"]):
-            if not (name := bank["name"]).startswith("agent"):
+            if not (name := bank["name"]).startswith(("agent", "hosted")):
                 continue
             lines = [event for event in self.events["line"] if event["member"] == name]
             faults = [event for event in self.events["bank_fault"] if event["member"] == name]
@@ -693,20 +709,22 @@ class HistoryCheck(LedgerCheck):
                     result_ids.add(report["submission_id"])
                 elif kind == "submission" and report["outcome"] == "saved":
                     saved_rounds.add(number)
+                elif kind == "key_frozen":
+                    self.require("BK-9 true_agent_events", self.is_frozen(number, bank_id), line)
                 elif kind in ("missed_round", "awaiting_holdout", "broken_promise", None):
                     missed_rounds.add(number)
                     is_true = kind == "missed_round" and number not in saved_rounds
                     is_true |= kind == "awaiting_holdout" and not self.find_admitted_commitment(number, bank_id)
                     self.require("BK-9 true_agent_events", is_true, line)
             for number in range(1, self.end_round + 1):
-                ids = [i for i in self.ids[number] if self.entries[i]["outcome"][0] == "scored"]
+                ids = [i for i in self.ids[number] if self.entries[i]["header"]["body"][0] == "submission"]
                 ids = [i for i in ids if self.entries[i]["outcome"][1]["bank"] == bank_id]
                 commitments = {self.entries[i]["header"]["body"][1]["commitment"] for i in ids}
                 self.require("BK-8 results_are_reported", result_ids >= set(ids), name, number)
                 self.require("BK-2 one_proof_per_model", len(commitments) == len(ids), name, number)
                 start, end = self.get_deadline(number - 1), self.get_deadline(number)
                 is_holdout = self.records[number]["header"]["benchmark"]["evaluation"][1]
-                if is_holdout and not self.find_admitted_commitment(number, bank_id):
+                if is_holdout and not self.find_admitted_commitment(number, bank_id) or self.is_frozen(number, bank_id):
                     continue
                 recent = [f for f in faults if start < f["time"] + RECOVERY_SECONDS * (f["fault"] == "cut")]
                 if not any(f["start"] < end and (f["fault"] == "cut" or f["time"] > start + 2) for f in recent):
@@ -766,6 +784,13 @@ class HistoryCheck(LedgerCheck):
         counts.update(f"{record['header']['benchmark']['evaluation'][0]} rounds" for record in self.records.values())
         counts.update(f"forgery {event['forgery']}" for event in self.transactions.values() if event["forgery"])
         counts.update(f"direct {event['content'].get('code', event['answer'])}" for event in self.events["direct"])
+        counts.update(
+            f"member {event['label']} {'saved' if event['is_saved'] else 'unsaved'}" for event in self.events["member"]
+        )
+        counts.update(f"entry {entry['header']['body'][0]} {entry['outcome'][0]}" for entry in self.entries.values())
+        counts.update(
+            f"{e['member'].split('-')[0]} receipt {e['receipt'][0]}" for e in self.events["receipt"] if "member" in e
+        )
         counts.update(f"read {event['status']}" for event in self.events["read"])
         for event in self.events["command"] + self.events["line"]:
             if "outcome" in (report := event["report"]):

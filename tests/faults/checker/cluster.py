@@ -31,11 +31,16 @@ MODEL_OPTIONS = [
     "--hidden 4,3 --weight-bits 16",
     "--hidden= --threshold 0.999",
 ]
-# Each process has its own group id, by which the rules recognize the connections that it opens.
+# Each process has its own group id, by which the rules recognize the connections that it opens. A closed socket
+# has no group, but still retransmits what it had queued, so a connection that was closed during a cut stays cut.
 FIREWALL = """table ip faults {
   set cuts { typeof meta skgid . tcp dport; }
+  set cut_flows { typeof tcp sport . tcp dport; flags dynamic; }
   chain mark_output {
-    type filter hook output priority 0; meta skgid . tcp dport @cuts meta mark set 1;
+    type filter hook output priority 0;
+    meta skgid . tcp dport @cuts add @cut_flows { tcp sport . tcp dport } meta mark set 1 accept
+    meta skgid >= 0 tcp sport . tcp dport @cut_flows delete @cut_flows { tcp sport . tcp dport }
+    tcp sport . tcp dport @cut_flows meta mark set 1
   }
   chain drop_input { type filter hook input priority 0; meta mark 1 drop; }
 }"""
@@ -66,9 +71,12 @@ class Member:
     base_offset_seconds: float = 0
     is_faulty: bool = False
     is_retired: bool = False
+    binary: Path = None
     settings: str = ""
     suspended_seconds: float = 0
     proxy_address: str = ""
+    recovery_key: Key = None
+    hosted_banks: list = field(default_factory=list)
 
     @property
     def config(self):
@@ -163,7 +171,7 @@ class Cluster:
         prefix = ["setpriv", "--regid", str(member.group_id), "--keep-groups"] if member else []
         with ((member.directory if member else self.directory) / "stderr.log").open("ab") as log:
             process = await asyncio.create_subprocess_exec(
-                *prefix, self.binary, "--json", *arguments.split(),
+                *prefix, member and member.binary or self.binary, "--json", *arguments.split(),
                 stdin=subprocess.DEVNULL, stdout=subprocess.PIPE, stderr=log,
                 env=environment, limit=1 << 22,
             )  # fmt: skip
@@ -193,8 +201,8 @@ class Cluster:
         )  # fmt: skip
         return process.returncode, report
 
-    async def require_command(self, arguments):
-        status, report = await self.run_command(None, arguments)
+    async def require_command(self, arguments, member=None):
+        status, report = await self.run_command(member, arguments)
         if status:
             raise RuntimeError(f"`{arguments}` exited with status {status}: {report}")
         return report
@@ -265,7 +273,8 @@ class Cluster:
             bank.models.append(model)
         return bank
 
-    async def create_genesis(self, settings, lead_seconds):
+    async def create_genesis(self, settings, lead_seconds, member=None):
+        """Runs the binary of `member`, which selects the rules version."""
         self.start_time = int(time.time()) + lead_seconds
         validators = ", ".join(map(self.format_validator, self.validators))
         (self.directory / "genesis.toml").write_text(
@@ -274,7 +283,7 @@ class Cluster:
             'benchmarks = [{ first_round = 1, evaluation = "public", file = "public.zkb" }]\n'
         )
         path = self.directory / "genesis.zkc"
-        await self.require_command(f"genesis create {self.directory}/genesis.toml --output {path}")
+        await self.require_command(f"genesis create {self.directory}/genesis.toml --output {path}", member)
         self.configurations.append(read_file("Configuration", path))
         self.record_event("genesis", configuration=self.configurations[0])
 

@@ -17,6 +17,7 @@ from contextlib import suppress
 from pathlib import Path
 
 PORT_SHIFT = 1000
+RELAY_CLASS = 3
 MAX_U64 = 2**64 - 1
 generator = random.Random(int(sys.argv[2]))
 sent_frames, counts, final_round = defaultdict(lambda: deque(maxlen=400)), Counter(), 0
@@ -57,11 +58,15 @@ def forge_frame(traffic_class, key):
                 + generator.choice([bytes(4), b"\1\0\0\0", b"\xff" * 4])
                 + b"\1"
                 + digest,
+                b"\x01" + pack_rounds(1) + b"\x1e" + generator.choice([bytes(2), b"\x64\0", b"\xff\xff"]),
                 b"\x06" + key + digest[:16] + generator.choice([key, digest]),
             ]
         )
     if traffic_class == 1:
-        return b"\0\x01" + pack_rounds(1) + generator.choice([b"\x0f", b"\x11"]) + bytes(4)
+        return b"\0\x01" + pack_rounds(1) + generator.choice([b"\x0f", b"\x11", b"\x28"]) + bytes(4)
+    if traffic_class == RELAY_CLASS:
+        piece = generator.randbytes(generator.choice([0, 1, 2, 3000]))
+        return generator.choice([b"\2", b"\0" + digest + struct.pack("<I", len(piece)) + piece + bytes(4)])
     return generator.choice(
         [
             b"\0\x03" + bytes(4),
@@ -83,9 +88,11 @@ def forge_frame(traffic_class, key):
     )
 
 
-def mutate_frame(frame):
+def mutate_frame(frame, traffic_class):
     frame = bytearray(frame)
-    if frame[:2] == b"\0\0":
+    if traffic_class == RELAY_CLASS:
+        frame[generator.randrange(len(frame))] ^= 1 << generator.randrange(8)
+    elif frame[:2] == b"\0\0":
         offset = generator.choice([26, 34, 34, 42, 52, len(frame) - 8])
         frame[offset : offset + 8] = pack_rounds(1)
         frame[50] = generator.random() < 0.1
@@ -100,7 +107,7 @@ def mutate_frame(frame):
 
 def rewrite_frame(frame, traffic_class, key, port):
     global final_round
-    is_heartbeat = frame[:2] == b"\0\0"
+    is_heartbeat = traffic_class != RELAY_CLASS and frame[:2] == b"\0\0"
     if is_heartbeat:
         final_round = struct.unpack_from("<Q", frame, 34)[0]
     else:
@@ -108,18 +115,24 @@ def rewrite_frame(frame, traffic_class, key, port):
     mode = random.Random(f"{sys.argv[2]}{key}{port}{int(time.time() / 5)}").choice(
         ["pass", "heartbeats", "drop", "mutate", "mutate", "replay", "forge", "forge"]
     )
-    counts[mode] += 1
+    counts[f"{mode} piece" if traffic_class == RELAY_CLASS and frame[0] == 0 else mode] += 1
     if mode == "heartbeats":
         return [frame] * is_heartbeat
     if mode == "drop":
         return [frame] * (is_heartbeat or generator.random() < 0.5)
     if mode == "mutate" and generator.random() < 0.5:
-        return [mutate_frame(frame)]
+        return [mutate_frame(frame, traffic_class)]
     if mode == "replay" and (earlier := sent_frames[key, traffic_class]):
         return [frame, *generator.choices(earlier, k=3)]
     if mode == "forge":
         return [frame, *(forge_frame(traffic_class, key) for _ in range(3))]
     return [frame]
+
+
+async def copy_replies(reader, writer):
+    """The listener answers only the pings of a relay connection."""
+    while data := await reader.read(64):
+        writer.write(data)
 
 
 async def serve_port(port):
@@ -138,7 +151,9 @@ async def serve_port(port):
             client = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
             client.check_hostname, client.verify_mode = False, ssl.CERT_NONE
             client.load_cert_chain(routes["faulty"][key]["pem"])
-            client.set_alpn_protocols(["zkpot/5", f"zkpot-peer/{key}"])
+            # A quarter of the links have the wire version of release 0.4.2.
+            versions = ["zkpot/6"] * (random.Random(f"{key}{port}").random() < 0.75) + ["zkpot/5"]
+            client.set_alpn_protocols([*versions, f"zkpot-peer/{key}"])
             writer.transport.pause_reading()
             upstream_reader, upstream = await asyncio.open_connection("127.0.0.1", port, ssl=client)
             server.set_alpn_protocols([upstream.get_extra_info("ssl_object").selected_alpn_protocol()])
@@ -146,7 +161,7 @@ async def serve_port(port):
             hello = await reader.readexactly(49)
             upstream.write(hello)
             writer.write(await upstream_reader.readexactly(16))
-            closed = asyncio.ensure_future(upstream_reader.read(1))
+            closed = asyncio.ensure_future(copy_replies(upstream_reader, writer))
             closed.add_done_callback(lambda task: (task.exception(), writer.transport.abort()))
             counts["connections"] += 1
             while True:

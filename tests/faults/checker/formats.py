@@ -25,6 +25,9 @@ STRUCTS = {
     "Approval": "operator_key signature:b64",
     "SignedProposal": "proposal:Proposal approvals:[Approval]",
     "Proposal": "chain_id committee_round:u64 expiry_round:u64 edits:[Edit]",
+    "SignedRecovery": "request:RecoveryRequest recovery_key signature:b64",
+    "RecoveryRequest": "chain_id bank_key recovery_count:u32 expiry_round:u64 edits:[Edit]",
+    "NewRecoveryKey": "name:string recovery_key:b32?",
     "Approvals": "proposal_hash approvals:[Approval]",
     "Architecture": "inputs_and_options:u16 hidden_widths:[u16]",
     "Forest": "features:u16 trees:u16 leaves:u16 slots:u16 depth:u16",
@@ -66,7 +69,7 @@ STRUCTS = {
     "AdjacentEntries": "previous:InclusionProof? next:InclusionProof?",
     "Balances": "final_header:FinalHeader balances:[u128]",
     "BankResult": "header:RecordHeader evidence:BankEvidence",
-    "RankedEntry": "entry:Entry entry_index:u32 path:[b32]",
+    "Inclusion": "entry:Entry entry_index:u32 path:[b32]",
     "Transition": "final_header:FinalHeader configuration:Configuration",
     "FinalityCertificate": "round:u64 configuration_hash claim:Finalize signatures:[Signature]",
     "Finalize": "view:u32 record_hash",
@@ -123,7 +126,7 @@ STRUCTS = {
 ENUMS = {
     "Body": "- registration:Registration change:SignedChange submission:Submission"
     " advance_registration:AdvanceRegistration announcement:Announcement release:Release"
-    " withdrawal:Withdrawal member_edits:[Edit] proposal:SignedProposal approvals:Approvals",
+    " withdrawal:Withdrawal member_edits:[Edit] proposal:SignedProposal approvals:Approvals - recovery:SignedRecovery",
     "Shape": "network:Architecture forest:Forest",
     "DirectRequest": "- - admission:Admission vote:VoteRequest - batch:BatchRequest",
     "BatchRequest": "vote:BatchVoteRequest admission:BatchAdmissionRequest",
@@ -135,7 +138,7 @@ ENUMS = {
     "Outcome": "scored:Scored registered:Registered change:u8 curated:u8 edited:Edited proposal:ProposalResult"
     " frozen:Frozen",
     "ProposalResult": "open applied failed already_closed unknown over_limit waiting retracted",
-    "BankEvidence": "ranked:RankedEntry absent:bytes unproven",
+    "BankEvidence": "ranked:Inclusion absent:bytes unproven",
     "Evaluation": "public holdout:HoldoutEvaluation",
     "Metric": "accuracy balanced_accuracy f1 mcc cost:Cost recall_at_fpr:RecallAtFpr",
     "ModelLimit": "max_hidden_units:u32 max_verification_cost:u32",
@@ -146,7 +149,8 @@ ENUMS = {
     " set_max_hidden_units:u32 set_rules_version:u32 set_max_verification_cost:u32"
     " add_curator:Participant remove_curator:string set_max_benchmark_age_seconds:u32"
     " schedule_schema:SchemaChange set_settlement_interval_seconds:u32"
-    " set_submitter_timeout_seconds:u32 enroll_bank:Enrollment freeze_bank:string unfreeze_bank:string",
+    " set_submitter_timeout_seconds:u32 enroll_bank:Enrollment freeze_bank:string unfreeze_bank:string"
+    " set_recovery_key:NewRecoveryKey",
 }
 EMPTY_BANK = {
     "marker": 2,
@@ -215,11 +219,9 @@ def read_scheduled_configuration(data, offset):
 
 
 def read_change_proof(data, offset):
-    """Supports only the proof of a record without an applied change."""
     final_header, offset = read_value("FinalHeader", data, offset)
-    if not final_header["header"]["membership"] or data[offset]:
-        raise ValueError("the record has applied a change, which the workload never sends")
-    return {"final_header": final_header}, offset + 1
+    change, offset = read_value("Inclusion?" if final_header["header"]["membership"] else "Inclusion", data, offset)
+    return {"final_header": final_header, "change": change}, offset
 
 
 READERS = {"Bank": read_bank, "ScheduledConfiguration": read_scheduled_configuration, "ChangeProof": read_change_proof}

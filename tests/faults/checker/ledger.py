@@ -20,7 +20,7 @@ from formats import (
     is_valid_signature,
     list_certified_ids,
 )
-from membership import Proposals, apply_record, get_operator_keys, hash_configuration, summarize_members
+from membership import Proposals, apply_record, get_operator_keys, hash_configuration, is_authorized, summarize_members
 
 
 def divide_exactly(numerator, denominator):
@@ -194,7 +194,20 @@ class LedgerCheck:
 
     def check_edits(self, number, header, groups):
         current = self.get_configuration(number)
-        entries = {i: entry for kind in ("member_edits", "proposal", "approvals") for i, _, entry in groups[kind]}
+        kinds = "member_edits", "recovery", "proposal", "approvals", "change"
+        entries = {i: entry for kind in kinds for i, _, entry in groups[kind]}
+        for transaction_id, _, entry in groups["member_edits"] + groups["recovery"]:
+            self.require("LG-5 authorized_edits", is_authorized(current, entry["header"]), transaction_id)
+        for _, body, entry in groups["change"]:
+            digest, operators = hash_value(1, "Change", body["change"]), get_operator_keys(current)
+            keys = {
+                a["operator_key"]
+                for a in body["approvals"]
+                if is_valid_signature(a["operator_key"], digest, a["signature"])
+            }
+            is_approved = len(keys & operators) >= compute_quorum_size(len(operators))
+            is_approved &= body["change"]["parent_hash"] == self.get_configuration_hash(number)
+            self.require("LG-5 approved_changes", is_approved and entry["header"]["sender"] in operators, number)
         for _, body, entry in groups["proposal"] + groups["approvals"]:
             digest = body.get("proposal_hash") or hash_value(11, "Proposal", body["proposal"])
             keys = {entry["header"]["sender"], *(item["operator_key"] for item in body["approvals"])}
@@ -203,7 +216,7 @@ class LedgerCheck:
         headers = {i: entry["header"] for i, entry in sorted(entries.items())}
         draft, outcomes, applied = apply_record(self.get_configuration(number + 1), self.proposals, number, headers)
         for transaction_id, expected in outcomes.items():
-            check = "LG-6 competing_changes" if expected[0] == "proposal" else "LG-5 member_edits"
+            check = "LG-5 member_edits" if expected[0] == "edited" else "LG-6 competing_changes"
             self.require(check, entries[transaction_id]["outcome"] == expected, number, expected)
         scheduled = self.round_configurations[number + 2] = draft.configuration
         self.frozen_ids[number], scheduled_hash = draft.frozen_ids, None

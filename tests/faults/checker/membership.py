@@ -8,8 +8,14 @@ import copy
 from formats import EMPTY_BANK, compute_hash, compute_quorum_size, encode_value, hash_value, is_valid_signature
 
 MAX_OPEN_PROPOSAL_COUNT = 4
-RULE_EDITS = ("add_validator", "replace_validator", "remove_validator", "set_reward_rule")
+RULE_EDITS = ("add_validator", "replace_validator", "remove_validator", "set_reward_rule", "add_auditor")
 FREEZES = ("freeze_bank",)
+RECOVERY_EDITS = (*FREEZES, "unfreeze_bank", "rotate_bank_key", "set_recovery_key")
+ROLE_EDITS = {
+    "bank": FREEZES,
+    "recovery": RECOVERY_EDITS,
+    "registrar": (*RECOVERY_EDITS, "add_bank", "enroll_bank", "remove_bank"),
+}
 
 
 def remove_members(configuration):
@@ -53,8 +59,38 @@ def get_bank_keys(configuration, name):
     return [(bank["public_key"], bank["recovery_key"]) for bank in configuration["banks"] if bank["name"] == name]
 
 
-def find_registrar_name(configuration, key):
-    return next((item["name"] for item in configuration["registrars"] or [] if item["public_key"] == key), None)
+def list_edits(header):
+    kind, body = header["body"]
+    return body["request"]["edits"] if kind == "recovery" else body
+
+
+def find_role(configuration, header):
+    """Returns the role of the key that has signed the edits of `header`, and its registrar's or bank's name."""
+    kind, body = header["body"]
+    key = body["recovery_key"] if kind == "recovery" else header["sender"]
+    for bank in configuration["banks"]:
+        if bank["public_key"] and bank["recovery_key"] == key:
+            return "recovery", bank["name"]
+        if bank["public_key"] == key and not bank["is_frozen"]:
+            return "bank", bank["name"]
+    registrars = configuration["registrars"] or []
+    return next((("registrar", item["name"]) for item in registrars if item["public_key"] == key), (None, None))
+
+
+def is_authorized(configuration, header):
+    """Returns whether `configuration` allows the signer of the edits in `header` to make all of them."""
+    (role, name), (kind, body) = find_role(configuration, header), header["body"]
+    if kind == "recovery":
+        request = body["request"]
+        banks = [(bank["name"], bank["public_key"], bank["recovery_count"]) for bank in configuration["banks"]]
+        digest = hash_value(18, "RecoveryRequest", request)
+        is_signed = is_valid_signature(body["recovery_key"], digest, body["signature"])
+        if not (is_signed and role == "recovery" and (name, request["bank_key"], request["recovery_count"]) in banks):
+            return False
+    return all(
+        edit[0] in ROLE_EDITS.get(role, ()) and (role == "registrar" or get_bank_name(edit) == name)
+        for edit in list_edits(header)
+    )
 
 
 class InvalidEditError(Exception):
@@ -67,16 +103,15 @@ class Draft:
     def __init__(self, parent, number):
         self.parent, self.number, self.frozen_ids = parent, number, set()
         self.configuration, self.is_edited = copy.deepcopy(parent), False
+        self.has_version_4 = parent["rules_version"] >= 4
 
     def has_pending_successor(self):
         return self.configuration["activation_round"] > self.number
 
     def begin_successor(self):
-        self.configuration.update(
-            parent_hash=hash_configuration(self.parent),
-            activation_round=self.number + 2,
-            committee_round=self.parent["committee_round"] or self.parent["activation_round"],
-        )
+        self.configuration.update(parent_hash=hash_configuration(self.parent), activation_round=self.number + 2)
+        if self.has_version_4:
+            self.configuration["committee_round"] = self.parent["committee_round"] or self.parent["activation_round"]
 
     def apply_edit(self, edit, registrar=None):
         (kind, value), result = edit, self.configuration
@@ -98,15 +133,15 @@ class Draft:
         names, old_validators = [validator["name"] for validator in validators], list(validators)
         if kind == "set_reward_rule":
             self.configuration["reward_rule"] = value
-        elif kind == "add_validator":
-            validators.append(value)
+        elif kind in ("add_validator", "add_auditor"):
+            self.configuration[kind.removeprefix("add_") + "s"].append(value)
         elif kind == "replace_validator":
             validators[names.index(value["name"])] = value
         else:
             del validators[names.index(value)]
             for bank in self.configuration["banks"]:
                 bank["delegate"] = None if bank["delegate"] == value else bank["delegate"]
-        if validators != old_validators:
+        if validators != old_validators and self.has_version_4:
             self.configuration["committee_round"] = self.number + 2
 
     def apply_bank_edit(self, kind, value, bank_id):
@@ -114,18 +149,21 @@ class Draft:
         if kind == "remove_bank":
             last_key = None if bank["is_frozen"] else bank["public_key"]
             departure = bank["departure"] or {"last_round": self.number + 1, "last_key": last_key}
-            bank.update(public_key=None, recovery_key=None, registrar=None, departure=departure)
+            bank.update(public_key=None, recovery_key=None, registrar=None)
+            bank["departure"] = departure if self.has_version_4 else None
         elif kind == "rotate_bank_key":
             bank.update(value, is_frozen=0, departure=None)
+        elif kind == "set_recovery_key":
+            bank.update(value)
         else:
             bank["is_frozen"] = {"freeze_bank": 1, "unfreeze_bank": 0}[kind]
             self.frozen_ids |= {bank_id} if bank["is_frozen"] else set()
 
-    def apply_registrar_edit(self, edit, registrar, prior):
+    def apply_member_edit(self, edit, registrar, prior):
         """Returns whether `edit` applies. `prior` is the configuration after the record's earlier steps."""
         name = get_bank_name(edit)
         is_refrozen = edit[0] == "unfreeze_bank" and any(prior["banks"][i]["name"] == name for i in self.frozen_ids)
-        if registrar is None or is_refrozen or get_bank_keys(self.parent, name) != get_bank_keys(prior, name):
+        if is_refrozen or get_bank_keys(self.parent, name) != get_bank_keys(prior, name):
             return False
         try:
             self.apply_edit(edit, registrar)
@@ -153,9 +191,7 @@ class Proposals:
         for digest, item in sorted(self.open.items()):
             if digest in named or item["waits"]:
                 applied = self.evaluate_proposal(draft, digest) or applied
-        for digest, item in list(self.open.items()):
-            if self.is_stale(item["proposal"], draft.configuration):
-                self.close_proposal(digest, draft.number, "failed")
+        self.close_stale_proposals(draft)
         statuses = {digest: "waiting" if item["waits"] else "open" for digest, item in self.open.items()}
         for digest in reversed(new_hashes):
             proposers = [item["proposer"] for item in self.open.values()]
@@ -191,34 +227,64 @@ class Proposals:
         self.close_proposal(digest, draft.number, "applied")
         return {"proposal": proposal, "approvals": approvals} if changes_rules else None
 
+    def close_stale_proposals(self, draft):
+        for digest, item in list(self.open.items()):
+            if self.is_stale(item["proposal"], draft.configuration):
+                self.close_proposal(digest, draft.number, "failed")
+
     def close_proposal(self, digest, number, status):
         del self.open[digest]
         self.closed[digest] = number, status
 
 
+def apply_changes(draft, proposals, headers):
+    """Applies the change with the lowest hash unless there is a successor, and returns the outcomes by id."""
+    changes, outcomes = {i: header["body"][1]["change"] for i, header in headers.items()}, {}
+    for transaction_id in sorted(changes, key=lambda i: (hash_value(1, "Change", changes[i]), i)):
+        outcomes[transaction_id] = ["change", draft.has_pending_successor()]
+        if not draft.has_pending_successor():
+            draft.begin_successor()
+            for edit in changes[transaction_id]["edits"]:
+                draft.apply_edit(edit)
+            proposals.close_stale_proposals(draft)
+    return outcomes
+
+
 def apply_record(parent, proposals, number, entries):
     """Returns the draft, the outcome of each of `entries` by id, and the proposal that made a successor.
 
-    `entries` maps ids, in ascending order, to the headers of members' edits, proposals and approvals.
+    `entries` maps ids, in ascending order, to the headers of members' edits, proposals, approvals and changes.
     """
     draft, applied_counts = Draft(parent, number), dict.fromkeys(entries, 0)
-    edit_lists = {i: header["body"][1] for i, header in entries.items() if header["body"][0] == "member_edits"}
 
-    def apply_member_edits(are_freezes):
+    def select_headers(*kinds):
+        return {i: header for i, header in entries.items() if header["body"][0] in kinds}
+
+    edit_lists = {i: list_edits(header) for i, header in select_headers("member_edits", "recovery").items()}
+
+    def apply_member_edits(step_role):
+        """Applies the freezes, or with `step_role` that role's other edits."""
         prior = copy.deepcopy(draft.configuration)
         for transaction_id, edits in edit_lists.items():
-            registrar = find_registrar_name(parent, entries[transaction_id]["sender"])
-            for edit in edits:
-                if (edit[0] in FREEZES) == are_freezes:
-                    applied_counts[transaction_id] += draft.apply_registrar_edit(edit, registrar, prior)
+            role, name = find_role(parent, header := entries[transaction_id])
+            has_role = not step_role or (step_role, name) == find_role(draft.configuration, header)
+            for edit in edits if has_role and is_authorized(parent, header) else []:
+                if (edit[0] in FREEZES) == (step_role is None):
+                    registrar = name if role == "registrar" else None
+                    applied_counts[transaction_id] += draft.apply_member_edit(edit, registrar, prior)
 
-    apply_member_edits(True)
-    others = {i: (header["sender"], *header["body"]) for i, header in entries.items() if i not in edit_lists}
+    apply_member_edits(None)
+    others = {i: (header["sender"], *header["body"]) for i, header in select_headers("proposal", "approvals").items()}
     statuses, applied = proposals.apply_entries(draft, others.values())
-    apply_member_edits(False)
+    apply_member_edits("registrar")
+    apply_member_edits("recovery")
+    recovered_names = {find_role(parent, h)[1] for i, h in select_headers("recovery").items() if applied_counts[i]}
+    for bank in draft.configuration["banks"]:
+        bank["recovery_count"] += bank["name"] in recovered_names
+    outcomes = apply_changes(draft, proposals, select_headers("change"))
     if draft.is_edited and draft.configuration["committee_round"] is None:
         draft.begin_successor()
-    outcomes = {
+    outcomes |= {
         i: ["edited", {"applied_count": applied_counts[i], "skipped_count": len(edits) - applied_counts[i]}]
         for i, edits in edit_lists.items()
     }

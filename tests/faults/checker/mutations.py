@@ -103,6 +103,18 @@ def list_mutations(baseline):
     yield mutate_entry("registrations", "registration", "outcome.1.is_current", lambda flag: 1 - flag)
     yield mutate_entry("approved_changes", "proposal", "header.body.1.approvals.0.signature", "00" * 64)
     yield mutate_entry("competing_changes", "proposal", "outcome.1", ["retracted", None])
+    yield mutate_entry("approved_changes", "change", "header.body.1.approvals", [])
+    yield mutate_entry("competing_changes", "change", "outcome.1", lambda flag: 1 - flag)
+    yield mutate_entry("authorized_edits", "member_edits", "header.sender", ZERO_HASH)
+    yield mutate_entry("authorized_edits", "recovery", "header.body.1.request.recovery_count", lambda count: count + 1)
+    yield "replaced_keys", lambda event: "new_key" in event, set_field("new_key", ZERO_HASH)
+
+    def set_change_proofs(change):
+        return lambda event: [proof.update(change=change(proof["change"])) for proof in event["value"]]
+
+    change_proofs = select_value("[ChangeProof]", lambda proofs: any(proof["change"] for proof in proofs))
+    yield "change_proofs", change_proofs, set_change_proofs(lambda _: None)
+    yield "change_proofs", change_proofs, set_change_proofs(lambda change: change and {**change, "path": [ZERO_HASH]})
     yield mutate_entry("member_edits", "member_edits", "outcome.1.skipped_count", lambda count: count + 1)
     yield mutate_entry("frozen_entries", "frozen", "outcome.1.bank", lambda bank_id: bank_id + 1)
     yield (
@@ -185,6 +197,7 @@ def list_mutations(baseline):
 
     yield "valid_batch_receipts", is_batch_receipt, set_field("receipt.1.member_index", lambda index: index ^ 1)
     yield "valid_batch_receipts", is_batch_receipt, set_field("receipt.1.acks", lambda acks: acks[:1] * len(acks))
+    yield "relays_are_decoded", select_kind("member"), set_field("is_saved", False)
     yield "members_are_saved", select_kind("member"), set_field("is_saved", False)
     yield "no_invalid_vote", lambda e: votes(e) and "batch_id" in e, set_field("label", "unauthorized")
     yield "direct_signatures", lambda e: votes(e) and "batch_id" in e, set_field("content.claim.stored", 2**64 - 1)

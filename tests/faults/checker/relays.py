@@ -1,7 +1,8 @@
-"""Relay plans and pieces. The first k pieces of the code are the payload itself, so they need no encoder."""
+"""Relay plans and pieces."""
 
 import os
 
+from erasure import encode_recovery_pieces
 from formats import (
     BATCH_REQUEST_DOMAIN,
     RELAY_PIECE_DOMAIN,
@@ -15,19 +16,24 @@ from formats import (
 )
 
 
-def build_relays(batch_id, proofs, validator_count, is_inconsistent):
+def build_relays(batch_id, proofs, validator_count, label):
     """Returns each validator's plan and piece, or None if all of `proofs`, by member index, are empty.
 
-    The other pieces are random. They lead to the root only if `is_inconsistent`, and are otherwise not relayed.
+    The first k pieces are the payload. The others are random for the `label` `inconsistent_pieces`, and do not
+    lead to the root for `invalid_pieces`.
     """
     if not (payload := bytes.fromhex("".join(proofs))):
         return None
     data_count = max(compute_fault_limit(validator_count) + 1, validator_count * 3 // 5)
     length = -(-len(payload) // (2 * data_count)) * 2
-    padded = payload.ljust(data_count * length, b"\0") + os.urandom((validator_count - data_count) * length)
-    shards = [padded[index * length : (index + 1) * length].hex() for index in range(validator_count)]
+    pieces = [payload[index * length : (index + 1) * length].ljust(length, b"\0") for index in range(data_count)]
+    if label == "inconsistent_pieces":
+        pieces += [os.urandom(length) for _ in range(data_count, validator_count)]
+    else:
+        pieces += encode_recovery_pieces(pieces, validator_count - data_count)
+    shards = [piece.hex() for piece in pieces]
     levels = build_levels([hash_value(RELAY_PIECE_DOMAIN, "bytes", shard) for shard in shards])
-    if not is_inconsistent:
+    if label == "invalid_pieces":
         shards[data_count:] = ["00" * length] * (validator_count - data_count)
     plan = {
         "batch_id": batch_id,

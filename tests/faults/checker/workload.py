@@ -19,6 +19,7 @@ from batches import BatchAttempt
 from cluster import HttpClient, sleep_until, write_rows
 from direct import Attempt
 from formats import compute_fault_limit, compute_id, hash_value, read_file
+from member_edits import replace_keys, send_competing_changes, send_forged_edit
 from membership import hash_configuration
 
 METRICS = [
@@ -68,7 +69,8 @@ DIRECT_KINDS = [
     "lapsed_notice",
 ]
 BATCH_KINDS = ["plain", "plain", "plain", "headers_first", "straddle", "straddle", "partial", "withhold", "late"]
-BATCH_KINDS += ["relayed", "relayed", "inconsistent_pieces"]
+BATCH_KINDS += ["invalid_pieces", "invalid_pieces", "inconsistent_pieces"]
+RELAY_KINDS = ["unrepaired", "unrepaired", "unrepaired", "relayed", "invalid_pieces", "inconsistent_pieces"]
 FORGERY_KINDS = ["copied", "replayed", "inflated", "corrupt", "chain", "benchmark", "stranger", "signature"]
 
 
@@ -77,6 +79,8 @@ class Workload:
         self.cluster, self.options, self.random = cluster, options, random.Random(options.seed)
         self.last_round = max(4, options.seconds // options.round_seconds)
         self.member_random, self.transitions = random.Random(f"members {options.seed}"), []
+        self.key_random, self.relay_random = (random.Random(f"{name} {options.seed}") for name in ("keys", "relays"))
+        self.has_version_4 = not options.old_binary
         self.has_holdouts = options.seed % 2 == 1
         self.tasks, self.daemons, self.errors = set(), set(), []
         self.transactions, self.recorded_paths, self.unknown_files = [], set(), []
@@ -125,28 +129,31 @@ retry_interval = "{choose([20, 200, 500])}ms"
         names = [f"agent-{index}" for index in range(options.agents)]
         names += [f"command-{index}" for index in range(6)] + [f"direct-{i}" for i in range(3)]
         self.banks = [await cluster.create_bank(name, self.random) for name in names]
+        await self.create_further_banks()
         self.auditor = await cluster.create_member("auditor")
         self.flooder = await cluster.create_member("flooder")
         self.curator = await cluster.create_member("curator")
         self.registrar = await cluster.create_member("registrar")
         self.stranger_key = await cluster.create_key()
 
-        def format_members(members, get_suffix=str):
-            items = (f'name = "{m.name}", public_key = "{m.key.public_key}"' for m in members)
-            return "[" + ", ".join(f"{{ {item}{get_suffix()} }}" for item in items) + "]\n"
+        def format_members(members, get_suffix=lambda _: ""):
+            items = (f'{{ name = "{m.name}", public_key = "{m.key.public_key}"{get_suffix(m)} }}' for m in members)
+            return "[" + ", ".join(items) + "]\n"
 
-        def draw_bank_fields():
+        def draw_bank_fields(bank):
             group = self.member_random.choice(["", ', group = "first"', ', group = "second"'])
             delegate = f"validator-{self.random.randrange(options.validators)}"
-            return f', delegate = "{delegate}", registrar = "registrar"{group}'
+            recovery_key = f', recovery_key = "{bank.recovery_key.public_key}"' if bank.recovery_key else ""
+            return f', delegate = "{delegate}"' + f', registrar = "registrar"{group}{recovery_key}' * self.has_version_4
 
         settings = f"banks = {format_members(self.banks, draw_bank_fields)}"
         settings += f"auditors = {format_members([self.auditor, self.flooder])}"
-        settings += f"registrars = {format_members([self.registrar])}"
+        settings += f"registrars = {format_members([self.registrar])}" * self.has_version_4
         settings += f"curators = {format_members([self.curator])}" if self.has_holdouts else ""
         self.period = self.random.choice([1, 2, 3])
         settings += f"period_round_count = {self.period}\nreward_rule = {self.draw_reward_rule()}"
-        await cluster.create_genesis(settings, 3 + options.validators // 3)
+        founder = dataclasses.replace(self.auditor, binary=options.old_binary)
+        await cluster.create_genesis(settings, 3 + options.validators // 3, founder)
         if options.public:
             cluster.record_event("public_access")
         if options.packet_loss:
@@ -163,7 +170,25 @@ retry_interval = "{choose([20, 200, 500])}ms"
             arguments = Path(__file__).with_name("faulty_peer.py"), cluster.directory / "routes.json", options.seed
             cluster.processes.add(await asyncio.create_subprocess_exec(sys.executable, *map(str, arguments)))
         for validator in cluster.validators:
+            validator.binary = options.old_binary if self.random.random() < 0.7 else None
             await self.launch_validator(validator)
+
+    async def create_further_banks(self):
+        """Creates the banks of a processor's agent, those that relay, and those that replace their keys."""
+        cluster, options = self.cluster, self.options
+        self.processor = await cluster.create_member("processor")
+        (self.processor.directory / "client.toml").write_text('genesis = "../genesis.zkc"\nproxy = ""\n')
+        (self.processor.directory / "banks").mkdir()
+        for role, count in ("hosted", options.hosted_banks), ("relay", options.relaying_banks), ("recovery", 2):
+            for index in range(count):
+                bank = await cluster.create_bank(f"{role}-{index}", self.key_random)
+                self.banks.append(bank)
+                if role != "relay" and index < 2 and self.has_version_4:
+                    bank.recovery_key = await cluster.create_key()
+                if role == "hosted":
+                    (bank.directory / "bank.key").symlink_to("member.key")
+                    (self.processor.directory / "banks" / bank.name).symlink_to(bank.directory)
+                    self.processor.hosted_banks.append(bank)
 
     async def restart_faulty_peer(self, validator):
         """Makes it send the requests of a recovery, which faulty_peer.py then mutates."""
@@ -185,7 +210,8 @@ retry_interval = "{choose([20, 200, 500])}ms"
         weights = self.random.choice(["", ", rank_weights = [7, 7, 3, 2, 1]", ", rank_weights = [1]"])
         limit = self.member_random.choice(["", ", max_group_positions = 1", ", max_group_positions = 2"])
         pool = self.random.choice([1_000_000, 997, 2**62 + 1])
-        return f"{{ metric = {self.random.choice(METRICS)}, reward_pool = {pool}{weights}{limit} }}"
+        metric = self.random.choice(METRICS if self.has_version_4 else METRICS[:5])
+        return f"{{ metric = {metric}, reward_pool = {pool}{weights}{limit * self.has_version_4} }}"
 
     async def poll_validator(self, validator):
         cluster = self.cluster
@@ -239,9 +265,17 @@ retry_interval = "{choose([20, 200, 500])}ms"
         )  # fmt: skip
 
     def record_state_directories(self):
-        members = [*self.banks, self.curator, self.registrar, *(v.operator for v in self.cluster.validators)]
+        members = [
+            *self.banks,
+            self.curator,
+            self.registrar,
+            self.auditor,
+            *(v.operator for v in self.cluster.validators),
+        ]
         for member in members:
-            for path in set(member.directory.glob("state/*/*/[0-9a-f]*")) - self.recorded_paths:
+            patterns = "state/*/*/[0-9a-f]*", "state/banks/*/*/*/[0-9a-f]*"
+            paths = {path.resolve() for pattern in patterns for path in member.directory.glob(pattern)}
+            for path in paths - self.recorded_paths:
                 self.recorded_paths.add(path)
                 with suppress(FileNotFoundError):
                     if path.suffix == ".transaction":
@@ -383,10 +417,10 @@ retry_interval = "{choose([20, 200, 500])}ms"
             await sleep_until(deadline + draw.uniform(-1, 1.5 * cluster.round_seconds))
             await create_attempt(label="repeat").submit_transaction()
 
-    async def submit_batch(self, banks, round_number):
+    async def submit_batch(self, banks, round_number, kinds):
         """Sends a proof of each of `banks` as a processor does, some of them forged or unauthorized."""
         cluster, draw, members = self.cluster, self.random, []
-        kind, deadline = draw.choice(BATCH_KINDS), cluster.get_deadline(round_number)
+        kind, deadline = draw.choice(kinds), cluster.get_deadline(round_number)
         for bank in banks:
             if transaction := (await self.prove_model(bank, round_number))[1]:
                 forged = draw.random() < 0.3 and self.forge_transaction(bank, transaction)
@@ -419,6 +453,8 @@ retry_interval = "{choose([20, 200, 500])}ms"
         if member is self.curator:
             arguments = f"curator {member.config} --directory {member.directory}/incoming"
             arguments += f" --schema-from {self.cluster.benchmark}"
+        elif member is self.processor:
+            arguments = f"agent {member.config} --bank-directory {member.directory}/banks"
         else:
             arguments = f"agent {member.config} --model {member.directory}/model.zkm"
         process = member.process = await self.cluster.start_process(member, arguments)
@@ -426,7 +462,9 @@ retry_interval = "{choose([20, 200, 500])}ms"
         async def record_lines():
             async for line in process.stdout:
                 with suppress(ValueError):
-                    self.cluster.record_event("line", member=member.name, report=json.loads(line))
+                    report = json.loads(line)
+                    name = report.get("bank", member.name) if member.hosted_banks else member.name
+                    self.cluster.record_event("line", member=name, report=report)
 
         self.start_task(record_lines(), True)
 
@@ -441,7 +479,9 @@ retry_interval = "{choose([20, 200, 500])}ms"
         offset = draw.choice([draw.uniform(0, 0.4), draw.uniform(0, cluster.round_seconds)])
         await sleep_until(cluster.get_deadline(round_number - 1) + offset)
         if kind == "deploy":
-            return member.models and self.deploy_model(member)
+            for bank in member.hosted_banks[::3] or [member] * bool(member.models):
+                self.deploy_model(bank)
+            return
         if member.is_faulty:
             return
         member.is_faulty, start_time = True, time.time()
@@ -464,7 +504,8 @@ retry_interval = "{choose([20, 200, 500])}ms"
         elif kind == "cut":
             cluster.update_cuts(links, -1)
         member.is_faulty = False
-        cluster.record_event("bank_fault", member=member.name, fault=kind, start=start_time)
+        for bank in member.hosted_banks or [member]:
+            cluster.record_event("bank_fault", member=bank.name, fault=kind, start=start_time)
 
     def damage_files(self, validator):
         """Flips a bit in, truncates or deletes up to three files of a stopped validator."""
@@ -493,7 +534,7 @@ retry_interval = "{choose([20, 200, 500])}ms"
             "cut_inbound": inbound,
             "cut_outbound": outbound,
             "partial_cut": [link for link in inbound + outbound if draw.random() < 0.4],
-            "isolate": inbound + outbound + [(b, t.port) for b in self.banks for t in targets],
+            "isolate": inbound + outbound + [(b, t.port) for b in [*self.banks, self.processor] for t in targets],
         }.get(kind)
         limit = {"small_skew": 1.9, "large_skew": 30}.get(kind, 0)
         offset = draw.uniform(-limit, limit)
@@ -528,6 +569,8 @@ retry_interval = "{choose([20, 200, 500])}ms"
                 await cluster.stop_process(target, has_failed_sync=True)
             elif kind == "suspend":
                 target.add_suspended_time(max(0, duration - 0.05))
+            if not target.process and draw.random() < 0.5:
+                target.binary = None
             target.set_sync_fault()
             target.set_clock_offset(0)
             target.send_signal(signal.SIGCONT)
@@ -618,9 +661,9 @@ retry_interval = "{choose([20, 200, 500])}ms"
             await cluster.run_command(operator, f"change approve {report['change_hash']} {operator.config}")
 
     def find_activation_round(self, public_key):
-        """Returns the first round of the configuration whose proposal has set `public_key`."""
+        """Returns the first round of the configuration whose change or proposal has set `public_key`."""
         for item in self.transitions:
-            if public_key in str(item["final_header"]["header"]["membership"]["applied_proposal"]):
+            if public_key in str(item):
                 return item["configuration"]["activation_round"]
         return None
 
@@ -652,7 +695,9 @@ retry_interval = "{choose([20, 200, 500])}ms"
             await self.launch_validator(new_validator)
             edit = "replace_validator" if kind == "replace" else "add_validator"
             edits.append(f"{edit} = {cluster.format_validator(new_validator)}")
-        members = [b for b in self.banks if not b.is_retired and not b.name.startswith("direct")]
+        members = [
+            b for b in self.banks if not (b.is_retired or b.recovery_key or b.name.startswith(("direct", "relay")))
+        ]
         (rotated, removed), key = draw.sample(members, 2), await cluster.create_key()
         edits.append(f'rotate_bank_key = {{ name = "{rotated.name}", public_key = "{key.public_key}" }}')
         added = await cluster.create_bank(f"command-new-{change_number}", draw)
@@ -660,7 +705,8 @@ retry_interval = "{choose([20, 200, 500])}ms"
         if is_removal := removed.name.startswith("command"):
             edits.append(f'remove_bank = {{ name = "{removed.name}" }}')
         if draw.random() < 0.3:
-            self.start_task(self.approve_proposal(f"set_reward_rule = {self.draw_reward_rule()}"))
+            edit = f"set_reward_rule = {self.draw_reward_rule()}"
+            self.start_task(self.approve_proposal(edit) if self.has_version_4 else self.submit_change([edit]))
         await self.submit_change(edits)
         await asyncio.sleep(1)
         if not self.find_activation_round(key.public_key):
@@ -729,25 +775,38 @@ retry_interval = "{choose([20, 200, 500])}ms"
         commands.append(f"audit --first-round {number} --last-round {number}")
         await self.cluster.run_command(self.auditor, f"{self.random.choice(commands)} {self.auditor.config}")
 
+    def schedule_version_4_traffic(self, banks, number):
+        self.start_task(
+            self.submit_batch(self.random.sample(banks["direct"], len(banks["direct"])), number, BATCH_KINDS)
+        )
+        remaining_banks = self.relay_random.sample(banks["relay"], len(banks["relay"]))
+        while batch := remaining_banks[: self.relay_random.choice([1, 1, 2, 5])]:
+            self.start_task(self.submit_batch(batch, number, RELAY_KINDS))
+            del remaining_banks[: len(batch)]
+        for bank in banks["recovery"]:
+            self.start_task(self.submit_by_command(bank, number))
+        self.start_task(send_forged_edit(self, number))
+
     def schedule_round(self, number):
         draw, options = self.random, self.options
-        banks = {
-            role: [bank for bank in self.banks if bank.name.startswith(role)] for role in ("agent", "command", "direct")
-        }
+        roles = "agent", "command", "direct", "relay", "recovery"
+        banks = {role: [bank for bank in self.banks if bank.name.startswith(role)] for role in roles}
         banks["command"].sort(key=lambda bank: bank.is_retired)
         weights = [(0.2 if b.is_retired else 1) / (i + 1) for i, b in enumerate(banks["command"])]
         for bank in draw.choices(banks["command"], weights, k=draw.choice([3, 8, 12, 28])):
             self.start_task(self.submit_by_command(bank, number))
         for bank in draw.choices(banks["direct"], k=draw.choice([0, 2, max(2, 42 // options.validators)])):
             self.start_task(self.submit_directly(bank, number))
-        if banks["direct"]:
-            self.start_task(self.submit_batch(draw.sample(banks["direct"], len(banks["direct"])), number))
-        for member in banks["agent"] + [self.curator] * self.has_holdouts:
+        if self.has_version_4:
+            self.schedule_version_4_traffic(banks, number)
+        if number % 5 == 4 and number < self.last_round - 1 and not options.no_changes:
+            self.start_task(send_competing_changes(self, number))
+        for member in banks["agent"] + [self.curator] * self.has_holdouts + [self.processor]:
             if draw.random() < 2 * options.bank_fault_rate and 1 < number < self.last_round - 1:
                 self.start_task(self.disturb_daemon(member, number))
         if self.has_holdouts:
             write_rows(self.curator.directory / f"incoming/{number:04}.csv", 300, 100 + number)
-            for bank in banks["command"] + banks["direct"]:
+            for bank in (bank for role in roles[1:] for bank in banks[role]):
                 if bank not in self.registered_models or draw.random() < 0.1:
                     self.start_task(self.register_model(bank, self.draw_send_time(number)))
         if number > 2 and draw.random() < options.jump_rate:
@@ -798,7 +857,7 @@ retry_interval = "{choose([20, 200, 500])}ms"
             for bank, path in self.unknown_files
         ))  # fmt: skip
         await asyncio.sleep(3)
-        for member in [*self.banks, self.curator]:
+        for member in [*self.banks, self.curator, self.processor]:
             await cluster.stop_process(member)
         self.record_state_directories()
         cluster.record_event("end", last_round=last_round)
@@ -834,6 +893,9 @@ retry_interval = "{choose([20, 200, 500])}ms"
         for bank in self.banks[: self.options.agents]:
             self.deploy_model(bank)
             await self.start_daemon(bank)
+        for bank in self.processor.hosted_banks:
+            self.deploy_model(bank)
+        await self.start_daemon(self.processor)
         if self.has_holdouts:
             await self.start_daemon(self.curator)
         for number in range(1, self.last_round + 1):
@@ -841,7 +903,10 @@ retry_interval = "{choose([20, 200, 500])}ms"
             self.schedule_round(number)
             if number == 2 and not self.options.no_changes:
                 self.start_task(self.change_configurations())
-                self.start_task(self.edit_members())
+                if self.has_version_4:
+                    self.start_task(self.edit_members())
+                for bank in (bank for bank in self.banks if bank.recovery_key):
+                    self.start_task(replace_keys(self, bank))
             if number % 4 == 0:
                 await asyncio.sleep(1 + cluster.round_seconds / 3)
                 self.record_state_directories()
