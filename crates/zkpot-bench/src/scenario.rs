@@ -21,7 +21,7 @@ use zkpot_train::ModelFile;
 use crate::model_kind::ModelKind;
 use crate::population::Population;
 use crate::topology::Topology;
-use crate::workload::{Holdout, Workload};
+use crate::workload::{Holdout, Selection, Workload};
 
 /// Returns the generator for one `purpose`, so that a new table in a workload leaves the draws of
 /// the other tables unchanged.
@@ -143,6 +143,17 @@ impl Scenario {
     pub fn get_benchmark(&self, round: Round) -> &Arc<Benchmark> {
         let holdout = self.holdouts.range(..=round).next_back();
         holdout.map_or(&self.public_benchmark, |(_, benchmark)| benchmark)
+    }
+
+    /// Returns the process indexes of `selection`, if they do not depend on the run.
+    pub fn list_fixed_targets(&self, selection: &Selection) -> Option<Vec<usize>> {
+        match selection {
+            Selection::Indexes(indexes) => Some(indexes.clone()),
+            Selection::Region(name) => {
+                Some(self.topology.list_validators(self.workload.find_region(name).ok()?))
+            }
+            Selection::Random | Selection::Proposers | Selection::Busiest => None,
+        }
     }
 
     pub fn get_validator_keys(&self, process_index: usize) -> ValidatorKeys {

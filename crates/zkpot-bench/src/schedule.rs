@@ -90,7 +90,14 @@ pub fn build_schedule(scenario: &Scenario) -> Vec<ScheduledRequest> {
             // Halfway between the round's opening and the submission, so that none is late.
             let opening_us = workload.get_offset_us(round - 1, 0.0);
             let lead_us = holdout.lead_seconds.map(|lead| workload.get_offset_us(round, -lead));
+            // Any proof of the model has its commitment, so one that the run needs anyway is used.
+            let select_proof = |spec: ProofSpec| {
+                let is_shared =
+                    !holdout.has_submissions(round) && spec.bank >= workload.proving_bank_count;
+                ProofSpec { round: if is_shared { holdout.first_round } else { round }, ..spec }
+            };
             requests.extend(honest_requests.iter().map(|request| ScheduledRequest {
+                proof: request.proof.map(select_proof),
                 purpose: Purpose::Registration,
                 offset_us: lead_us.unwrap_or(opening_us.midpoint(request.offset_us)),
                 ..*request

@@ -95,6 +95,12 @@ impl Topology {
         (0..bank_count).filter(|bank| self.get_agent_bank(*bank) == *bank)
     }
 
+    /// Returns the process indexes of the validators in `region`.
+    pub fn list_validators(&self, region: usize) -> Vec<usize> {
+        let indexes = 0..self.validator_regions.len();
+        indexes.filter(|index| self.validator_regions[*index] == region).collect()
+    }
+
     pub fn get_region_count(&self) -> usize {
         self.bank_round_trips.len()
     }

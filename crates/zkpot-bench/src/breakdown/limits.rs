@@ -146,7 +146,7 @@ impl Limits {
         let proof_ms = 1000.0 * self.verification_per_proof;
         vec![
             format!(
-                "A receipt needs {round_trips} s of round trips to its nearest quorum, and the longer of two \
+                "A receipt needs {round_trips} s of round trips to its nearest remaining quorum, and the longer of two \
                  queues: {uplink} s to send {quorum_size} copies of the proof over its uplink, or as many pieces \
                  and to relay them if that is faster, and {verification} s for {verdict_count} verifications on all cores of the running validators. \
                  Each is the 99th percentile for this run's arrivals. A verification costs {proof_ms:.2} ms in \

@@ -260,7 +260,8 @@ fn wait_until(time_us: u64, heal: &Receiver<()>) -> bool {
 fn classify_fault(kind: FaultKind) -> FaultEffect {
     use FaultKind::*;
     match kind {
-        Kill | Pause | Wipe | Rollback => FaultEffect::Stopped,
+        // A bank cannot tell an isolated validator from a paused one.
+        Kill | Pause | Wipe | Rollback | Isolate => FaultEffect::Stopped,
         Partition | CutInbound | CutOutbound => FaultEffect::Partitioned,
         Slow | CpuQuota | PacketLoss => FaultEffect::Degraded,
         ClockSkew => FaultEffect::ClockSkew,

@@ -132,7 +132,9 @@ impl<'a> FaultPlan<'a> {
         let Scenario { workload, gateways, .. } = self.scenario;
         let mut members = Vec::from_iter(0..workload.validator_count);
         match &spec.select {
-            Selection::Indexes(indexes) => return indexes.clone(),
+            Selection::Indexes(_) | Selection::Region(_) => {
+                return self.scenario.list_fixed_targets(&spec.select).unwrap_or_default();
+            }
             Selection::Proposers => members = self.proposer_orders.get_order(spec.round),
             Selection::Random => {
                 members.shuffle(&mut create_rng(workload.seed, "faults", fault_index as u64));
@@ -206,8 +208,16 @@ impl<'a> FaultPlan<'a> {
         for fault in self.iterate_active_faults() {
             let FaultSpec { kind, loss_percent, .. } = fault.spec;
             match (kind, fault.has_target(sender), fault.has_target(receiver)) {
-                (FaultKind::Partition | FaultKind::CutOutbound, true, false)
-                | (FaultKind::Partition | FaultKind::CutInbound, false, true) => is_cut = true,
+                (
+                    FaultKind::Partition | FaultKind::Isolate | FaultKind::CutOutbound,
+                    true,
+                    false,
+                )
+                | (
+                    FaultKind::Partition | FaultKind::Isolate | FaultKind::CutInbound,
+                    false,
+                    true,
+                ) => is_cut = true,
                 (FaultKind::Slow, true, _) => delay_ms += fault.spec.delay_ms.unwrap_or(0.0),
                 (FaultKind::PacketLoss, true, _) | (FaultKind::PacketLoss, _, true) => {
                     delivery_probability *= 1.0 - loss_percent.unwrap_or(0.0) / 100.0;
@@ -252,6 +262,23 @@ mod tests {
             let count_banks =
                 |index| scenario.gateways.iter().filter(|g| **g as usize == index).count();
             assert_eq!(Some(count_banks(plan.select_targets(0)[0])), (0..7).map(count_banks).max());
+        });
+    }
+
+    #[test]
+    fn isolates_the_validators_of_a_region_from_the_others_only() {
+        let keys = "regions = [
+            { name = 'a', share = 0.3, round_trip_ms = { a = 2, b = 250 } },
+            { name = 'b', share = 0.7, round_trip_ms = { b = 20 } }]
+            faults = [{ kind = 'isolate', round = 1, at = 0, duration = 1, select = { region = 'a' } }]";
+        check_plan(keys, |_, plan| {
+            let targets = plan.select_targets(0);
+            plan.faults[0].is_active = true;
+            assert_eq!(targets.len(), 2);
+            for (index, link) in plan.compute_links(targets[0]).iter().enumerate() {
+                assert_eq!(link.is_cut, !targets.contains(&index));
+                assert_eq!(link.delay_us, if link.is_cut { 125_000 } else { 1_000 });
+            }
         });
     }
 

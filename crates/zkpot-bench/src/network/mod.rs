@@ -43,6 +43,7 @@ macro_rules! forward_writes {
 
 mod bank_link;
 mod client_links;
+mod isolated_link;
 mod metered_link;
 mod peer_link;
 mod tcp;

@@ -6,7 +6,7 @@ use std::time::Duration;
 use futures::future::join_all;
 use tokio::time::timeout;
 use zkpot_api::{MAX_TIMELINE_PAGE_LENGTH, RoundTimeline};
-use zkpot_history::{History, TimeRange};
+use zkpot_history::{FaultEffect, History, TimeRange};
 use zkpot_ledger::{Round, get_quorum_size};
 use zkpot_timeline::{RoundReport, RoundTimelines};
 
@@ -94,7 +94,7 @@ pub async fn gather_observations(
         .iter()
         .filter(|each| each.request.purpose == Purpose::Honest && each.is_saved());
     let mut receipts =
-        Vec::from_iter(receipts.map(|measurement| observe_receipt(session, measurement)));
+        Vec::from_iter(receipts.map(|measurement| observe_receipt(session, &history, measurement)));
     receipts.sort_by_key(|receipt| receipt.scheduled_us);
     let faults = faults.iter().map(|InjectedFault { kind, fault, .. }| FaultObservation {
         kind: *kind,
@@ -102,7 +102,9 @@ pub async fn gather_observations(
         validators: fault.validators.clone(),
         time: fault.time,
     });
-    let peer_round_trips_us = (0..workload.validator_count).map(|first| {
+    let last_deadline_us = history.get_deadline_us(workload.last_round);
+    let remaining = list_remaining_validators(&history, workload.validator_count, last_deadline_us);
+    let peer_round_trips_us = remaining.iter().map(|&first| {
         let get_round_trip = |second| {
             if first == second {
                 Duration::ZERO
@@ -110,7 +112,7 @@ pub async fn gather_observations(
                 topology.get_peer_round_trip(first, second)
             }
         };
-        find_quorum_round_trip_us(workload.validator_count, get_round_trip)
+        find_quorum_round_trip_us(workload.validator_count, &remaining, get_round_trip)
     });
     Observations {
         workload_name: workload.name.clone(),
@@ -126,29 +128,58 @@ pub async fn gather_observations(
     }
 }
 
+/// Returns the validators that have not failed at `time_us`, or all if those are no quorum.
+fn list_remaining_validators(
+    history: &History,
+    validator_count: usize,
+    time_us: u64,
+) -> Vec<usize> {
+    use FaultEffect::{Byzantine, Partitioned, Stopped};
+    let time = TimeRange { start_us: time_us, end_us: time_us };
+    let remaining = Vec::from_iter((0..validator_count).filter(|index| {
+        !history
+            .iterate_effects(*index, time)
+            .any(|effect| matches!(effect, Stopped | Partitioned | Byzantine))
+    }));
+    if remaining.len() < get_quorum_size(validator_count) {
+        (0..validator_count).collect()
+    } else {
+        remaining
+    }
+}
+
 fn find_quorum_round_trip_us(
     validator_count: usize,
+    remaining: &[usize],
     get_round_trip: impl Fn(usize) -> Duration,
 ) -> u64 {
-    let mut round_trips = Vec::from_iter((0..validator_count).map(get_round_trip));
+    let mut round_trips = Vec::from_iter(remaining.iter().copied().map(get_round_trip));
     round_trips.select_nth_unstable(get_quorum_size(validator_count) - 1).1.as_micros() as u64
 }
 
-fn observe_receipt(session: &Session, measurement: &Measurement) -> ReceiptObservation {
+fn observe_receipt(
+    session: &Session,
+    history: &History,
+    measurement: &Measurement,
+) -> ReceiptObservation {
     let (scenario @ Scenario { workload, topology, .. }, bank) =
         (&*session.scenario, measurement.request.bank);
     let site = topology.get_site(Some(bank));
     let is_connected =
         workload.connections == Connections::Connected || workload.connect_ahead_seconds > 0.0;
+    let remaining =
+        list_remaining_validators(history, workload.validator_count, measurement.scheduled_us);
     let sender = Sender {
         model: workload.models[scenario.get_model_index(bank)].kind.to_string(),
         proof_length: measurement.proof_length,
         region: workload.regions.get(site.region).map(|region| region.name.clone()),
         processor: site.processor,
         uplink_mbit_s: site.uplink_mbit_s,
-        round_trip_us: find_quorum_round_trip_us(workload.validator_count, |validator| {
-            topology.get_bank_round_trip(site.region, validator)
-        }),
+        round_trip_us: find_quorum_round_trip_us(
+            workload.validator_count,
+            &remaining,
+            |validator| topology.get_bank_round_trip(site.region, validator),
+        ),
         handshake_count: if is_connected { 0 } else { HANDSHAKE_ROUND_TRIP_COUNT },
     };
     ReceiptObservation {

@@ -132,8 +132,10 @@ pub async fn read_whole_ledger(session: &Session) -> anyhow::Result<()> {
     let client = session.create_client(None, &session.scenario.consortium.auditor_key);
     let source = Source::Network(client.get_reader().clone());
     let rounds = 1..=session.scenario.workload.last_round;
-    if let Err(error) = audit_rounds(Arc::clone(&session.genesis), source, rounds, |_| {}).await {
-        session.lock_history().failures.push(format!("the audit failed: {error}"));
+    let start_time = Instant::now();
+    match audit_rounds(Arc::clone(&session.genesis), source, rounds, |_| {}).await {
+        Ok(_) => eprintln!("the audit passed after {:.1} s", start_time.elapsed().as_secs_f64()),
+        Err(error) => session.lock_history().failures.push(format!("the audit failed: {error}")),
     }
     Ok(())
 }

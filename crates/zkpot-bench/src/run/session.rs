@@ -92,7 +92,12 @@ impl Session {
         }
         Self {
             process_indexes: history.validator_keys.iter().copied().zip(0..).collect(),
-            links: ClientLinks::new(Arc::clone(&scenario), &validators, shard.count),
+            links: ClientLinks::new(
+                Arc::clone(&scenario),
+                &validators,
+                shard.count,
+                genesis.timing.start_time_ms * 1000,
+            ),
             sampler: Sampler::start(true),
             auditor: LedgerReader::new(
                 Arc::clone(&genesis),

@@ -211,6 +211,8 @@ pub enum FaultKind {
     Kill,
     Pause,
     Partition,
+    /// A partition that also cuts off the banks.
+    Isolate,
     Wipe,
     Rollback,
     Slow,
@@ -225,13 +227,14 @@ pub enum FaultKind {
 #[derive(Clone, Debug, PartialEq, Eq, Deserialize)]
 #[serde(rename_all = "snake_case")]
 #[serde(
-    expecting = "expected \"random\", \"proposers\", \"busiest\" or a list of validator indexes"
+    expecting = "expected \"random\", \"proposers\", \"busiest\", { region = NAME } or a list of validator indexes"
 )]
 pub enum Selection {
     /// Like the next two, it selects only validators with no active fault.
     Random,
     Proposers,
     Busiest,
+    Region(String),
     #[serde(untagged)]
     Indexes(Vec<usize>),
 }

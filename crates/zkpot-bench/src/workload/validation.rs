@@ -166,13 +166,24 @@ impl Workload {
             for &index in indexes {
                 check_range("a validator index", index, 0..self.get_process_count())?;
             }
+        } else if let Selection::Region(name) = &fault.select {
+            self.find_region(name)?;
+            ensure!(fault.count.is_none(), "count cannot be combined with a region");
         } else {
+            ensure!(
+                fault.kind != FaultKind::Isolate,
+                "select must be a region or a list of indexes for the kind isolate"
+            );
             check_range(
                 "count",
                 fault.count.context("count is missing")?,
                 0..=self.validator_count,
             )?;
         }
+        ensure!(
+            fault.kind != FaultKind::Isolate || fault.duration.is_some(),
+            "duration is required for the kind isolate"
+        );
         for (key, value, kind, range) in [
             ("delay_ms", fault.delay_ms, FaultKind::Slow, 0.0..MAX_DELAY_MS),
             ("offset_seconds", fault.offset_seconds, FaultKind::ClockSkew, -1e9..1e9),
