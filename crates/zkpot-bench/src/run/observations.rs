@@ -74,7 +74,9 @@ pub async fn gather_observations(
     let arrivals = workload.arrivals.iter();
     let burst = arrivals.max_by(|first, second| get_density(first).total_cmp(&get_density(second)));
     let burst = burst.expect("the shares of the arrivals add up to 1");
-    let rounds = (1..=workload.last_round).map(|round| {
+    let has_submissions =
+        |round: &Round| workload.holdout.is_none_or(|each| each.has_submissions(*round));
+    let rounds = (1..=workload.last_round).filter(has_submissions).map(|round| {
         let [start_us, end_us] =
             [burst.from, burst.to].map(|at| session.get_round_time_us(round, at));
         RoundObservations {
