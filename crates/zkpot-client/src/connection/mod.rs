@@ -6,10 +6,12 @@ mod connector;
 mod corked;
 mod delivery;
 mod path;
+mod pings;
 mod pool;
 mod proxy;
 mod socket;
 mod transport;
+mod uplink;
 
 use std::error::Error;
 use std::sync::atomic::{AtomicBool, Ordering};
@@ -32,11 +34,12 @@ pub(crate) use self::channel::{
     Attachment, Channel, Link, MAX_REUSABLE_SILENCE, Message, Repetitions, Usage,
 };
 pub use self::connector::{ByteStream, Connector, TcpConnector};
-pub(crate) use self::path::{Path, Uplink};
+pub(crate) use self::path::{Path, PathDelays};
 pub(crate) use self::pool::ConnectionPool;
 pub(crate) use self::proxy::ProxyConnector;
 pub use self::proxy::{ProxyUrl, normalize_host};
 pub(crate) use self::transport::post_request;
+pub(crate) use self::uplink::Uplink;
 use crate::RequestError;
 
 /// A firewall or a proxy may silently drop a connection that is idle for 30 s.

@@ -19,6 +19,7 @@ use zkpot_ledger::{
 };
 use zkpot_submission::{RequestKind, sanitize_text};
 
+use super::pings::PingKind;
 use super::pool::{Hello, Socket, TlsStream};
 use super::{Connection, ConnectionPool, describe_interruption};
 use crate::RequestError;
@@ -56,6 +57,10 @@ impl Request {
     pub fn supersedes(&self, earlier: &Self) -> bool {
         // A validator omits the vote once it has the admission.
         matches!(self.get_body(), DirectRequest::Admission(_)) && earlier.number < self.number
+    }
+
+    pub fn is_batch_vote(&self) -> bool {
+        matches!(self.get_body(), DirectRequest::Batch(BatchRequest::Vote(_)))
     }
 
     fn get_body(&self) -> &DirectRequest {
@@ -102,7 +107,7 @@ pub(super) enum Frame {
     Notice(Notice),
     /// The notice of a request on another stream, which a ping follows.
     DetachedNotice(Notice),
-    Ping,
+    Ping(PingKind),
     /// This many bytes that the validator discards.
     Padding(usize),
     Request(Arc<Request>),
@@ -120,11 +125,18 @@ impl Answer {
     pub fn is_final(&self) -> bool {
         self.result.as_ref().map_or(true, DirectResponse::is_final)
     }
+
+    /// Returns whether the validator has sent its newest configuration with it.
+    fn has_refusal(&self) -> bool {
+        self.result.as_ref().map_or(true, |response| {
+            matches!(response, DirectResponse::Batch(batch) if !batch.refusals.is_empty())
+        })
+    }
 }
 
 /// Anything that the validator has sent.
 pub(super) struct Response {
-    /// `None` for an announcement of `newest_hash`, or another answer to a ping.
+    /// `None` for the answer to a ping.
     pub answer: Option<Answer>,
     pub newest_hash: Option<ConfigurationHash>,
 }
@@ -160,6 +172,8 @@ struct FrameStream {
     output: Option<Output>,
     /// The most frames that a correct validator can still send in answer to those of the client.
     frame_credit: u64,
+    /// What has been read behind the answer to a ping.
+    next_response: Option<Box<Result<Response, RequestError>>>,
     newest_hash: Option<ConfigurationHash>,
 }
 
@@ -195,6 +209,7 @@ impl Transport {
                     frames: FramedRead::with_capacity(*socket, codec, READ_BUFFER_LENGTH),
                     output: None,
                     frame_credit: 0,
+                    next_response: None,
                     newest_hash: None,
                 }))
             }
@@ -253,28 +268,28 @@ impl Transport {
     ) -> Poll<Result<Progress, RequestError>> {
         match &mut self.protocol {
             // Polling the connection would write the end of the TLS handshake.
-            Protocol::IdleHttp(_) if self.notice.is_some() => return Poll::Pending,
+            Protocol::IdleHttp(_) if self.notice.is_some() => Poll::Pending,
             Protocol::IdleHttp(connection) => {
                 let connection = connection.as_mut().expect("an idle transport has a connection");
                 ready!(pin!(connection.wait_until_closed()).poll(context));
+                Poll::Ready(Err(describe_closure()))
             }
             Protocol::BusyHttp(exchange) => {
                 let (connection, response) = ready!(exchange.as_mut().poll(context))?;
                 self.protocol = Protocol::IdleHttp(Some(connection));
-                return Poll::Ready(Ok(Progress::Received(response)));
+                Poll::Ready(Ok(Progress::Received(response)))
             }
             // A validator that closes the stream may first have said why.
-            Protocol::Frames(stream) => match stream.frames.poll_next_unpin(context) {
-                Poll::Pending => return stream.poll_output(context).map_err(describe_interruption),
-                Poll::Ready(Some(bytes)) => {
-                    let response = stream.decode_frame(&bytes.map_err(describe_interruption)?);
-                    return Poll::Ready(response.map(Progress::Received));
-                }
-                Poll::Ready(None) => {}
+            Protocol::Frames(stream) => match stream.poll_response(context) {
+                Poll::Pending => stream.poll_output(context).map_err(describe_interruption),
+                Poll::Ready(response) => Poll::Ready(response.map(Progress::Received)),
             },
         }
-        Poll::Ready(Err(RequestError::Unanswered("the validator closed the connection".to_owned())))
     }
+}
+
+fn describe_closure() -> RequestError {
+    RequestError::Unanswered("the validator closed the connection".to_owned())
 }
 
 impl FrameStream {
@@ -290,7 +305,7 @@ impl FrameStream {
         self.output = Some(match frame {
             Frame::Notice(notice) => create_output(None, ClientFrame::Notice(notice)),
             Frame::DetachedNotice(notice) => create_output(Some(notice), ClientFrame::Ping),
-            Frame::Ping => create_output(None, ClientFrame::Ping),
+            Frame::Ping(_) => create_output(None, ClientFrame::Ping),
             Frame::Padding(length) => create_output(None, ClientFrame::Padding(vec![0; length])),
             Frame::Request(request) => Output {
                 // A repeated notice would replace the earlier one's arrival time.
@@ -333,6 +348,29 @@ impl FrameStream {
                 return Poll::Ready(Ok(Progress::Unblocked));
             }
         }
+    }
+
+    /// The `Configuration` frame that precedes a refusal answers no ping. The two share a TLS record.
+    fn poll_response(&mut self, context: &mut Context<'_>) -> Poll<Result<Response, RequestError>> {
+        let response = ready!(self.poll_frame(context))?;
+        if response.answer.is_none()
+            && let Poll::Ready(next) = self.poll_frame(context)
+        {
+            if next.as_ref().is_ok_and(|next| next.answer.as_ref().is_some_and(Answer::has_refusal))
+            {
+                return Poll::Ready(next);
+            }
+            self.next_response = Some(Box::new(next));
+        }
+        Poll::Ready(Ok(response))
+    }
+
+    fn poll_frame(&mut self, context: &mut Context<'_>) -> Poll<Result<Response, RequestError>> {
+        if let Some(response) = self.next_response.take() {
+            return Poll::Ready(*response);
+        }
+        let bytes = ready!(self.frames.poll_next_unpin(context)).ok_or_else(describe_closure)?;
+        Poll::Ready(self.decode_frame(&bytes.map_err(describe_interruption)?))
     }
 
     fn decode_frame(&mut self, bytes: &[u8]) -> Result<Response, RequestError> {

@@ -14,16 +14,17 @@ use zkpot_ledger::{
 };
 
 use super::driver::Driver;
+use super::relay::should_relay;
 use crate::{
     LedgerReader, ON_TIME_MARGIN, SubmissionMachine, SubmitOptions, SubmitReport, get_time_ms,
 };
 
 /// How long a batch collects members after its first. See `journal/batching-submitter.md`.
 const BATCH_WINDOW: Duration = Duration::from_millis(25);
-/// Replaces it for [`RELAY_MEMORY`] after a relay. Each relayed batch costs a validator a piece from every peer,
-/// and the certificates of 40 batches a second take a sixth of 1 Gbit/s.
-const RELAYING_BATCH_WINDOW: Duration = Duration::from_millis(50);
-const RELAY_MEMORY: Duration = Duration::from_millis(250);
+/// Replaces it for a batch that would be relayed, and has [`MIN_SPIKE_MEMBER_COUNT`] members by then. Each relayed
+/// batch costs a validator a piece from every peer, and in a spike the validators have no time to spare.
+const SPIKE_BATCH_WINDOW: Duration = Duration::from_millis(50);
+const MIN_SPIKE_MEMBER_COUNT: usize = 10;
 /// Within [`ON_TIME_MARGIN`], the interval between two batches is the remaining time divided by this.
 const LATE_WINDOW_DIVISOR: u32 = 8;
 /// The lower limit on that interval. A submitter cannot keep up with a batch in each millisecond.
@@ -117,12 +118,10 @@ impl Batcher {
             let index = state.open_batches.iter().position(is_suitable).unwrap_or_else(|| {
                 let deadline_ms = committee.get_configuration().timing.get_deadline_ms(round);
                 let remaining = deadline_ms.checked_sub(get_time_ms()).map(Duration::from_millis);
-                let relay_age = self.reader.get_connections().get_uplink().get_relay_age();
-                let is_relaying = relay_age.is_some_and(|age| age < RELAY_MEMORY);
-                let window = if is_relaying { RELAYING_BATCH_WINDOW } else { BATCH_WINDOW };
-                let end_time = plan_window(window, remaining, state.last_end_time, now);
-                state.last_end_time = Some(end_time);
-                state.open_batches.push(self.open_batch(committee.clone(), options, end_time));
+                let end_times = [BATCH_WINDOW, SPIKE_BATCH_WINDOW]
+                    .map(|window| plan_window(window, remaining, state.last_end_time, now));
+                state.last_end_time = Some(end_times[0]);
+                state.open_batches.push(self.open_batch(committee.clone(), options, end_times));
                 state.open_batches.len() - 1
             });
             let batch = &mut state.open_batches[index];
@@ -150,7 +149,7 @@ impl Batcher {
         &self,
         committee: Committee,
         options: &SubmitOptions,
-        end_time: Instant,
+        end_times: [Instant; 2],
     ) -> OpenBatch {
         let (round, (calls, receiver)) = (committee.get_round(), mpsc::unbounded_channel());
         let task = BatchTask {
@@ -160,9 +159,10 @@ impl Batcher {
             committee,
             options: options.clone(),
         };
-        tokio::spawn(
-            async move { task.submit_batch(collect_calls(receiver, end_time).await).await },
-        );
+        tokio::spawn(async move {
+            let calls = task.collect_calls(receiver, end_times).await;
+            task.submit_batch(calls).await;
+        });
         OpenBatch { round, options: options.clone(), member_ids: Vec::new(), length: 0, calls }
     }
 }
@@ -196,21 +196,16 @@ fn are_limits_alike(first: &SubmitOptions, second: &SubmitOptions) -> bool {
         && is_alike((first.retry_timeout, second.retry_timeout))
 }
 
-/// Returns the calls that arrive until `end_time` or the end of the channel, and have not been dropped.
-async fn collect_calls(
-    mut receiver: mpsc::UnboundedReceiver<Call>,
+/// Adds the calls that arrive until `end_time` or the end of the channel.
+async fn receive_calls(
+    receiver: &mut mpsc::UnboundedReceiver<Call>,
+    calls: &mut Vec<Call>,
     end_time: Instant,
-) -> Vec<Call> {
-    let mut calls = Vec::from_iter(receiver.recv().await);
+) {
     if end_time > Instant::now() {
-        let receive_all =
-            async { while receiver.recv_many(&mut calls, MAX_MEMBER_COUNT).await > 0 {} };
+        let receive_all = async { while receiver.recv_many(calls, MAX_MEMBER_COUNT).await > 0 {} };
         let _ = timeout_at(end_time, receive_all).await;
     }
-    receiver.close();
-    while receiver.recv_many(&mut calls, MAX_MEMBER_COUNT).await > 0 {}
-    calls.retain(|call| !call.report.is_closed());
-    calls
 }
 
 /// What the task of one batch needs.
@@ -223,6 +218,26 @@ struct BatchTask {
 }
 
 impl BatchTask {
+    /// Returns the calls that arrive until the end of the window, and have not been dropped.
+    async fn collect_calls(
+        &self,
+        mut receiver: mpsc::UnboundedReceiver<Call>,
+        [end_time, spike_end_time]: [Instant; 2],
+    ) -> Vec<Call> {
+        let mut calls = Vec::from_iter(receiver.recv().await);
+        receive_calls(&mut receiver, &mut calls, end_time).await;
+        let proof_length = calls.iter().map(|call| call.transaction.proof.len()).sum();
+        if calls.len() >= MIN_SPIKE_MEMBER_COUNT
+            && should_relay(self.reader.get_connections(), &self.committee, proof_length)
+        {
+            receive_calls(&mut receiver, &mut calls, spike_end_time).await;
+        }
+        receiver.close();
+        while receiver.recv_many(&mut calls, MAX_MEMBER_COUNT).await > 0 {}
+        calls.retain(|call| !call.report.is_closed());
+        calls
+    }
+
     async fn submit_batch(self, calls: Vec<Call>) {
         if calls.is_empty() {
             return;

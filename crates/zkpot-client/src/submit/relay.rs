@@ -43,7 +43,7 @@ pub(super) fn plan_upload(
         && conditions.is_relay_faster(length, || read_windows(connections, committee));
     connections
         .get_uplink()
-        .reserve_time(conditions.compute_reservation(length, is_relayed), is_relayed);
+        .reserve_time(conditions.compute_reservation(length, is_relayed), length);
     let (id, validator_count) = (batch.get_id(), committee.get_validator_count());
     let encode = move || zkpot_relay::encode(id, members, &proofs, validator_count);
     is_relayed.then(|| tokio::task::spawn_blocking(encode))

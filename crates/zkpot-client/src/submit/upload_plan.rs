@@ -3,17 +3,19 @@
 //! A relay adds a hop between the validators, and costs each of them CPU time and upload, so it is chosen
 //! only if it is faster. See `journal/relaying-submitter.md`.
 
+use std::cmp::Reverse;
 use std::time::Duration;
 
-use zkpot_ledger::{Committee, get_required_piece_count};
+use zkpot_ledger::{Committee, get_fault_limit, get_quorum_size, get_required_piece_count};
 use zkpot_tls::SendWindow;
 
 use crate::ConnectionSet;
+use crate::connection::{Path, PathDelays};
 
 /// Assumed before any handshake has ended. It only makes a lone bank keep the option of a relay.
 const UNKNOWN_ROUND_TRIP: Duration = Duration::from_millis(250);
-/// An uplink is assumed to carry this many bytes a second (20 Mbit/s) unless it has shown more, or padding has
-/// saturated it.
+/// An uplink is assumed to carry this many bytes a second (20 Mbit/s) unless it has shown more, or has
+/// been full.
 const MIN_ASSUMED_RATE: f64 = 2.5e6;
 /// It is also assumed to carry this many bytes in a round trip, because nearby validators suggest a fast link.
 const MIN_ASSUMED_ROUND_TRIP_LENGTH: f64 = 625e3;
@@ -30,50 +32,54 @@ const VOTE_LENGTH: usize = 81;
 const RESERVATION_FACTOR: f64 = 1.25;
 /// A backlog delays the requests and the certificates of all later batches, so it counts this many times.
 const BACKLOG_WEIGHT: u32 = 4;
+/// An upload counts this many further times on an uplink that is fully loaded.
+const LOAD_WEIGHT: f64 = 2.0;
+/// A higher load only means that more batches are relayed.
+const MAX_LOAD: f64 = 2.0;
+/// Uploads at the estimated rate cause no longer queue, so one that pings find beyond this is congestion.
+const MAX_PLANNED_QUEUE_DELAY: Duration = Duration::from_millis(250);
+/// A validator counts as silent if its pings wait this much longer than the uplink's queue explains.
+const MIN_SILENCE: Duration = Duration::from_millis(500);
 
 /// The measurements on which the decision depends.
 #[derive(Clone, Debug)]
 pub(super) struct UploadConditions {
     validator_count: usize,
-    quorum_size: usize,
-    /// The median over the validators, which f of them cannot choose.
+    /// That of the farthest validator in the nearest quorum that answers.
     round_trip: Duration,
     /// In bytes per second.
     rate: f64,
     backlog: Duration,
+    /// The share of the uplink that direct uploads of all recent proofs would take. It can exceed 1.
+    load: f64,
 }
 
 impl UploadConditions {
     pub fn measure(connections: &ConnectionSet, committee: &Committee) -> Self {
-        let endpoints = connections.list_round_endpoints(committee);
-        let round_trips = endpoints.iter().filter_map(|each| each.get_path().get_round_trip());
-        let round_trip = find_median(round_trips).unwrap_or(UNKNOWN_ROUND_TRIP);
-        let uplink = connections.get_uplink();
-        // The reservations only predict the backlog. If they are wrong, most validators' answers show it.
-        let queue_delays = endpoints.iter().map(|each| each.get_path().get_queue_delay());
-        let queue_delay = find_median(queue_delays).unwrap_or_default();
-        if !queue_delay.is_zero() {
+        let (endpoints, uplink) =
+            (connections.list_round_endpoints(committee), connections.get_uplink());
+        let validator_count = endpoints.len();
+        let paths =
+            Vec::from_iter(endpoints.iter().filter_map(|each| each.get_path().measure_delays()));
+        let (round_trip, queue_delay) = summarize_paths(&paths, validator_count);
+        // The reservations only predict the backlog. If they are wrong, the pings show it.
+        let excess_delay = queue_delay.saturating_sub(MAX_PLANNED_QUEUE_DELAY);
+        if !excess_delay.is_zero() {
             uplink.record_congestion();
         }
-        let (validator_count, rate) = (committee.get_validator_count(), uplink.get_rate());
-        let backlog = uplink.get_backlog().max(queue_delay);
-        let conditions = Self::new(validator_count, round_trip, rate, backlog);
-        if uplink.has_been_saturated() { Self { rate, ..conditions } } else { conditions }
-    }
-
-    fn new(validator_count: usize, round_trip: Duration, rate: f64, backlog: Duration) -> Self {
-        let assumed_rate = MIN_ASSUMED_ROUND_TRIP_LENGTH / round_trip.as_secs_f64();
+        let rate = uplink.estimate_rate(compute_assumed_rate(round_trip));
+        let load = uplink.get_proof_rate() * validator_count as f64 / rate;
         Self {
             validator_count,
-            quorum_size: zkpot_ledger::get_quorum_size(validator_count),
             round_trip,
-            rate: rate.max(assumed_rate).max(MIN_ASSUMED_RATE),
-            backlog,
+            rate,
+            backlog: uplink.get_backlog().max(excess_delay),
+            load,
         }
     }
 
     /// Returns whether a relay of `proof_length` bytes is faster than their direct upload. `read_windows`
-    /// returns the windows that are known, and is called only if they can matter.
+    /// returns the validators' windows, and is called only if they can matter.
     pub fn is_relay_faster(
         &self,
         proof_length: usize,
@@ -86,25 +92,28 @@ impl UploadConditions {
         let flush_wait = MIN_FLUSH_WAIT.max(FLUSH_WAIT_PER_VALIDATOR * self.validator_count as u32);
         let relay_time =
             self.round_trip / 2 + CODING_TIME + flush_wait + self.get_upload_time(piece_length);
-        let direct_time = self.get_upload_time(proof_length) + self.backlog * BACKLOG_WEIGHT;
+        // The requests and certificates of other batches wait behind the upload.
+        let upload_cost =
+            self.get_upload_time(proof_length).mul_f64(1.0 + LOAD_WEIGHT * self.load.min(MAX_LOAD));
+        let direct_time = upload_cost + self.backlog * BACKLOG_WEIGHT;
         if direct_time > relay_time {
             return true;
         }
-        let mut windows = read_windows();
-        windows.extend(windows.is_empty().then_some(SendWindow::INITIAL));
         // A direct upload must leave room for as many bytes as are in flight, or later batches would wait.
-        let saved_round_trips = windows.iter().map(|window| {
+        let saved_round_trips = read_windows().into_iter().map(|window| {
             count_extra_round_trips(window.length, 2 * window.used_length + proof_length)
                 - count_extra_round_trips(window.length, piece_length)
         });
-        let saved_time = self.round_trip * find_median(saved_round_trips).unwrap_or(0);
+        let saved_time = self.round_trip
+            * find_vouched_maximum(saved_round_trips, self.validator_count).unwrap_or(0);
         direct_time + saved_time > relay_time
     }
 
     /// Returns for how long a batch reserves the uplink: for its proofs or pieces, and its certificates.
     pub fn compute_reservation(&self, proof_length: usize, is_relayed: bool) -> Duration {
         let length = if is_relayed { self.get_piece_length(proof_length) } else { proof_length };
-        self.get_upload_time(length + self.quorum_size * VOTE_LENGTH).mul_f64(RESERVATION_FACTOR)
+        self.get_upload_time(length + get_quorum_size(self.validator_count) * VOTE_LENGTH)
+            .mul_f64(RESERVATION_FACTOR)
     }
 
     fn get_piece_length(&self, proof_length: usize) -> usize {
@@ -117,10 +126,37 @@ impl UploadConditions {
     }
 }
 
-/// Returns the windows of the open streams that would carry proofs to `committee`.
+/// Returns the round trip to a quorum, and the delay of the uplink's queue.
+///
+/// A shared queue delays the pings of all validators, so f + 1 prompt ones rule it out, however slow the others
+/// are. The streams' own queues can spare the near validators, so f + 1 delayed ones show them.
+fn summarize_paths(paths: &[PathDelays], validator_count: usize) -> (Duration, Duration) {
+    let shared_delays = paths.iter().map(|path| path.shared_delay);
+    let shared_delay =
+        find_smallest(shared_delays, get_fault_limit(validator_count) + 1).unwrap_or_default();
+    let stream_delay =
+        find_vouched_maximum(paths.iter().map(|path| path.stream_delay), validator_count);
+    let answering_paths =
+        paths.iter().filter(|path| path.shared_delay < shared_delay + MIN_SILENCE);
+    let round_trip = find_smallest(
+        answering_paths.map(|path| path.round_trip),
+        get_quorum_size(validator_count),
+    );
+    (round_trip.unwrap_or(UNKNOWN_ROUND_TRIP), shared_delay + stream_delay.unwrap_or_default())
+}
+
+fn compute_assumed_rate(round_trip: Duration) -> f64 {
+    MIN_ASSUMED_RATE.max(MIN_ASSUMED_ROUND_TRIP_LENGTH / round_trip.as_secs_f64())
+}
+
+/// Returns the windows of the streams that would carry proofs to the validators of `committee` that answer.
 pub(super) fn read_windows(connections: &ConnectionSet, committee: &Committee) -> Vec<SendWindow> {
     let endpoints = connections.list_round_endpoints(committee);
-    endpoints.iter().filter_map(|endpoint| endpoint.get_path().read_send_window()).collect()
+    let is_silent = |path: &&Path| {
+        path.measure_delays().is_some_and(|delays| delays.shared_delay >= MIN_SILENCE)
+    };
+    let paths = endpoints.iter().map(|endpoint| endpoint.get_path());
+    paths.filter(|path| !is_silent(path)).map(Path::read_send_window).collect()
 }
 
 /// Returns the round trips that slow start adds to `length` bytes. It doubles the window in each.
@@ -128,10 +164,19 @@ fn count_extra_round_trips(window_length: usize, length: usize) -> u32 {
     length.div_ceil(window_length.max(1)).max(1).ilog2()
 }
 
-fn find_median<T: Ord + Copy>(values: impl Iterator<Item = T>) -> Option<T> {
+/// Returns the value of `rank`, from 1, in ascending order, or the last one if there are fewer.
+fn find_smallest<T: Ord + Copy>(values: impl Iterator<Item = T>, rank: usize) -> Option<T> {
     let mut values = Vec::from_iter(values);
-    let index = values.len().checked_sub(1)? / 2;
+    let index = rank.min(values.len()).checked_sub(1)?;
     Some(*values.select_nth_unstable(index).1)
+}
+
+/// Returns the highest value that f + 1 validators reach, so that f faulty ones cannot raise it.
+fn find_vouched_maximum<T: Ord + Copy>(
+    values: impl Iterator<Item = T>,
+    validator_count: usize,
+) -> Option<T> {
+    find_smallest(values.map(Reverse), get_fault_limit(validator_count) + 1).map(|value| value.0)
 }
 
 #[cfg(test)]
@@ -141,6 +186,41 @@ mod tests {
     const COLD: SendWindow = SendWindow::INITIAL;
     const WARM: SendWindow = SendWindow { length: 400_000, used_length: 0 };
     const FULL: SendWindow = SendWindow { used_length: 390_000, ..WARM };
+
+    fn create_conditions(
+        validator_count: usize,
+        round_trip: Duration,
+        rate: f64,
+    ) -> UploadConditions {
+        let rate = rate.max(compute_assumed_rate(round_trip));
+        UploadConditions { validator_count, round_trip, rate, backlog: Duration::ZERO, load: 0.0 }
+    }
+
+    #[test]
+    fn silent_starved_and_lying_validators_neither_fake_nor_hide_a_queue() {
+        // For 33, 34 and 33 validators at 30, 180 and 420 ms: the shared and the stream's delays. Then the
+        // expected round trip and queue delay. All are in milliseconds.
+        let cases = [
+            ([0, 0, 0], [0, 0, 0], (180, 0)),
+            ([9_000, 0, 0], [0, 0, 0], (420, 0)),
+            ([9_000, 0, 400], [9_000, 0, 0], (420, 0)),
+            ([0, 800, 800], [0, 0, 0], (180, 800)),
+            ([9_000, 800, 800], [0, 0, 0], (420, 800)),
+            ([20, 20, 20], [0, 800, 900], (180, 820)),
+            ([9_000, 20, 20], [0, 800, 900], (420, 820)),
+        ];
+        for case @ (shared_delays, stream_delays, (round_trip, queue_delay)) in cases {
+            let convert = Duration::from_millis;
+            let regions = [0; 33].into_iter().chain([1; 34]).chain([2; 33]);
+            let paths = Vec::from_iter(regions.map(|region| PathDelays {
+                round_trip: convert([30, 180, 420][region]),
+                shared_delay: convert(shared_delays[region]),
+                stream_delay: convert(stream_delays[region]),
+            }));
+            let expected = (convert(round_trip), convert(queue_delay));
+            assert_eq!(summarize_paths(&paths, 100), expected, "{case:?}");
+        }
+    }
 
     #[test]
     fn relays_only_what_a_link_or_a_window_would_delay_by_more_than_the_hop() {
@@ -164,8 +244,7 @@ mod tests {
         for case @ (validator_count, round_trip_ms, mbit_s, window, length_kb, expected) in cases {
             let (round_trip, rate) =
                 (Duration::from_millis(round_trip_ms), 125e3 * f64::from(mbit_s));
-            let conditions =
-                UploadConditions::new(validator_count, round_trip, rate, Duration::ZERO);
+            let conditions = create_conditions(validator_count, round_trip, rate);
             let is_relayed = conditions.is_relay_faster(1_000 * length_kb, || vec![window]);
             assert_eq!(is_relayed, expected, "{case:?}");
         }
@@ -174,8 +253,7 @@ mod tests {
     /// Sends a batch of `member_count` proofs of 20 KB every 25 ms on 1 Gbit/s. Returns the percentage of
     /// relayed batches, and the longest backlog.
     fn run_processor(member_count: usize) -> (usize, Duration) {
-        let mut conditions =
-            UploadConditions::new(100, Duration::from_millis(250), 125e6, Duration::ZERO);
+        let mut conditions = create_conditions(100, Duration::from_millis(250), 125e6);
         let (mut relayed_count, mut max_backlog) = (0, Duration::ZERO);
         for _ in 0..100 {
             let length = 20_000 * member_count;

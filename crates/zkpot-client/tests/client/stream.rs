@@ -1,6 +1,8 @@
 //! The lasting connections to four validators, in memory and in virtual time.
 
 mod batches;
+mod congestion;
+mod delayed_network;
 mod overload;
 mod relays;
 

@@ -3,7 +3,9 @@
 use std::io;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::time::Duration;
 
+use futures::FutureExt;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio_rustls::TlsAcceptor;
 use zkpot_api::{ApiError, ClientFrame, STREAM_PROTOCOL, ServerFrame};
@@ -39,16 +41,30 @@ impl StreamServer {
     /// Answers each frame as many times as `count_answers` returns, until the connection ends.
     pub async fn serve_connection<C: Into<usize>>(
         self,
-        socket: impl ByteStream,
+        socket: impl ByteStream + 'static,
+        count_answers: impl FnMut(&ClientFrame) -> C,
+    ) -> io::Result<()> {
+        self.serve_with_delay(socket, count_answers, |_| Duration::ZERO).await
+    }
+
+    /// Like [`Self::serve_connection`], but each answer waits for the time that `get_delay` returns.
+    pub async fn serve_with_delay<C: Into<usize>>(
+        self,
+        socket: impl ByteStream + 'static,
         mut count_answers: impl FnMut(&ClientFrame) -> C,
+        get_delay: impl Fn(&ClientFrame) -> Duration,
     ) -> io::Result<()> {
         let (committee, key, config) = &*self.identity;
-        let mut socket = TlsAcceptor::from(Arc::clone(config)).accept(socket).await?;
+        let socket = TlsAcceptor::from(Arc::clone(config)).accept(socket).await?;
+        let (mut socket, writer) = tokio::io::split(socket);
+        let writer = Arc::new(tokio::sync::Mutex::new(writer));
+        let configuration = ServerFrame::Configuration(committee.get_configuration_hash());
         loop {
             let mut bytes = vec![0; socket.read_u32_le().await? as usize];
             socket.read_exact(&mut bytes).await?;
             let frame = borsh::from_slice(&bytes)?;
-            let answer_count: usize = count_answers(&frame).into();
+            let (answer_count, delay): (usize, _) =
+                (count_answers(&frame).into(), get_delay(&frame));
             let answer = match (answer_count > 0).then_some(frame) {
                 Some(ClientFrame::Request(number, _)) if let Some(error) = &self.refusal => {
                     ServerFrame::Response(number, Err(error.clone()))
@@ -71,14 +87,21 @@ impl StreamServer {
                     let progress = sign_request(committee, key, &request);
                     ServerFrame::Response(number, Ok(DirectResponse::Progress(progress)))
                 }
-                Some(ClientFrame::Ping) => {
-                    ServerFrame::Configuration(committee.get_configuration_hash())
-                }
+                Some(ClientFrame::Ping) => configuration.clone(),
                 Some(ClientFrame::Notice(_) | ClientFrame::Padding(_)) | None => continue,
             };
-            socket
-                .write_all(&borsh::to_vec(&borsh::to_vec(&answer)?)?.repeat(answer_count))
-                .await?;
+            let (mut bytes, writer) = (Vec::new(), Arc::clone(&writer));
+            if matches!(answer, ServerFrame::Response(_, Err(_))) {
+                borsh::to_writer(&mut bytes, &borsh::to_vec(&configuration)?)?;
+            }
+            borsh::to_writer(&mut bytes, &borsh::to_vec(&answer)?)?;
+            let write =
+                async move { writer.lock().await.write_all(&bytes.repeat(answer_count)).await };
+            if delay.is_zero() {
+                write.await?;
+            } else {
+                tokio::spawn(tokio::time::sleep(delay).then(|()| write));
+            }
         }
     }
 }

@@ -9,6 +9,7 @@ use super::Usage;
 use super::silence::Timer;
 use super::stream::Stream;
 use super::task::Task;
+use crate::connection::pings::PingKind;
 use crate::connection::transport::Frame;
 
 /// The windows that a processor opens for its proofs and for its certificates, in bytes, by stream index.
@@ -89,6 +90,6 @@ fn queue_burst(stream: &mut Stream, now: Duration) -> bool {
     for offset in (0..length).step_by(MAX_PADDING_LENGTH) {
         stream.queue_frame(Frame::Padding(MAX_PADDING_LENGTH.min(length - offset)), now);
     }
-    stream.queue_frame(Frame::Ping, now);
+    stream.queue_frame(Frame::Ping(PingKind::Padding), now);
     true
 }

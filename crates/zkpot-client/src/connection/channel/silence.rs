@@ -13,6 +13,7 @@ use super::stream::{Stream, StreamEvent};
 use super::task::{Task, draw_reconnect_delay};
 use super::{LinkId, Usage};
 use crate::RequestError;
+use crate::connection::pings::PingKind;
 use crate::connection::transport::{Frame, Response};
 
 /// A stream that has been silent for this long gets its spare as soon as something new needs it. A
@@ -96,6 +97,7 @@ impl Task {
             return Timer::Due(time);
         }
         self.slots.truncate(1);
+        self.publish_streams();
         self.spare.take_if(|spare| spare.slot_index > 0);
         Timer::Fired
     }
@@ -154,7 +156,7 @@ impl Task {
         if stream.has_arrival_within(DEADLINE_MARGIN) {
             return Timer::Unset;
         }
-        stream.queue_frame(Frame::Ping, self.now);
+        stream.queue_frame(Frame::Ping(PingKind::Plain), self.now);
         Timer::Fired
     }
 
@@ -326,7 +328,7 @@ impl Task {
         (stream.reserving_link, stream.arrivals) = (original.reserving_link, original.arrivals);
         stream.request_arrivals = original.request_arrivals;
         self.slots[slot_index].stream = Some(stream);
-        self.publish_probe();
+        self.publish_streams();
         self.is_probe_due = !self.probes.is_empty();
         // Whatever has dropped the stream has probably dropped the idle connections too.
         self.pool.close_idle_connections();

@@ -15,6 +15,7 @@ use super::LinkId;
 use crate::RequestError;
 use crate::connection::ConnectionPool;
 use crate::connection::delivery::DeliveryProbe;
+use crate::connection::pings::{PingKind, PingLog};
 use crate::connection::transport::{Frame, Progress, Request, Response, Transport};
 
 /// From this long before a deadline, a shared channel writes nothing behind an unanswered arrival. A batch
@@ -24,6 +25,8 @@ pub(super) const WRITE_MARGIN: Duration = ON_TIME_MARGIN.saturating_sub(Duration
 const MAX_PING_INTERVAL: Duration = Duration::from_secs(30);
 /// Behind this many unwritten frames, as at a paused validator, pings and detached notices are dropped.
 const MAX_OUTBOX_LENGTH: usize = 512;
+/// The least time between two pings behind uploads. Each costs the validator two packets.
+const UPLOAD_PING_INTERVAL: Duration = Duration::from_millis(100);
 
 enum State {
     /// The ClientHello carries the notice.
@@ -51,6 +54,9 @@ pub(super) enum StreamEvent {
 pub(super) struct Stream {
     state: State,
     pub probe: DeliveryProbe,
+    pub ping_log: PingLog,
+    /// From when the next upload is followed by a ping.
+    upload_ping_time: Duration,
     pub warming: Option<Warming>,
     /// When a processor's first burst of padding is due.
     pub warming_time: Option<Duration>,
@@ -90,6 +96,8 @@ impl Stream {
         let connecting = Box::pin(probe.clone().observe_connect(connecting));
         Self {
             probe,
+            ping_log: PingLog::default(),
+            upload_ping_time: now,
             warming: None,
             warming_time: None,
             state: State::Connecting(connecting, notice),
@@ -151,15 +159,30 @@ impl Stream {
     }
 
     pub fn queue_frame(&mut self, frame: Frame, now: Duration) {
-        let is_ping = matches!(frame, Frame::Ping | Frame::DetachedNotice(_));
-        if is_ping && self.outbox.len() >= MAX_OUTBOX_LENGTH {
-            return;
+        let ping_kind = match frame {
+            Frame::Ping(kind) => Some(kind),
+            Frame::DetachedNotice(_) => Some(PingKind::Plain),
+            _ => None,
+        };
+        if let Some(kind) = ping_kind {
+            if self.outbox.len() >= MAX_OUTBOX_LENGTH {
+                return;
+            }
+            self.ping_log.record_ping(kind);
+            self.is_pinged = true;
         }
-        if is_ping || matches!(&frame, Frame::Request(request) if request.kind.is_some()) {
+        if ping_kind.is_some() || matches!(&frame, Frame::Request(r) if r.kind.is_some()) {
             self.silence_start_time.get_or_insert(now);
         }
-        self.is_pinged |= is_ping;
         self.outbox.push_back(frame);
+    }
+
+    /// Measures how long the upload that has just been queued waits for the uplink.
+    pub fn ping_behind_upload(&mut self, now: Duration) {
+        if now >= self.upload_ping_time {
+            self.upload_ping_time = now + UPLOAD_PING_INTERVAL;
+            self.queue_frame(Frame::Ping(PingKind::Upload), now);
+        }
     }
 
     /// Queues `request`, and awaits its responses if it has the `link_id` of an attached link.

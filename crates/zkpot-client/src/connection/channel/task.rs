@@ -17,6 +17,7 @@ use super::stream::{Stream, StreamEvent, WRITE_MARGIN};
 use super::{Attachment, Command, LinkId, Message, Usage};
 use crate::RequestError;
 use crate::connection::ConnectionPool;
+use crate::connection::pings::PingKind;
 use crate::connection::transport::{Frame, Request, Response};
 
 /// The streams of a channel with concurrent attempts: one for each [`Class`].
@@ -383,7 +384,7 @@ impl Task {
         };
         // The validator would keep the round open for the request of this notice.
         if stream.get_notice().is_some() {
-            stream.queue_frame(Frame::Ping, now);
+            stream.queue_frame(Frame::Ping(PingKind::Plain), now);
             return true;
         }
         // Over HTTP, a link's next request follows the response to its last one.
@@ -403,9 +404,13 @@ impl Task {
             // Any other request has released the link's arrival.
             let arrival = self.find_shared_arrival(index, id);
             let id = self.links.contains_key(&id).then_some(id);
+            let is_measured = self.is_shared() && request.is_batch_vote();
             let stream = self.get_stream_mut(index);
             stream.request_arrivals.extend(arrival);
             stream.queue_request(id, request, now);
+            if is_measured {
+                stream.ping_behind_upload(now);
+            }
         }
         true
     }
@@ -428,7 +433,7 @@ impl Task {
         let (index, now) = (index.unwrap_or(0), self.now);
         match self.slots[index].stream.as_mut().filter(|s| !self.is_http && is_usable(s)) {
             Some(stream) if !stream.is_open() || stream.reserving_link.is_some() => return false,
-            Some(stream) => stream.queue_frame(Frame::Ping, now),
+            Some(stream) => stream.queue_frame(Frame::Ping(PingKind::Plain), now),
             None => self.probes.clear(),
         }
         self.is_probe_due = false;
@@ -441,7 +446,7 @@ impl Task {
         match event {
             StreamEvent::Opened => {
                 self.slots[index].failure_count = 0;
-                self.publish_probe();
+                self.publish_streams();
                 let stream = self.get_stream_mut(index);
                 let id = stream.reserving_link;
                 self.is_http = stream.get_transport().is_some_and(|transport| transport.is_http());
@@ -455,29 +460,42 @@ impl Task {
         }
     }
 
-    /// Lets the attempts read the window of the stream for [`Class::Proof`].
-    pub fn publish_probe(&self) {
-        if let Some(stream) = &self.slots[Class::Proof as usize].stream {
-            self.pool.path.set_probe(stream.probe.clone());
+    /// Lets the attempts read the window of the stream for [`Class::Proof`], and the delays of the pings.
+    pub fn publish_streams(&self) {
+        let [notice_stream, proof_stream] = [Class::Notice, Class::Proof]
+            .map(|class| self.slots.get(class as usize).and_then(|slot| slot.stream.as_ref()));
+        let streams = notice_stream.zip(proof_stream).filter(|_| self.is_shared());
+        self.pool.path.set_streams(
+            proof_stream.map(|stream| stream.probe.clone()).unwrap_or_default(),
+            streams.map(|streams| <[_; 2]>::from(streams).map(|stream| stream.ping_log.clone())),
+        );
+    }
+
+    fn handle_ping_answer(&mut self, index: usize, newest_hash: Option<ConfigurationHash>) {
+        if let Some(hash) = newest_hash.filter(|_| !self.is_probe_due) {
+            // A quorum of other validators may have answered first.
+            self.probes.drain(..).for_each(|probe| _ = probe.send(hash));
         }
+        let stream = self.slots[index].stream.as_mut().expect("the slot has a stream");
+        let ping = stream.ping_log.record_answer();
+        match ping {
+            Some((PingKind::Padding, send_time)) => {
+                let burst = stream.warming.as_mut().and_then(|w| w.handle_ping_answer(self.now));
+                burst.inspect(|(_, length)| self.pool.path.record_padding(send_time, *length));
+            }
+            Some((_, send_time)) => self.pool.path.record_answer(send_time, 0),
+            None => {}
+        }
+        if !matches!(ping, Some((PingKind::Upload, _))) {
+            let is_awaiting = !stream.awaited_requests.is_empty();
+            stream.answered_ping_count = (stream.answered_ping_count + 1) * u32::from(is_awaiting);
+        }
+        stream.end_silence(self.now);
     }
 
     fn handle_response(&mut self, index: usize, Response { answer, newest_hash }: Response) {
         let now = self.now;
-        let Some(answer) = answer else {
-            if let Some(hash) = newest_hash.filter(|_| !self.is_probe_due) {
-                // A quorum of other validators may have answered first.
-                self.probes.drain(..).for_each(|probe| _ = probe.send(hash));
-            }
-            let warming = self.get_stream_mut(index).warming.as_mut();
-            if let Some((duration, length)) = warming.and_then(|w| w.handle_ping_answer(now)) {
-                self.pool.path.record_padding(duration, length);
-            }
-            let stream = self.get_stream_mut(index);
-            let is_awaiting = !stream.awaited_requests.is_empty();
-            stream.answered_ping_count = (stream.answered_ping_count + 1) * u32::from(is_awaiting);
-            return stream.end_silence(now);
-        };
+        let Some(answer) = answer else { return self.handle_ping_answer(index, newest_hash) };
         let number = self.request_numbers.get(&answer.number).copied();
         let stream = self.get_stream_mut(index);
         if let Some(awaited) = number.and_then(|number| stream.awaited_requests.get_mut(&number)) {
@@ -527,6 +545,7 @@ impl Task {
         slot.reconnect_time = self.now + draw_reconnect_delay(slot.failure_count);
         slot.retry_time = self.now + SHARED_RECONNECT_DELAY * u32::from(is_shared);
         slot.failure_count += u32::from(!stream.is_open());
+        self.publish_streams();
         let mut ids: Vec<_> = stream.awaited_requests.values().map(|a| a.link_id).collect();
         ids.extend(stream.reserving_link);
         if !self.iterate_streams().any(Stream::is_open) {

@@ -2,130 +2,15 @@
 
 use std::collections::BTreeMap;
 
-use bytes::Bytes;
-use tokio::io::{AsyncRead, AsyncWrite};
-use tokio::time::sleep_until;
 use zkpot_api::AdmissionProof;
-use zkpot_client::{SubmitReport, verify_admission};
-use zkpot_ledger::{BatchRequest, BatchVoteRequest, Transaction};
 
+use super::delayed_network::DelayedNetwork;
 use super::*;
 
 const DISTANT: Duration = Duration::from_millis(250);
 const NEAR: Duration = Duration::from_millis(2);
 const SLOW_RATE: f64 = 2.5e6;
 const FAST_RATE: f64 = 20e6;
-
-#[derive(Debug)]
-struct DelayedNetwork {
-    consortium: TestConsortium,
-    committee: Committee,
-    round_trip: Duration,
-    /// The uplink's bytes per second, and when it is idle.
-    uplink: Arc<Mutex<(f64, Instant)>>,
-    /// With their validators' indexes.
-    vote_requests: Arc<Mutex<Vec<(usize, BatchVoteRequest)>>>,
-}
-
-/// Copies each chunk of `source` at the time that `get_due_time` returns for its length.
-fn forward_chunks(
-    mut source: impl AsyncRead + Send + Unpin + 'static,
-    mut destination: impl AsyncWrite + Send + Unpin + 'static,
-    get_due_time: impl Fn(usize) -> Instant + Send + 'static,
-) {
-    let (sender, mut chunks) = tokio::sync::mpsc::unbounded_channel();
-    tokio::spawn(async move {
-        let mut buffer = vec![0; 1 << 16];
-        while let Ok(length @ 1..) = source.read(&mut buffer).await
-            && sender.send((get_due_time(length), buffer[..length].to_vec())).is_ok()
-        {}
-    });
-    tokio::spawn(async move {
-        while let Some((due_time, chunk)) = chunks.recv().await {
-            sleep_until(due_time).await;
-            destination.write_all(&chunk).await?;
-        }
-        io::Result::Ok(())
-    });
-}
-
-impl Connector for DelayedNetwork {
-    fn connect<'a>(
-        &'a self,
-        validator: &'a Validator,
-        _: &'a str,
-    ) -> BoxFuture<'a, io::Result<Box<dyn ByteStream>>> {
-        let index = usize::from(self.committee.find_index(&validator.public_key).unwrap());
-        let [(client_end, near_end), (server_end, far_end)] =
-            [(); 2].map(|()| tokio::io::duplex(1 << 16));
-        let [(near_reader, near_writer), (far_reader, far_writer)] =
-            [near_end, far_end].map(tokio::io::split);
-        let (delay, uplink) = (self.round_trip / 2, Arc::clone(&self.uplink));
-        forward_chunks(far_reader, near_writer, move |_| Instant::now() + delay);
-        forward_chunks(near_reader, far_writer, move |length| {
-            let (rate, idle_time) = &mut *uplink.lock().unwrap();
-            *idle_time =
-                Instant::now().max(*idle_time) + Duration::from_secs_f64(length as f64 / *rate);
-            *idle_time + delay
-        });
-        let requests = Arc::clone(&self.vote_requests);
-        let server = StreamServer::new(&self.committee, &self.consortium.validator_keys[index]);
-        tokio::spawn(server.serve_connection(server_end, move |frame| {
-            if let ClientFrame::Request(_, request) = frame
-                && let BatchRequest::Vote(request) = request.clone().into()
-            {
-                requests.lock().unwrap().push((index, request));
-            }
-            true
-        }));
-        Box::pin(async { Ok(Box::new(client_end) as Box<dyn ByteStream>) })
-    }
-}
-
-impl DelayedNetwork {
-    fn create_reader(
-        rules_version: u32,
-        round_trip: Duration,
-        rate: f64,
-    ) -> (Arc<Self>, LedgerReader) {
-        let mut consortium = TestConsortium::new(1, 31, 200);
-        consortium.settings.rules_version = rules_version;
-        consortium.settings.timing =
-            Timing { start_time_ms: get_time_ms(), round_duration_ms: ROUND_DURATION_MS };
-        let genesis = consortium.build_genesis();
-        let network = Arc::new(Self {
-            committee: Committee::new(1, Arc::clone(&genesis), &Ed25519),
-            uplink: Arc::new(Mutex::new((rate, Instant::now()))),
-            vote_requests: Arc::default(),
-            consortium,
-            round_trip,
-        });
-        let key = &network.consortium.bank_keys[0];
-        let connections = ConnectionSet::with_connector(Some(key), network.clone());
-        (network, LedgerReader::new(genesis, connections))
-    }
-
-    fn sign_transaction(&self, bank: usize, proof_length: usize) -> Transaction {
-        let proof = Bytes::from_iter((0..proof_length).map(|offset| (offset % 251 + bank) as u8));
-        self.consortium.sign_submission(bank, 1, 90, proof)
-    }
-
-    /// Submits the transaction of `bank`, and checks its receipt.
-    async fn submit_proof(
-        &self,
-        submitter: &Submitter,
-        bank: usize,
-        proof_length: usize,
-    ) -> SubmitReport {
-        let (key, transaction) =
-            (&self.consortium.bank_keys[bank], self.sign_transaction(bank, proof_length));
-        let report = submitter.submit(key, &transaction, &COMMAND_OPTIONS).await.unwrap();
-        let SubmitOutcome::Saved(proof) = &report.outcome else { panic!("{report:?}") };
-        let chain = submitter.get_reader().get_chain();
-        assert_eq!(verify_admission(&chain, proof), Ok(transaction.get_header()));
-        report
-    }
-}
 
 #[tokio::test(start_paused = true)]
 async fn a_distant_bank_on_a_slow_uplink_sends_pieces_that_restore_its_proof() {
@@ -140,7 +25,8 @@ async fn a_distant_bank_on_a_slow_uplink_sends_pieces_that_restore_its_proof() {
         // A quorum's copies alone would take 840 ms.
         assert!(report.end_time < DISTANT * if is_connected { 3 } else { 4 }, "{report:?}");
         assert_eq!(report.repair_count, Some(0));
-        let requests = network.vote_requests.lock().unwrap();
+        let requests = network.relayed_requests.lock().unwrap();
+        assert_eq!(requests.len(), 31);
         assert!(requests.iter().all(|(_, request)| request.members[0].proof.is_none()));
         let relays =
             requests.iter().map(|(index, request)| (*index, request.relay.clone().unwrap()));

@@ -1,0 +1,192 @@
+//! Validators at a distance, behind one uplink of limited rate, in virtual time.
+
+use bytes::Bytes;
+use tokio::io::{AsyncRead, AsyncWrite};
+use tokio::time::sleep_until;
+use zkpot_client::{SubmitReport, verify_admission};
+use zkpot_ledger::{BatchRequest, BatchVoteRequest, NEWEST_RULES_VERSION, Transaction};
+
+use super::*;
+
+/// What a test can change at any time.
+#[derive(Debug)]
+pub struct Conditions {
+    /// That of the uplink, in bytes per second.
+    pub rate: f64,
+    /// If set, the connections take turns, and each has an unbounded queue of its own, as in a proxy.
+    /// Otherwise all share one queue.
+    pub has_fair_queues: bool,
+    /// The validators with a lower index answer nothing.
+    pub silent_count: usize,
+    /// How long a request waits in a validator's queues. A ping does not wait.
+    pub request_delay: Duration,
+    /// How much longer a relayed vote request takes.
+    pub relay_delay: Duration,
+    idle_time: Instant,
+}
+
+impl Conditions {
+    /// Returns when the uplink has transmitted `length` further bytes.
+    fn queue_bytes(&mut self, length: usize) -> Instant {
+        let duration = Duration::from_secs_f64(length as f64 / self.rate);
+        self.idle_time = self.idle_time.max(Instant::now()) + duration;
+        self.idle_time
+    }
+}
+
+#[derive(Debug)]
+pub struct DelayedNetwork {
+    pub consortium: TestConsortium,
+    committee: Committee,
+    /// By validator index.
+    round_trips: Vec<Duration>,
+    conditions: Arc<Mutex<Conditions>>,
+    /// The relayed ones, with their validators' indexes.
+    pub relayed_requests: Arc<Mutex<Vec<(usize, BatchVoteRequest)>>>,
+}
+
+/// Copies each chunk of `source` after `delay`. With `uplink`, it is transmitted on that first.
+fn forward_chunks(
+    mut source: impl AsyncRead + Send + Unpin + 'static,
+    mut destination: impl AsyncWrite + Send + Unpin + 'static,
+    delay: Duration,
+    uplink: Option<Arc<Mutex<Conditions>>>,
+) {
+    let (queue, mut queued_chunks) = tokio::sync::mpsc::unbounded_channel::<Vec<u8>>();
+    let (wire, mut sent_chunks) = tokio::sync::mpsc::unbounded_channel();
+    tokio::spawn(async move {
+        let mut buffer = vec![0; 1 << 14];
+        while let Ok(length @ 1..) = source.read(&mut buffer).await
+            && queue.send(buffer[..length].to_vec()).is_ok()
+        {}
+    });
+    tokio::spawn(async move {
+        while let Some(chunk) = queued_chunks.recv().await {
+            let (end_time, should_wait) =
+                uplink.as_ref().map_or((Instant::now(), false), |uplink| {
+                    let conditions = &mut *uplink.lock().unwrap();
+                    (conditions.queue_bytes(chunk.len()), conditions.has_fair_queues)
+                });
+            let _ = wire.send((end_time + delay, chunk));
+            if should_wait {
+                sleep_until(end_time - Duration::from_millis(2)).await;
+            }
+        }
+    });
+    tokio::spawn(async move {
+        while let Some((due_time, chunk)) = sent_chunks.recv().await {
+            sleep_until(due_time).await;
+            destination.write_all(&chunk).await?;
+        }
+        io::Result::Ok(())
+    });
+}
+
+impl Connector for DelayedNetwork {
+    fn connect<'a>(
+        &'a self,
+        validator: &'a Validator,
+        _: &'a str,
+    ) -> BoxFuture<'a, io::Result<Box<dyn ByteStream>>> {
+        let index = usize::from(self.committee.find_index(&validator.public_key).unwrap());
+        let [(client_end, near_end), (server_end, far_end)] =
+            [(); 2].map(|()| tokio::io::duplex(1 << 16));
+        let [(near_reader, near_writer), (far_reader, far_writer)] =
+            [near_end, far_end].map(tokio::io::split);
+        let delay = self.round_trips[index] / 2;
+        forward_chunks(far_reader, near_writer, delay, None);
+        forward_chunks(near_reader, far_writer, delay, Some(Arc::clone(&self.conditions)));
+        let (requests, conditions) = (self.relayed_requests.clone(), self.conditions.clone());
+        let get_delay = move |frame: &ClientFrame| {
+            let conditions = conditions.lock().unwrap();
+            match frame {
+                ClientFrame::Request(_, DirectRequest::Batch(BatchRequest::Vote(request)))
+                    if request.relay.is_some() =>
+                {
+                    requests.lock().unwrap().push((index, request.clone()));
+                    conditions.request_delay + conditions.relay_delay
+                }
+                ClientFrame::Request(..) => conditions.request_delay,
+                _ => Duration::ZERO,
+            }
+        };
+        let conditions = Arc::clone(&self.conditions);
+        let is_answered = move |_: &_| index >= conditions.lock().unwrap().silent_count;
+        let server = StreamServer::new(&self.committee, &self.consortium.validator_keys[index]);
+        tokio::spawn(server.serve_with_delay(server_end, is_answered, get_delay));
+        Box::pin(async { Ok(Box::new(client_end) as Box<dyn ByteStream>) })
+    }
+}
+
+impl DelayedNetwork {
+    /// Returns 31 validators at `round_trip`, and 200 banks.
+    pub fn create_reader(
+        rules_version: u32,
+        round_trip: Duration,
+        rate: f64,
+    ) -> (Arc<Self>, LedgerReader) {
+        let mut consortium = TestConsortium::new(1, 31, 200);
+        consortium.settings.rules_version = rules_version;
+        Self::connect_consortium(consortium, vec![round_trip; 31], rate)
+    }
+
+    /// Returns a validator at each of `round_trips`, and 200 banks.
+    pub fn create_regions(round_trips: Vec<Duration>, rate: f64) -> (Arc<Self>, LedgerReader) {
+        let consortium = TestConsortium::new(1, round_trips.len(), 200);
+        assert_eq!(consortium.settings.rules_version, NEWEST_RULES_VERSION);
+        Self::connect_consortium(consortium, round_trips, rate)
+    }
+
+    fn connect_consortium(
+        mut consortium: TestConsortium,
+        round_trips: Vec<Duration>,
+        rate: f64,
+    ) -> (Arc<Self>, LedgerReader) {
+        consortium.settings.timing =
+            Timing { start_time_ms: get_time_ms(), round_duration_ms: ROUND_DURATION_MS };
+        let genesis = consortium.build_genesis();
+        let conditions = Conditions {
+            rate,
+            has_fair_queues: false,
+            silent_count: 0,
+            request_delay: Duration::ZERO,
+            relay_delay: Duration::ZERO,
+            idle_time: Instant::now(),
+        };
+        let network = Arc::new(Self {
+            committee: Committee::new(1, Arc::clone(&genesis), &Ed25519),
+            conditions: Arc::new(Mutex::new(conditions)),
+            relayed_requests: Arc::default(),
+            consortium,
+            round_trips,
+        });
+        let key = &network.consortium.bank_keys[0];
+        let connections = ConnectionSet::with_connector(Some(key), network.clone());
+        (network, LedgerReader::new(genesis, connections))
+    }
+
+    pub fn lock_conditions(&self) -> MutexGuard<'_, Conditions> {
+        self.conditions.lock().unwrap()
+    }
+
+    pub fn sign_transaction(&self, bank: usize, proof_length: usize) -> Transaction {
+        let proof = Bytes::from_iter((0..proof_length).map(|offset| (offset % 251 + bank) as u8));
+        self.consortium.sign_submission(bank, 1, 90, proof)
+    }
+
+    /// Submits the transaction of `bank`, and checks its receipt.
+    pub async fn submit_proof(
+        &self,
+        submitter: &Submitter,
+        bank: usize,
+        proof_length: usize,
+    ) -> SubmitReport {
+        let (key, transaction) =
+            (&self.consortium.bank_keys[bank], self.sign_transaction(bank, proof_length));
+        let report = submitter.submit(key, &transaction, &COMMAND_OPTIONS).await.unwrap();
+        let SubmitOutcome::Saved(proof) = &report.outcome else { panic!("{report:?}") };
+        let chain = submitter.get_reader().get_chain();
+        assert_eq!(verify_admission(&chain, proof), Ok(transaction.get_header()));
+        report
+    }
+}
