@@ -16,6 +16,10 @@ use crate::relays::Relays;
 use crate::verification::Verifications;
 use crate::{Checker, Parameters, Priority, Timestamp};
 
+/// First submissions get `max_pending_proof_bytes` for each this many banks, by default 128 KiB a bank.
+/// A refused proof is uploaded again each second, so a round's proofs must fit. See `journal/next-limits.md`.
+const BANKS_PER_PROOF_LIMIT: usize = 4_096;
+
 /// Who a replica is during one run of its process.
 #[derive(Clone)]
 pub struct Identity {
@@ -38,6 +42,8 @@ pub(crate) struct Context {
     pub verifications: Verifications,
     pub relays: Relays,
     pub phase: ReplicaPhase,
+    /// The banks of the last final state's configuration.
+    pub bank_count: usize,
     /// The last round that this validator may sign for once it is not recovering (rules R4 and R8).
     pub max_signing_round: Round,
     /// The arrival time of the oldest client request that the host has yet to pass.
@@ -64,6 +70,7 @@ impl Context {
             verifications: Verifications::default(),
             relays: Relays::default(),
             phase: ReplicaPhase::Recovering,
+            bank_count: 0,
             max_signing_round: 0,
             request_backlog: None,
             input_wait: Duration::ZERO,
@@ -116,10 +123,14 @@ impl Context {
         Timeout { constant: self.parameters.request_timeout, latency: 8 * self.get_step_latency() }
     }
 
-    /// Returns the limit on held proofs for one of `priority`. The lower priorities get half, so
-    /// that their backlog cannot get a first submission refused (rule A8).
+    /// Returns the limit on held proofs for one of `priority`. The lower priorities get half of the
+    /// least one, so that their backlog cannot get a first submission refused (rule A8).
     pub fn get_max_proof_bytes(&self, priority: Priority) -> usize {
-        self.parameters.max_pending_proof_bytes / if priority == Priority::Receipt { 1 } else { 2 }
+        let base_limit = self.parameters.max_pending_proof_bytes;
+        if priority != Priority::Receipt {
+            return base_limit / 2;
+        }
+        base_limit.max((base_limit / BANKS_PER_PROOF_LIMIT).saturating_mul(self.bank_count))
     }
 
     /// Returns the bytes of the proofs that await their pieces, a request or a verdict.

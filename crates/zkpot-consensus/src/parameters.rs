@@ -62,7 +62,8 @@ pub struct Parameters {
     /// The most distinct transactions of one kind and sender that a validator accepts in one round.
     /// Each counts with its [weight](zkpot_ledger::Header::compute_weight).
     pub max_transactions_per_sender: usize,
-    /// The most bytes of proofs that await a verdict.
+    /// The most bytes of proofs that await a verdict. Beyond 4,096 banks, first submissions get
+    /// proportionally more.
     pub max_pending_proof_bytes: usize,
     /// A validator that is more rounds behind starts from a peer's state, instead of replaying them.
     pub max_replay_round_count: u32,

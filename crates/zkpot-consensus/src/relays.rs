@@ -117,7 +117,7 @@ impl Relays {
 }
 
 impl Context {
-    /// Returns whether relays may hold `length` more bytes. They get half of the limit, so that payloads
+    /// Returns whether relays may hold `length` more bytes. They get the lower limit, so that payloads
     /// whose pieces never come cannot get a direct upload refused.
     pub fn has_relay_capacity(&self, length: usize) -> bool {
         self.relays.get_byte_count() + length <= self.get_max_proof_bytes(Priority::Demoted)

@@ -301,6 +301,7 @@ impl Replica {
             self.context.phase = ReplicaPhase::Recovering;
         }
         self.update_signing_limit();
+        self.context.bank_count = self.ledger.get_configuration().get_member_count();
         self.context.peers.discount_own_stall(elapsed);
         self.context.clock.set_jump_timer();
         let is_stalled = elapsed > self.context.peers.get_heartbeat_interval() + MAX_CLIENT_WAIT

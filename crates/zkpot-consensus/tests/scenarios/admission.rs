@@ -275,6 +275,25 @@ fn a_flood_of_proofs_leaves_capacity_for_other_banks() {
 }
 
 #[test]
+fn the_limit_on_queued_first_submissions_grows_with_the_banks() {
+    const PROOF_LENGTH: usize = 64 << 10;
+    for (bank_count, expected_count) in [(40, 4), (4_096, 4), (6_144, 6), (12_288, 12)] {
+        let consortium = TestConsortium::new(1, 1, bank_count);
+        let mut cluster = Cluster::start_with(consortium, milliseconds(1));
+        cluster.parameters.max_pending_proof_bytes = 4 * PROOF_LENGTH;
+        cluster.restart(0);
+        let request_ids = Vec::from_iter((0..16).map(|bank_index| {
+            let proof = vec![0; PROOF_LENGTH].into();
+            Bank::new(cluster.consortium.sign_submission(bank_index, 1, 50, proof))
+                .send_requests(&mut cluster, [0])[0]
+        }));
+        let responses = request_ids.into_iter().map(|id| cluster.wait_for_response(id));
+        let accepted = responses.filter(|each| *each != Response::Refused(Refusal::Overloaded));
+        assert_eq!(accepted.count(), expected_count, "bank_count is {bank_count}");
+    }
+}
+
+#[test]
 fn a_bank_has_one_proof_at_a_time_in_front_of_other_banks() {
     let mut cluster = Cluster::start(1);
     for score in 0..2 {

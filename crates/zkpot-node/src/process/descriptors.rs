@@ -1,8 +1,11 @@
 //! The limit on open files and sockets.
 
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+use zkpot_ledger::MAX_BANK_COUNT;
 
-pub(crate) const MAX_FILE_DESCRIPTOR_COUNT: u64 = 1 << 16;
+/// What a ledger with the most banks can use.
+const MAX_FILE_DESCRIPTOR_COUNT: u64 =
+    (RESERVED_FILE_DESCRIPTOR_COUNT + CONNECTIONS_PER_BANK * MAX_BANK_COUNT) as u64;
 /// A connection can hold about 45 KB, so the limit on them grows with the number of banks that need one.
 pub(crate) const CONNECTIONS_PER_BANK: usize = 3;
 /// The descriptors of peers, their handshakes, storage, downloads and background connections.

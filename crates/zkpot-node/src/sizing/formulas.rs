@@ -1,9 +1,7 @@
 //! What a validator needs of each resource. `docs/operator.md` prints [`FORMULAS`], and
 //! `journal/sizing.md` has the measurements behind their coefficients.
 
-use crate::process::descriptors::{
-    CONNECTIONS_PER_BANK, MAX_FILE_DESCRIPTOR_COUNT, RESERVED_FILE_DESCRIPTOR_COUNT,
-};
+use crate::process::descriptors::{CONNECTIONS_PER_BANK, RESERVED_FILE_DESCRIPTOR_COUNT};
 
 /// The quantities that a validator's needs depend on.
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -43,7 +41,7 @@ pub(super) const FORMULAS: [Formula; 7] = [
     Formula {
         resource: "memory",
         unit: "MiB",
-        terms: &[(700.0, "", ""), (0.07, "B", ""), (12.5, "C", "")],
+        terms: &[(700.0, "", ""), (0.15, "B", ""), (12.5, "C", "")],
         maximum: None,
     },
     Formula {
@@ -65,7 +63,7 @@ pub(super) const FORMULAS: [Formula; 7] = [
             (RESERVED_FILE_DESCRIPTOR_COUNT as f64, "", ""),
             (CONNECTIONS_PER_BANK as f64, "B", ""),
         ],
-        maximum: Some(MAX_FILE_DESCRIPTOR_COUNT as u32),
+        maximum: None,
     },
     Formula {
         resource: "net.core.somaxconn",
