@@ -6,6 +6,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use futures::future::BoxFuture;
+use parking_lot::Mutex;
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt, DuplexStream};
 use tokio::sync::mpsc;
 use tokio::time::{Instant, sleep_until};
@@ -16,20 +17,47 @@ use crate::{ByteStream, StreamDecorator};
 
 const BUFFER_LENGTH: usize = 256 << 10;
 
-/// All connections of one client or validator. It has no rate limit and no congestion control.
-#[derive(Debug, Default)]
+/// All connections of one client or validator. It has no congestion control.
+#[derive(Debug)]
 pub struct Link {
     round_trip: Duration,
-    received_length: Arc<AtomicU64>,
+    inbound: Arc<Direction>,
+}
+
+/// One direction of a link. By default its rate is unlimited.
+#[derive(Debug, Default)]
+struct Direction {
+    seconds_per_byte: f64,
+    /// When the last queued byte has been transmitted.
+    idle_time: Mutex<Option<Instant>>,
+    delivered_length: AtomicU64,
+}
+
+impl Direction {
+    /// Queues `length` bytes, and returns when their transmission ends.
+    fn queue_bytes(&self, length: usize) -> Instant {
+        let now = Instant::now();
+        let duration = Duration::from_secs_f64(self.seconds_per_byte * length as f64);
+        let mut idle_time = self.idle_time.lock();
+        let end_time = idle_time.map_or(now, |time| time.max(now)) + duration;
+        *idle_time = Some(end_time);
+        end_time
+    }
 }
 
 impl Link {
     pub fn new(round_trip: Duration) -> Arc<Self> {
-        Arc::new(Self { round_trip, ..Self::default() })
+        Self::with_downlink(round_trip, f64::INFINITY)
+    }
+
+    /// Creates a link whose connections together receive at most `downlink_mbit_s`.
+    pub fn with_downlink(round_trip: Duration, downlink_mbit_s: f64) -> Arc<Self> {
+        let inbound = Direction { seconds_per_byte: 8e-6 / downlink_mbit_s, ..Default::default() };
+        Arc::new(Self { round_trip, inbound: inbound.into() })
     }
 
     pub fn get_received_length(&self) -> u64 {
-        self.received_length.load(Ordering::SeqCst)
+        self.inbound.delivered_length.load(Ordering::SeqCst)
     }
 
     fn relay_stream(&self, remote: impl AsyncRead + AsyncWrite + Send + 'static) -> DuplexStream {
@@ -38,8 +66,8 @@ impl Link {
             (tokio::io::split(remote), tokio::io::split(relay));
         // TCP's handshake takes a round trip.
         let (open_time, delay) = (Instant::now() + self.round_trip, self.round_trip / 2);
-        let counter = Arc::clone(&self.received_length);
-        tokio::spawn(relay_bytes(remote_reader, relay_writer, open_time, delay, counter));
+        let inbound = Arc::clone(&self.inbound);
+        tokio::spawn(relay_bytes(remote_reader, relay_writer, open_time, delay, inbound));
         tokio::spawn(relay_bytes(relay_reader, remote_writer, open_time, delay, Arc::default()));
         local
     }
@@ -50,22 +78,24 @@ async fn relay_bytes(
     mut writer: impl AsyncWrite + Unpin,
     open_time: Instant,
     delay: Duration,
-    counter: Arc<AtomicU64>,
+    direction: Arc<Direction>,
 ) -> io::Result<()> {
+    let direction = &*direction;
     let (sender, mut receiver) = mpsc::unbounded_channel();
     let read_chunks = async move {
         let mut buffer = vec![0; BUFFER_LENGTH];
         while let Ok(length @ 1..) = reader.read(&mut buffer).await {
-            counter.fetch_add(length as u64, Ordering::SeqCst);
-            let _ = sender.send((open_time.max(Instant::now()) + delay, buffer[..length].to_vec()));
+            let arrival_time = open_time.max(direction.queue_bytes(length)) + delay;
+            let _ = sender.send((arrival_time, buffer[..length].to_vec()));
         }
         Ok(())
     };
     let write_chunks = async move {
         while let Some((arrival_time, chunk)) = receiver.recv().await {
-            if !delay.is_zero() {
+            if arrival_time > Instant::now() {
                 sleep_until(arrival_time).await;
             }
+            direction.delivered_length.fetch_add(chunk.len() as u64, Ordering::SeqCst);
             writer.write_all(&chunk).await?;
         }
         writer.shutdown().await

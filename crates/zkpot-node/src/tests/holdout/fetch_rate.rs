@@ -1,4 +1,4 @@
-//! Measures a validator's fetch of a large holdout. `docs/performance.md` has the result.
+//! Measures a validator's fetch of a large holdout over 1 Gbit/s. `docs/performance.md` has the result.
 
 use std::time::Instant;
 
@@ -51,7 +51,7 @@ fn measure_the_fetch_of_incompressible_rows_beside_two_liars() {
 
         let stored_path = cluster.get_path(&format!("data-6/benchmarks/{digest}"));
         for _ in 0..3 {
-            let link = Link::new(Duration::from_millis(250));
+            let link = Link::with_downlink(Duration::from_millis(250), 1_000.0);
             cluster.stream_decorator = Some(link.clone());
             cluster.start_node(6);
             let wait_for_time = |is_met: &dyn Fn() -> bool| {
