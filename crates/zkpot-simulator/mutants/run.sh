@@ -3,7 +3,7 @@
 # the replica or the submission machine detect it. Arguments select patches; the default is all of them.
 # Most patches share one build (see combine_patches.py), and each runs until its first failing test.
 set -euo pipefail
-readonly THREAD_COUNT=2 MAX_JOB_COUNT=${JOB_COUNT:-$((($(nproc) + 1) / 2))}
+readonly PROGRAMS=(simulator scenarios submission) THREAD_COUNT=2 MAX_JOB_COUNT=$((($(nproc) + 1) / 2))
 mutant_directory=$(dirname "$(realpath "$0")")
 (($#)) || set -- "$mutant_directory"/*.patch
 mapfile -t patch_files < <(realpath "$@")
@@ -11,7 +11,7 @@ mapfile -t patch_files < <(realpath "$@")
 cd "$mutant_directory/../../.."
 scratch_directory=$PWD/target/mutants
 rm -rf "$scratch_directory"/{source,results}
-mkdir -p "$scratch_directory"/{source,results}
+mkdir -p "$scratch_directory"/{source,results,detections}
 cp -r .cargo Cargo.lock Cargo.toml crates "$scratch_directory/source"
 cd "$scratch_directory/source"
 cp -r crates ../results/crates
@@ -27,29 +27,45 @@ build_tests() {
   sed -n 's/^ *Executable .*(\(.*\))$/\1/p' <<<"$output" | xargs cp --target-directory "../results/$1"
 }
 
-# Prints the first test of the build $1 that fails with the mutant $2, starting with the cheapest tests.
+# Arguments: a build, a mutant, a test program, then its arguments. It ends at the first failure.
+run_tests() {
+  MUTANT=$2 RUSTC_BOOTSTRAP=1 "../results/$1/$3"-* -Z unstable-options --fail-fast --report-time "${@:4}"
+}
+
+# Prints the seconds, the program and the name of each test, and fails unless all pass without a mutant.
 # A counter that stays zero shows that code is missing, not that its absence does harm. The models
 # share no code with the protocol, and no mutant needs the long outages.
-find_failing_test() {
-  local log_file=../results/$2.log stage program filters
-  for stage in submission scenarios 'simulator --skip campaign:: --skip timelines::' 'simulator campaign::' 'simulator timelines::'; do
-    read -r program filters <<<"$stage"
-    # shellcheck disable=SC2086 # filters has several words.
-    MUTANT=$2 RAYON_NUM_THREADS=$THREAD_COUNT RUSTC_BOOTSTRAP=1 "../results/$1/$program"-* $filters -Z unstable-options --fail-fast \
-      --test-threads $THREAD_COUNT --skip coverage_counter --skip model:: --skip outages:: &>>"$log_file" && continue
-    sed -n "s/^test \([^ ]*\) .*FAILED$/$program \1/p" "$log_file" | grep --max-count 1 . || echo "an abort of $program"
-    return
+measure_tests() {
+  local program
+  for program in "${PROGRAMS[@]}"; do
+    run_tests combined '' "$program" --skip coverage_counter --skip model:: --skip outages:: 2>&1 |
+      tee --append ../results/unpatched.log | sed -n "s/^test \([^ ]*\) .* ok <\(.*\)s>$/\2 $program \1/p" || return
   done
 }
 
+# Prints each group of tests as a program and names: the test that last detected the mutant $1, then all by their time.
+list_test_groups() {
+  local range program
+  cat "../detections/$1" 2>/dev/null || true
+  for range in '0 0.1' '0.1 0.5' '0.5 2' '2 10' '10 1e9'; do
+    for program in "${PROGRAMS[@]}"; do
+      awk -v low="${range% *}" -v high="${range#* }" -v program="$program" \
+        '$2 == program && low <= $1 && $1 < high { names = names " " $3 } END { if (names) print program names }' ../results/times
+    done
+  done
+}
+
+# Arguments: a build and a mutant.
 report_mutant() {
-  local test_name
-  test_name=$(find_failing_test "$1" "$2")
-  if [[ $test_name ]]; then
-    echo "$2: detected by $test_name"
-  else
-    echo "$2: NOT DETECTED" | tee --append ../results/undetected
-  fi
+  local log_file=../results/$2.log group test_name
+  while read -r -a group; do
+    RAYON_NUM_THREADS=$THREAD_COUNT run_tests "$1" "$2" "${group[@]}" --exact --test-threads $THREAD_COUNT </dev/null &>>"$log_file" && continue
+    test_name=$(sed -n '/^test [^ ]* .*FAILED </ { s/^test \([^ ]*\).*/\1/p; q }' "$log_file")
+    [[ ! $test_name ]] || echo "${group[0]} $test_name" >"../detections/$2"
+    echo "$2: detected by ${group[0]} ${test_name:-as an abort}"
+    return
+  done < <(list_test_groups "$2")
+  echo "$2: NOT DETECTED" | tee --append ../results/undetected
 }
 
 start_mutant() {
@@ -59,7 +75,7 @@ start_mutant() {
 
 separate_files=$("$mutant_directory/combine_patches.py" "${patch_files[@]}")
 build_tests combined
-[[ ! $(find_failing_test combined unpatched) ]] || { echo "the tests fail without any patch; see $scratch_directory/results" >&2; exit 2; }
+measure_tests >../results/times || { echo "the tests fail without any patch; see $scratch_directory/results" >&2; exit 2; }
 for patch_file in "${patch_files[@]}"; do
   grep --quiet --line-regexp --fixed-strings "$patch_file" <<<"$separate_files" || start_mutant combined "$(basename "$patch_file" .patch)"
 done
