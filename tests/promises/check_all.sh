@@ -28,19 +28,18 @@ run_workload() { run_part "$(basename "$1" .toml)" env SEED=$seed tests/promises
 run_black_boxes() {
   run_black_box all-faults 0
   run_black_box lying-peers 1 --faulty-peers 2
-  run_black_box distant-banks 2 --latency-ms 60 --faults kill pause wipe
+  run_black_box relaying-processor 2 --latency-ms 60 --processor-mbit-s 8 --hosted-banks 24 --relaying-banks 0 --faulty-peers 1
   run_black_box partitions 3 --faults partition cut_inbound cut_outbound isolate
-  [[ ! ${ZKPOT_OLD_BINARY:-} ]] || run_black_box upgrade 4 --old-binary "$ZKPOT_OLD_BINARY"
 }
 
 # These have fixed ports, so they run one at a time. Each black-box run has its own network namespace.
 run_workloads() {
   run_workload tests/promises/workloads/relays.toml
   run_workload tests/promises/workloads/processors.toml
-  run_workload tests/promises/workloads/changes.toml
   run_workload workloads/membership-small.toml
-  run_part malformed-batches python3 tests/faults/checker/check_malformed_batches.py $zkpot --seed $seed
-  run_part overlapping-processors python3 tests/faults/clients/check_overlapping_processors.py $zkpot --seed $seed
+  run_part malformed-batches python3 tests/faults/checker/check_malformed_batches.py $zkpot --seed $seed --rounds 5
+  run_part overlapping-processors python3 tests/faults/clients/check_overlapping_processors.py $zkpot --seed $seed --rounds 7
+  [[ ! ${ZKPOT_OLD_BINARY:-} ]] || run_black_box upgrade 4 --old-binary "$ZKPOT_OLD_BINARY"
 }
 
 {

@@ -29,6 +29,7 @@ def parse_options():
     parser.add_argument("--validators", type=int, default=7)
     parser.add_argument("--agents", type=int, default=6)
     parser.add_argument("--hosted-banks", type=int, default=12, help="those of one processor's agent")
+    parser.add_argument("--processor-mbit-s", type=int, help="its uplink; a slow one makes it relay")
     parser.add_argument("--relaying-banks", type=int, default=8, help="each relays one proof in each round")
     parser.add_argument("--round-seconds", type=int, default=8)
     parser.add_argument("--faults", nargs="+", choices=[*sorted(set(FAULT_KINDS)), "none"])

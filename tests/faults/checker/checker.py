@@ -791,6 +791,8 @@ class HistoryCheck(LedgerCheck):
         counts.update(
             f"{e['member'].split('-')[0]} receipt {e['receipt'][0]}" for e in self.events["receipt"] if "member" in e
         )
+        for event in self.events["relay_counts"]:
+            counts |= {f"relays {outcome} at one validator": count for outcome, count in event["counts"].items()}
         counts.update(f"read {event['status']}" for event in self.events["read"])
         for event in self.events["command"] + self.events["line"]:
             if "outcome" in (report := event["report"]):

@@ -121,7 +121,7 @@ def write_rows(path, row_count, seed):
 class Cluster:
     def __init__(self, binary, directory, base_port, round_seconds):
         self.binary, self.directory, self.round_seconds = binary, directory, round_seconds
-        self.first_port = base_port
+        self.first_port, self.spawn_lock = base_port, asyncio.Lock()
         self.next_port, self.next_group_id, self.file_count = base_port, 40000, 0
         self.validators, self.processes, self.cuts = [], set(), Counter()
         self.configurations, self.blob_names, self.final_round = [], set(), 0
@@ -170,11 +170,13 @@ class Cluster:
         # A change of group in this process would force a slow fork instead of a vfork.
         prefix = ["setpriv", "--regid", str(member.group_id), "--keep-groups"] if member else []
         with ((member.directory if member else self.directory) / "stderr.log").open("ab") as log:
-            process = await asyncio.create_subprocess_exec(
-                *prefix, member and member.binary or self.binary, "--json", *arguments.split(),
-                stdin=subprocess.DEVNULL, stdout=subprocess.PIPE, stderr=log,
-                env=environment, limit=1 << 22,
-            )  # fmt: skip
+            # Each start blocks the event loop. Dozens in one iteration would make this process's own requests late.
+            async with self.spawn_lock:
+                process = await asyncio.create_subprocess_exec(
+                    *prefix, member and member.binary or self.binary, "--json", *arguments.split(),
+                    stdin=subprocess.DEVNULL, stdout=subprocess.PIPE, stderr=log,
+                    env=environment, limit=1 << 22,
+                )  # fmt: skip
         self.processes = {other for other in self.processes if other.returncode is None} | {process}
         return process
 
@@ -339,6 +341,14 @@ class Cluster:
         rules = "flush set ip faults cuts\n"
         rules += f"add element ip faults cuts {{ {elements} }}\n" if elements else ""
         subprocess.run(["nft", "-f", "-"], input=rules, text=True, check=True)
+
+    def limit_uplink(self, member, rate_mbit_s):
+        for command in (
+            "tc qdisc add dev lo root handle 1: htb",
+            f"tc class add dev lo parent 1: classid 1:2 htb rate {rate_mbit_s}mbit burst 70k quantum 65536",
+            f'nft insert rule ip faults mark_output meta skgid {member.group_id} meta priority set "1:2"',
+        ):
+            subprocess.run(command.split(), check=True)
 
     async def open_connection(self, validator, key, protocol="http/1.1"):
         reader, writer = await asyncio.open_connection("127.0.0.1", validator.port, ssl=key.contexts[protocol])

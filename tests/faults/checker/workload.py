@@ -7,6 +7,7 @@ import errno
 import json
 import os
 import random
+import re
 import shutil
 import signal
 import sys
@@ -179,6 +180,8 @@ retry_interval = "{choose([20, 200, 500])}ms"
         self.processor = await cluster.create_member("processor")
         (self.processor.directory / "client.toml").write_text('genesis = "../genesis.zkc"\nproxy = ""\n')
         (self.processor.directory / "banks").mkdir()
+        if options.processor_mbit_s:
+            cluster.limit_uplink(self.processor, options.processor_mbit_s)
         for role, count in ("hosted", options.hosted_banks), ("relay", options.relaying_banks), ("recovery", 2):
             for index in range(count):
                 bank = await cluster.create_bank(f"{role}-{index}", self.key_random)
@@ -861,6 +864,10 @@ retry_interval = "{choose([20, 200, 500])}ms"
             await cluster.stop_process(member)
         self.record_state_directories()
         cluster.record_event("end", last_round=last_round)
+        for validator in committee:
+            _, metrics = await HttpClient(cluster, validator, auditor.key).send_request("/metrics")
+            counts = re.findall(r'^zkpot_relays_total\{outcome="(\w+)"\} (\d+)', metrics.decode(), re.MULTILINE)
+            cluster.record_event("relay_counts", counts={outcome: int(count) for outcome, count in counts})
         scope = f"{auditor.config} --last-round {last_round}"
         await cluster.run_command(auditor, f"audit {scope} --from-genesis", is_final=True)
         names = self.random.sample([bank.name for bank in self.banks], 3)
