@@ -62,7 +62,7 @@ The remaining scenarios, the directed tests with S = 60 s and the exhaustive mod
 | `bounds_the_queue_of_a_stalled_peer…` waits for its bound. | As strict. A stalled peer's queue shrinks only if its link fails, and the test still requires no disconnect. |
 | The repair tests read the added bank from the route of the members. | As strict: a transition has no members under rules version 4, and both routes must answer. |
 | `check_prover_bounds` allows 1.25 times the memory estimate. | Looser, because the bound became an estimate. The queue reserves that much and 64 MiB, so the check still protects the reservation. But a forest at the limit leaves only those 64 MiB for the allocator's overhead, which had the whole quarter. |
-| `a_validator_needs_a_listen_queue_for_all_banks` is deleted. | **Less coverage.** The formula is tested against the manual, and the report with the uplink. No test requires that a low kernel setting is reported. Only a warning depends on it. |
+| `a_validator_needs_a_listen_queue_for_all_banks` is deleted. | It left no test of a low kernel setting. `lists_a_kernel_setting_only_below_its_requirement` and `compares_the_settings_of_the_running_kernel` now replace it. |
 | `the_unused_part_of_the_tightest_limit_is_available` is deleted. | Replaced by tests of control groups, `ulimit -v` and `ulimit -d`. |
 | Two rule removals of the verifier name another expression. | As strict: both still make every row's weight zero. |
 | `check_change_results` uses rules version 3. | Justified: version 4 has proposals, with their own tests of competing changes. |
@@ -74,4 +74,4 @@ The remaining scenarios, the directed tests with S = 60 s and the exhaustive mod
 1. Let the client upload directly if that fits before T + S and a repair does not. Excuse only a bank that got `missing_proof`, or draw longer settlement intervals beside relays.
 2. Allow `missing_proof` in the simulator only for a member without its proof.
 3. Limit the excuse in `timelines` to rules version 1 and the timeout of one attempt.
-4. Test the report of a low kernel setting, and check the entry of a `ChangeProof` that has one.
+4. Check the entry of a `ChangeProof` that has one.

@@ -70,19 +70,7 @@ impl LimitMonitor {
 
     /// Logs each limit that is too low, unless both of its numbers are unchanged. It blocks.
     fn compare_limits(&self, load: &Load) {
-        let mut low_limits = Vec::new();
-        for formula in &FORMULAS {
-            let (label, required) =
-                ([("resource", formula.resource)], formula.compute_requirement(load));
-            let convert = |value: u64| value.try_into().unwrap_or(i64::MAX);
-            self.metrics.resource_required.get_or_create(&label).set(convert(required));
-            let Some(available) = self.read_limit(formula.resource) else { continue };
-            self.metrics.resource_available.get_or_create(&label).set(convert(available));
-            if available < required {
-                let (resource, unit) = (formula.resource.into(), formula.unit.into());
-                low_limits.push(LowLimit { resource, unit, available, required });
-            }
-        }
+        let low_limits = list_low_limits(load, &self.metrics, |resource| self.read_limit(resource));
         let previous = std::mem::replace(&mut *self.low_limits.lock(), low_limits.clone());
         for limit in low_limits.iter().filter(|limit| !previous.contains(limit)) {
             tracing::warn!(bank_count = load.bank_count, "a limit is too low: {limit}");
@@ -105,6 +93,28 @@ impl LimitMonitor {
     }
 }
 
+/// Returns the limits that `load` exceeds, and sets the gauges of all.
+fn list_low_limits(
+    load: &Load,
+    metrics: &Metrics,
+    read_limit: impl Fn(&str) -> Option<u64>,
+) -> Vec<LowLimit> {
+    let mut low_limits = Vec::new();
+    for formula in &FORMULAS {
+        let (label, required) =
+            ([("resource", formula.resource)], formula.compute_requirement(load));
+        let convert = |value: u64| value.try_into().unwrap_or(i64::MAX);
+        metrics.resource_required.get_or_create(&label).set(convert(required));
+        let Some(available) = read_limit(formula.resource) else { continue };
+        metrics.resource_available.get_or_create(&label).set(convert(available));
+        if available < required {
+            let (resource, unit) = (formula.resource.into(), formula.unit.into());
+            low_limits.push(LowLimit { resource, unit, available, required });
+        }
+    }
+    low_limits
+}
+
 /// Returns the bytes of the machine's memory, or the limit of the process's control groups if that is lower.
 fn read_memory_limit() -> Option<u64> {
     let (mut system, id) = (System::new().ok()?, sysinfo::get_current_pid().ok()?);
@@ -114,4 +124,36 @@ fn read_memory_limit() -> Option<u64> {
     let group = system.process(id).and_then(|process| process.cgroup_limits());
     let limits = group.map(|group| group.total_memory).into_iter().chain([system.total_memory()]);
     limits.filter(|limit| *limit > 0).min()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn lists_a_kernel_setting_only_below_its_requirement() {
+        let load = Load {
+            bank_count: 12_000,
+            validator_count: 100,
+            round_seconds: 600.0,
+            retention_seconds: 0.0,
+            million_cell_count: 0.0,
+            download_megabytes: 0.0,
+        };
+        for (setting, required) in [("net.core.somaxconn", 12_000), ("net.ipv4.tcp_rmem", 6 << 20)]
+        {
+            let list_limits = |value| {
+                let limits = list_low_limits(&load, &Metrics::new(), |name| {
+                    (name == setting).then_some(value)
+                });
+                Vec::from_iter(
+                    limits
+                        .into_iter()
+                        .map(|limit| (limit.resource, limit.available, limit.required)),
+                )
+            };
+            assert_eq!(list_limits(required - 1), [(setting.to_owned(), required - 1, required)]);
+            assert_eq!(list_limits(required), []);
+        }
+    }
 }

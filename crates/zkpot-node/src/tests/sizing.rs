@@ -42,3 +42,20 @@ fn reports_a_limit_with_both_numbers_once_a_change_adds_too_many_banks() {
     );
     wait_for_metric(&cluster, "zkpot_evictions_total{budget=\"connections\"} 0");
 }
+
+#[cfg(target_os = "linux")]
+#[test]
+fn compares_the_settings_of_the_running_kernel() {
+    let mut cluster = TestCluster::new(1, ApiAccess::Plaintext);
+    cluster.start_nodes([0]);
+    for (setting, path) in
+        [("net.core.somaxconn", "core/somaxconn"), ("net.ipv4.tcp_rmem", "ipv4/tcp_rmem")]
+    {
+        let text = std::fs::read_to_string(format!("/proc/sys/net/{path}")).unwrap();
+        let value = text.split_whitespace().last().unwrap();
+        wait_for_metric(
+            &cluster,
+            &format!("zkpot_resource_available{{resource=\"{setting}\"}} {value}"),
+        );
+    }
+}
