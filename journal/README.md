@@ -35,6 +35,7 @@ its writing, so [the manual](../README.md#manual) is the authority on today's be
 - [The submitter of a batch](batching-submitter.md)
 - [The submitter's side of relays](relaying-submitter.md)
 - [The validator's side of relays](relay-service.md)
+- [What a spike's receipts wait for](burst-sharing.md)
 - [Overload adds no work](overload.md)
 - [The submitter timeout](submitter-timeout.md)
 - [The rules of relays](relays.md)

@@ -33,7 +33,7 @@ We considered decoding first, and hashing pieces only if a proof's hash is wrong
 The first version wrote each connection at once if it was idle, and otherwise every 16 ms. On 100 four-core machines it lost no submission and needed no repair, but at only 160 submissions a second a validator had
 29,000 segments a second in each direction. Pieces took about 17% of its cores at any load, because a packet cost about 30 µs there, also a pure acknowledgment.
 
-Now one task flushes all connections every n/2 ms, which is 2,000 writes a second, and a piece leaves at once only if the whole validator was idle. At n = 100 that adds 25 ms on average, instead of 8.
+[Until the rate followed the load](burst-sharing.md#flushes), one task then flushed all connections every n/2 ms, which is 2,000 writes a second, and a piece leaves at once only if the whole validator was idle. At n = 100 that adds 25 ms on average, instead of 8.
 The flushes are at multiples of the interval on the wall clock. With independent phases, the 60th of 67 pieces would wait nine tenths of the interval instead of half.
 
 Sending both directions on one connection would not remove the acknowledgments: Linux acknowledges at once whatever exceeds one full segment. We did not measure that.

@@ -7,8 +7,9 @@ use zkpot_proof::PREFERRED_BATCH_SIZE;
 /// The most estimated time of a batch with several proofs. It bounds how long a batch delays other jobs.
 /// The estimate is that of invalid proofs, and valid ones take about a quarter of it.
 const MAX_BATCH_COST: Duration = Duration::from_millis(320);
-/// A batch below this part of both limits is short.
-const SHORT_BATCH_DIVISOR: u32 = 4;
+/// A batch below this part of both limits is short. Under load most batches start as soon as they are not,
+/// and on a large benchmark a proof costs 35% more in a batch of 8 than of 16. See `journal/burst-sharing.md`.
+const SHORT_BATCH_DIVISOR: u32 = 2;
 /// Dividing a queue among idle workers gives no batch fewer proofs.
 pub(super) const MIN_SHARE: usize = PREFERRED_BATCH_SIZE / SHORT_BATCH_DIVISOR as usize;
 

@@ -339,7 +339,7 @@ mod tests {
 
     #[test]
     fn divides_a_queue_among_the_idle_workers() {
-        for (count, expected) in [(42, [11, 11, 10, 10]), (26, [8, 8, 8, 2])] {
+        for (count, expected) in [(82, [21, 21, 20, 20]), (50, [16, 16, 16, 2])] {
             let mut fixture = Fixture::new(4);
             fixture.push_proofs(0..count, Priority::Receipt, 1);
             assert_eq!(fixture.start_batches(), expected.map(|length| (Receipt, length)));
@@ -351,13 +351,13 @@ mod tests {
         let mut fixture = Fixture::new(4);
         fixture.push_proofs([0], Priority::Receipt, 1);
         let (short_batch, _) = fixture.queue.start_batch(fixture.now).unwrap();
-        fixture.push_proofs(1..8, Priority::Receipt, 1);
+        fixture.push_proofs(1..16, Priority::Receipt, 1);
         assert_eq!(fixture.queue.find_start_time(fixture.now), None);
-        fixture.push_proofs([8], Priority::Receipt, 1);
-        assert_eq!(fixture.start_batches(), [(Receipt, 8)]);
-        fixture.push_proofs([9], Priority::Receipt, 80);
+        fixture.push_proofs([16], Priority::Receipt, 1);
+        assert_eq!(fixture.start_batches(), [(Receipt, 16)]);
+        fixture.push_proofs([17], Priority::Receipt, 160);
         assert_eq!(fixture.start_batches(), [(Receipt, 1)]);
-        fixture.push_proofs([10], Priority::Receipt, 1);
+        fixture.push_proofs([18], Priority::Receipt, 1);
         assert_eq!(fixture.start_batches(), []);
         fixture.queue.finish_batch(short_batch);
         assert_eq!(fixture.start_batches(), [(Receipt, 1)]);
@@ -376,21 +376,22 @@ mod tests {
         assert_eq!(start_time, Some(fixture.now + PARTIAL_BATCH_INTERVAL));
         fixture.now += PARTIAL_BATCH_INTERVAL;
         assert_eq!(fixture.start_batches(), [(Admitted, 15)]);
+        fixture.finish_batches();
         fixture.push_proofs(80..100, Priority::Backfill, 1);
         assert_eq!(fixture.start_batches(), []);
         fixture.queue.closed_round = 1;
-        assert_eq!(fixture.start_batches(), [(Admitted, 8), (Admitted, 8), (Admitted, 4)]);
+        assert_eq!(fixture.start_batches(), [(Admitted, 16), (Admitted, 4)]);
     }
 
     #[test]
     fn confirms_a_tie_before_the_deadline_in_full_batches_on_all_but_one_worker() {
         let mut fixture = Fixture::new(5);
-        fixture.queue.confirmations = add_candidates(140, &[40; 140]).0;
+        fixture.queue.confirmations = add_candidates(148, &[40; 148]).0;
         assert_eq!(fixture.start_batches(), [(Leader, 32); 4]);
         fixture.finish_batches();
         assert_eq!(fixture.start_batches(), []);
         fixture.queue.closed_round = 1;
-        assert_eq!(fixture.start_batches(), [(Leader, 8), (Leader, 4)]);
+        assert_eq!(fixture.start_batches(), [(Leader, 16), (Leader, 4)]);
     }
 
     #[test]
@@ -404,10 +405,10 @@ mod tests {
     #[test]
     fn keeps_one_worker_free_of_confirmations() {
         let (mut fixture, (confirmations, record)) =
-            (Fixture::new(2), add_candidates(20, &[40; 20]));
+            (Fixture::new(2), add_candidates(40, &[40; 40]));
         fixture.queue.confirmations = confirmations;
         fixture.queue.confirmations.require_rewards(&record);
-        assert_eq!(fixture.start_batches(), [(Reward, 10)]);
+        assert_eq!(fixture.start_batches(), [(Reward, 20)]);
         fixture.push_proofs([5], Priority::Demoted, 1);
         assert_eq!(fixture.start_batches(), [(Demoted, 1)]);
     }

@@ -83,7 +83,10 @@ impl VerificationOrder {
         if 2 * (active_indices.len() + 1) > validators.len() {
             self.peer_indices = active_indices;
         } else if self.peer_indices.is_empty() {
-            self.peer_indices.extend((0..validators.len()).filter(|i| *i != self.own_index));
+            let is_unsuspected = |index: &usize| {
+                *index != self.own_index && !round.context.peers.is_suspected(&validators[*index])
+            };
+            self.peer_indices = (0..validators.len()).filter(is_unsuspected).collect();
         }
         let tolerance = get_fault_limit(validators.len()) / RERANKING_DIVISOR;
         if self.peer_indices.len().abs_diff(self.ranked_peer_count) > tolerance {
