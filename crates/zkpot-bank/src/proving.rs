@@ -270,9 +270,14 @@ impl Bank {
         if !self.shared.is_processor || size.get_required_bytes() >= MIN_CHECKED_BYTES {
             check_prover_memory(size)?;
         }
+        // A proof names the bank's id, so one without it could never be valid.
+        let (configuration, public_key) =
+            (self.get_reader().get_configuration(round), key.get_public_key());
+        if configuration.find_bank_id(&public_key).is_none() {
+            return Err(BankError::from_unusable_key(&configuration, public_key, round));
+        }
         (self.report_progress)(ProgressEvent::Proving { round, row_count });
         let start_time = Instant::now();
-        let configuration = self.get_reader().get_configuration(round);
         let transaction = prove_submission(prover, key, &configuration, round, model)?;
         (self.report_progress)(ProgressEvent::Proved { duration: start_time.elapsed() });
         Ok(transaction)

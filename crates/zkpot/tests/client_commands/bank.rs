@@ -112,6 +112,9 @@ fn validators_refuse_late_early_and_non_member_submissions() {
         cluster.get_failure("submit --config outsider.toml --model model-0"),
         "unknown_bank"
     );
+    let failure =
+        cluster.get_failure("prove --config outsider.toml --model model-0 --output early");
+    assert!(failure.contains("is not a member bank's"), "{failure}");
     for option in ["", "--wait"] {
         let failure = cluster.get_failure(format!("ledger show --config outsider.toml {option}"));
         assert!(failure.contains("unauthorized"), "{failure}");
