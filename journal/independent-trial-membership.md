@@ -30,8 +30,20 @@ Findings 1 to 3 are [fixed](membership.md#faults-found-afterwards).
 | A validator's | approving, signing, proposing, retracting another operator's proposal | |
 | Applied approvals | being submitted again | |
 
+## The second trial
+
+A second author, who had not written the rules or the commands either, repeated the trial as `tests/promises/check_stolen_keys.py`. Its validators serve only members, and it reads the rewards from the records.
+
+| Scenario | Result |
+| --- | --- |
+| Findings 1 to 3 | Fixed: the replay is refused, and both claimed keys return to their banks. |
+| A bank's key, a recovery key, an operator's and a validator's | As documented. A frozen key earned 0 in both rounds, could not freeze its successor, and lost its reads. A registrar's remedy won against a rotation of the same round. |
+| **5. A registrar's thief keeps a bank after the repair.** | It sets only a bank's recovery key. The owner freezes everything, and `undo-registrar` proposes to restore that one field. While the proposal is open, the thief's recovery key replaces the bank's key. The repair then left that key in place, with no warning. |
+
+The repair was a difference from the members at the time of the proposal, on the wrong guess that freezing the registrar stops its thief. It now freezes every bank whose recovery key has changed, and sets both its keys.
+Until the repair applies, such a bank still earns for the thief. Suspending the recovery keys of a frozen registrar's banks would stop that, but also every honest bank's own remedy during those days.
+
 ## Not covered
 
 - Most refusals came from the commands' own checks, before anything was sent. A thief would use another client. Those checks call the ledger's rules, but only the ledger's own tests send such transactions.
-- A devnet's API is open, so the trial could not show that a frozen key loses its read access.
 - It had no holdout, no payout, and no faulty validator.

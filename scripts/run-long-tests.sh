@@ -31,7 +31,8 @@ run_promises() { tests/promises/run.sh; }
 run_commands() {
   local directory
   directory=$(mktemp --directory)
-  python3 tests/promises/check_commands.py target/release/zkpot "$directory/run" "$RANDOM" && rm -r "$directory"
+  python3 tests/promises/check_commands.py target/release/zkpot "$directory/run" "$RANDOM" && rm -r "$directory" &&
+    python3 tests/promises/check_stolen_keys.py target/release/zkpot
 }
 
 run_faults() {

@@ -1,5 +1,7 @@
 //! The edits that undo what a stolen registrar key did.
 
+use std::collections::BTreeSet;
+
 use zkpot_ledger::{
     Bank, BankId, Change, Configuration, Edit, EditList, PublicKey, Registrar, Round,
 };
@@ -46,6 +48,9 @@ impl RegistrarRepair {
         // Another member can have claimed a key that the thief replaced.
         let discarded = apply_edits(&edits)?;
         edits.extend(discarded.list_evicting_edits(&list_earlier_keys(earlier, &discarded, name)));
+        // The thief can use a recovery key that it has set while the proposal collects approvals.
+        let exposed_names = list_exposed_names(earlier, &discarded, name);
+        edits.extend(exposed_names.iter().map(|name| Edit::FreezeBank { name: name.clone() }));
         for _ in 0..MAX_PASS_COUNT {
             for edit in list_repairing_edits(&apply_edits(&edits)?, earlier, name) {
                 // A removal by operators takes the bank from its registrar, which could not readmit it then.
@@ -56,6 +61,13 @@ impl RegistrarRepair {
                     }),
                     _ => None,
                 };
+                if let Edit::UnfreezeBank { name } = &edit
+                    && exposed_names.contains(name)
+                    && let Some(id) = newest.find_bank_by_name(name)
+                    && let Some(public_key) = earlier.banks[id as usize].public_key
+                {
+                    edits.push(Edit::RotateBankKey { name: name.clone(), public_key });
+                }
                 edits.extend([edit].into_iter().chain(reassignment));
             }
         }
@@ -76,6 +88,20 @@ impl RegistrarRepair {
             result => Ok(Self { change: result?, restores_banks: true, removed_names }),
         }
     }
+}
+
+/// Returns the banks of `registrar` that have a recovery key which they did not have in `earlier`.
+fn list_exposed_names(
+    earlier: &Configuration,
+    current: &Configuration,
+    registrar: &str,
+) -> BTreeSet<String> {
+    let is_exposed = |(bank, later): &(&Bank, &Bank)| {
+        [bank, later].iter().all(|entry| entry.registrar.as_deref() == Some(registrar))
+            && later.recovery_key.is_some_and(|key| bank.recovery_key != Some(key))
+    };
+    let banks = earlier.banks.iter().zip(&current.banks);
+    banks.filter(is_exposed).map(|(_, later)| later.name.clone()).collect()
 }
 
 /// Returns edits that give each bank of `registrar` its unfrozen keys of `earlier`.

@@ -2,7 +2,7 @@
 
 use zkpot_governance::RegistrarRepair;
 use zkpot_ledger::testing::{TestConsortium, derive_key};
-use zkpot_ledger::{Configuration, PublicKey, Registrar, Settings, Signer};
+use zkpot_ledger::{Change, Configuration, PublicKey, Registrar, Settings, Signer};
 
 fn create_key(index: usize) -> PublicKey {
     derive_key(1, "other", index).get_public_key()
@@ -11,14 +11,38 @@ fn create_key(index: usize) -> PublicKey {
 /// Repairs what `edit` does to three banks, of which the first two have the registrar. Returns the
 /// configurations before the edit and after the repair, and the names of the banks that stay removed.
 fn repair_edit(edit: impl FnOnce(&mut Settings)) -> (Configuration, Configuration, Vec<String>) {
+    repair_edits(edit, |_| {})
+}
+
+/// Like [`repair_edit`], with a `later_edit` between the proposal and its quorum.
+fn repair_edits(
+    edit: impl FnOnce(&mut Settings),
+    later_edit: impl FnOnce(&mut Settings),
+) -> (Configuration, Configuration, Vec<String>) {
     let mut settings = TestConsortium::new(1, 1, 3).settings;
     settings.registrars = vec![Registrar::new("office".into(), create_key(0))];
     (0..2).for_each(|index| settings.banks[index].registrar = Some("office".into()));
     let earlier = Configuration::try_from(settings.clone()).unwrap();
     edit(&mut settings);
-    let newest = Configuration::try_from(settings).unwrap();
+    let newest = Configuration::try_from(settings.clone()).unwrap();
     let repair = RegistrarRepair::new((&earlier, &newest), "office", create_key(1), 9).unwrap();
-    (earlier, repair.change.apply_to(&newest, 9).unwrap(), repair.removed_names)
+    later_edit(&mut settings);
+    let parent = Configuration::try_from(settings).unwrap();
+    let change = Change { parent_hash: parent.get_hash(), ..repair.change };
+    (earlier, change.apply_to(&parent, 9).unwrap(), repair.removed_names)
+}
+
+#[test]
+fn a_key_that_the_thiefs_recovery_key_sets_after_the_proposal_is_replaced() {
+    for is_frozen in [false, true] {
+        let plant_key = |Settings { banks, .. }: &mut Settings| {
+            (banks[0].recovery_key, banks[0].is_frozen) = (Some(create_key(2)), is_frozen);
+        };
+        let (earlier, result, _) = repair_edits(plant_key, |Settings { banks, .. }| {
+            (banks[0].public_key, banks[0].is_frozen) = (Some(create_key(3)), false);
+        });
+        assert_eq!(result.banks, earlier.banks);
+    }
 }
 
 #[test]
