@@ -52,10 +52,25 @@ Within a record, ids give no order that a sender controls. So freezes come first
 | The configuration, as for a change | Any other change voids them. |
 | A counter of the operators' changes | A registrar no longer voids them, but an unrelated proposal does. |
 | Nothing | Two proposals that each remove 10 of 31 validators would both apply. The checks of the running quorum and of the history probe the network, so the ledger cannot repeat them. |
-| **The validators, but only if the edits concern them** | Chosen, with an expiry and a list of closed hashes against replays. Each approver's command repeats the checks, and the last approval is the one that applies the proposal. |
+| **The validators, but only if the edits concern them** | Chosen, with an expiry and a list of closed hashes against replays. Each approver's command repeats the checks, and the validators [confirm](#checks-at-the-time-of-application) them. |
 
 Approvals are signatures, not just transactions of operators. So keys can stay offline, and a client checks a change of validators against the operators' keys, as before. The applied proposal is in the record's header,
 because no single entry has all its approvals.
+
+## Checks at the time of application
+
+At first only the approvers' commands checked the running quorum and the history. But one faulty operator can withhold the last approval, or keep the signatures of a retracted proposal, for 30 days. It then sends them when they halt the ledger:
+with one of four validators down, the removal of another leaves two of a quorum of three.
+
+| Option | Result |
+| --- | --- |
+| A shorter expiry, and the last approver's check | Rejected. The last approver may be the faulty one, and 67 people need longer than validators stay up for certain. |
+| f + 1 approvals within the last hour | Sound, but 34 operators would have to meet again after the quorum. |
+| A validator votes for the last approval only if its own checks pass | Not built. Admission does not know which approval is the last, and a validator's links do not show a new validator. |
+| **f + 1 confirmations in the applying record, which validators send by themselves** | Chosen. A confirmation is an `approvals` transaction, which a validator's key could already send, so no encoding changed. |
+
+The validator runs the commands' own checks, as a client. That costs a change of validators one more round, and needs a path from each validator to the others' APIs. Where there is none, f + 1 operators approve again within one round.
+Confirmations of different records do not add up, because the state would have to store their rounds. So each record starts a new check, even if the last one is still waiting for a silent validator.
 
 ## Faults found afterwards
 

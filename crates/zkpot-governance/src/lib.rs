@@ -3,6 +3,7 @@
 
 mod bank_edits;
 mod change_draft;
+mod confirmation;
 mod descriptions;
 mod error;
 mod history_margin;
@@ -18,6 +19,7 @@ pub use bank_edits::{
     prepare_recovery, read_bank_rows, settle_previous_round, wait_for_next_round,
 };
 pub use change_draft::{ChangeDraft, Subject};
+pub use confirmation::{ConfirmationError, confirm_proposal};
 pub use descriptions::{create_change, create_genesis};
 pub use error::GovernanceError;
 pub use readiness::{check_unused_holdouts, review_change};

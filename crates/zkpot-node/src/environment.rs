@@ -4,8 +4,9 @@ use std::sync::Arc;
 use std::time::{SystemTime, UNIX_EPOCH};
 
 use bytes::Bytes;
+use futures::future::BoxFuture;
 use zkpot_consensus::Message;
-use zkpot_ledger::{Piece, PublicKey};
+use zkpot_ledger::{Configuration, Piece, PublicKey, Round, SecretKey, SignedProposal};
 use zkpot_secrets::Keyring;
 use zkpot_transport::{ArchiveRequest, BenchmarkMessage, ByteStream, StreamDecorator};
 
@@ -78,7 +79,15 @@ pub trait ClientStreamDecorator: Send + Sync {
     ) -> Box<dyn ByteStream>;
 }
 
-/// The surroundings of one validator. The default is the production environment.
+/// Checks an approved change of the validators against the newest configuration, and confirms it with the
+/// validator's key. It returns the confirmation's round, or why there is none.
+pub type ProposalConfirmer = fn(
+    Arc<SecretKey>,
+    Arc<Configuration>,
+    SignedProposal,
+) -> BoxFuture<'static, Result<Round, String>>;
+
+/// The surroundings of one validator. The default injects no fault.
 #[derive(Clone)]
 pub struct Environment {
     /// The wall clock. Timeouts use the monotonic clock instead.
@@ -93,6 +102,8 @@ pub struct Environment {
     pub client_stream_decorator: Option<Arc<dyn ClientStreamDecorator>>,
     /// Decrypts the validator's key file.
     pub keyring: Keyring,
+    /// The program supplies it, because it needs a client. Without it the validator confirms nothing.
+    pub proposal_confirmer: Option<ProposalConfirmer>,
 }
 
 impl Default for Environment {
@@ -104,6 +115,7 @@ impl Default for Environment {
             archive_decorator: None,
             client_stream_decorator: None,
             keyring: Keyring::default(),
+            proposal_confirmer: None,
         }
     }
 }

@@ -43,7 +43,7 @@ mod view;
 pub use config::{ApiAccess, PeerAddress, Retention, ValidatorConfig};
 pub use environment::{
     ArchiveDecorator, ClientProtocol, ClientStreamDecorator, Environment, MessageDecorator,
-    SystemClock, WallClock,
+    ProposalConfirmer, SystemClock, WallClock,
 };
 pub use error::NodeError;
 pub use node::{Node, confirm_ledger, run_validator};

@@ -26,8 +26,8 @@ pub enum MemberEdit {
     ReplaceAllKeys,
     /// An operator proposes the edits, with one approval too few.
     Propose(Vec<Membership>),
-    /// The last operator approves that proposal.
-    Approve(Vec<Membership>),
+    /// The operator with this index from the end approves, and so confirms, that proposal.
+    Approve(Vec<Membership>, usize),
 }
 
 fn derive_public_key(role: &str, index: usize) -> PublicKey {
@@ -86,9 +86,9 @@ impl MemberEdit {
                 let body = Body::Proposal(Box::new(SignedProposal { proposal, approvals }));
                 (configuration.validators[0].operator_key, body)
             }
-            Self::Approve(edits) => {
-                let (proposal, key) =
-                    (build_proposal(edits), operators.next_back().expect("there is a validator"));
+            Self::Approve(edits, index) => {
+                let key = operators.nth_back(index % configuration.validators.len());
+                let (proposal, key) = (build_proposal(edits), key.expect("there is a validator"));
                 let (proposal_hash, approvals) =
                     (proposal.compute_hash(), vec![proposal.create_approval(&key)]);
                 (key.0, Body::Approvals(ProposalApprovals { proposal_hash, approvals }))

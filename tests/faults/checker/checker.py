@@ -477,7 +477,12 @@ class HistoryCheck(LedgerCheck):
                 arrivals[event["id"]].append(event["start"] - CLOCK_TOLERANCE_SECONDS - self.clock_error)
         for transaction_id, entry in self.entries.items():
             event = self.transactions.get(transaction_id)
-            is_honest = entry["outcome"][0] == "curated" or event and not event["forgery"]
+            validators = self.get_configuration(entry["header"]["round"])["validators"]
+            is_confirmation = entry["header"]["body"][0] == "approvals" and any(
+                validator["public_key"] == entry["header"]["sender"] for validator in validators
+            )
+            is_honest = not event["forgery"] if event else is_confirmation
+            is_honest |= entry["outcome"][0] == "curated"
             self.require("BR-4,BR-10,PF-2 no_forged_entry", is_honest, transaction_id, entry)
             if times := arrivals.get(transaction_id):
                 is_on_time = min(times) < self.get_deadline(entry["header"]["round"])

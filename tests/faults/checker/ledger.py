@@ -20,7 +20,15 @@ from formats import (
     is_valid_signature,
     list_certified_ids,
 )
-from membership import Proposals, apply_record, get_operator_keys, hash_configuration, is_authorized, summarize_members
+from membership import (
+    Proposals,
+    apply_record,
+    find_validator_names,
+    get_operator_keys,
+    hash_configuration,
+    is_authorized,
+    summarize_members,
+)
 
 
 def divide_exactly(numerator, denominator):
@@ -210,8 +218,9 @@ class LedgerCheck:
             self.require("LG-5 approved_changes", is_approved and entry["header"]["sender"] in operators, number)
         for _, body, entry in groups["proposal"] + groups["approvals"]:
             digest = body.get("proposal_hash") or hash_value(11, "Proposal", body["proposal"])
-            keys = {entry["header"]["sender"], *(item["operator_key"] for item in body["approvals"])}
+            keys = {item["operator_key"] for item in body["approvals"]}
             are_valid = all(is_valid_signature(a["operator_key"], digest, a["signature"]) for a in body["approvals"])
+            are_valid &= bool(find_validator_names(current, entry["header"]["sender"]))
             self.require("LG-5 approved_changes", are_valid and keys <= get_operator_keys(current), number)
         headers = {i: entry["header"] for i, entry in sorted(entries.items())}
         draft, outcomes, applied = apply_record(self.get_configuration(number + 1), self.proposals, number, headers)

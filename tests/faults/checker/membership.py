@@ -4,6 +4,7 @@ It supports the edits and transactions of workload.py.
 """
 
 import copy
+from collections import defaultdict
 
 from formats import EMPTY_BANK, compute_hash, compute_quorum_size, encode_value, hash_value, is_valid_signature
 
@@ -49,6 +50,15 @@ def summarize_members(configuration):
 
 def get_operator_keys(configuration):
     return {validator["operator_key"] for validator in configuration["validators"]}
+
+
+def find_validator_names(configuration, key):
+    """Returns a set with the name of the validator that has `key` as its own or as its operator's."""
+    return {item["name"] for item in configuration["validators"] if key in (item["public_key"], item["operator_key"])}
+
+
+def edits_validators(proposal):
+    return any(kind.endswith("_validator") for kind, _ in proposal["edits"])
 
 
 def get_bank_name(edit):
@@ -178,10 +188,12 @@ class Proposals:
 
     def apply_entries(self, draft, entries):
         """Returns the status of each proposal that `entries` name, and the one that made a successor."""
-        named, new_hashes, applied = set(), [], None
+        named, new_hashes, applied, confirmers = set(), [], None, defaultdict(set)
         for sender, kind, body in sorted(entries, key=lambda entry: entry[1] != "proposal"):
             digest = hash_value(11, "Proposal", body["proposal"]) if kind == "proposal" else body["proposal_hash"]
             named.add(digest)
+            if kind == "approvals":
+                confirmers[digest] |= find_validator_names(draft.parent, sender)
             if kind == "proposal" and digest not in self.open and digest not in self.closed:
                 self.open[digest] = {"proposal": body["proposal"], "proposer": sender, "signatures": {}, "waits": False}
                 new_hashes.append(digest)
@@ -190,7 +202,7 @@ class Proposals:
                     self.open[digest]["signatures"].setdefault(item["operator_key"], item["signature"])
         for digest, item in sorted(self.open.items()):
             if digest in named or item["waits"]:
-                applied = self.evaluate_proposal(draft, digest) or applied
+                applied = self.evaluate_proposal(draft, digest, len(confirmers[digest])) or applied
         self.close_stale_proposals(draft)
         statuses = {digest: "waiting" if item["waits"] else "open" for digest, item in self.open.items()}
         for digest in reversed(new_hashes):
@@ -208,16 +220,16 @@ class Proposals:
     @staticmethod
     def is_stale(proposal, configuration):
         committee_round = configuration["committee_round"] or configuration["activation_round"]
-        edits_validators = any(kind.endswith("_validator") for kind, _ in proposal["edits"])
-        return edits_validators and proposal["committee_round"] != committee_round
+        return edits_validators(proposal) and proposal["committee_round"] != committee_round
 
-    def evaluate_proposal(self, draft, digest):
+    def evaluate_proposal(self, draft, digest, confirmer_count):
         item, operators = self.open[digest], get_operator_keys(draft.configuration)
         proposal, signatures = item["proposal"], item["signatures"]
         approvals = [{"operator_key": key, "signature": signatures[key]} for key in sorted(operators & {*signatures})]
         changes_rules = any(kind in RULE_EDITS for kind, _ in proposal["edits"])
         has_quorum = len(approvals) >= compute_quorum_size(len(operators))
-        item["waits"] = has_quorum and changes_rules and draft.has_pending_successor()
+        is_unconfirmed = edits_validators(proposal) and confirmer_count <= (len(operators) - 1) // 3
+        item["waits"] = has_quorum and changes_rules and (draft.has_pending_successor() or is_unconfirmed)
         if not has_quorum or item["waits"] or self.is_stale(proposal, draft.configuration):
             return None
         if changes_rules:

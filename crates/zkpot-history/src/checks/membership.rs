@@ -59,7 +59,7 @@ fn collect_operator_edits<'a>(
     proposals: &mut BTreeMap<Digest, ProposalFacts<'a>>,
     report: &mut impl FnMut(String),
 ) -> Vec<Edit> {
-    let mut edits = Vec::new();
+    let (mut edits, mut confirmations) = (Vec::new(), BTreeSet::new());
     let waiting_hash =
         record.header.get_applied_proposal().map(|signed| signed.proposal.compute_hash());
     let mut applied_hashes = BTreeSet::from_iter(waiting_hash);
@@ -72,7 +72,13 @@ fn collect_operator_edits<'a>(
             Body::Proposal(signed) => {
                 (signed.proposal.compute_hash(), Some(&signed.proposal), &signed.approvals)
             }
-            Body::Approvals(body) => (body.proposal_hash, None, &body.approvals),
+            Body::Approvals(body) => {
+                let index = (parent.validators.iter()).position(|entry| {
+                    [entry.public_key, entry.operator_key].contains(&header.sender)
+                });
+                confirmations.extend(index.map(|index| (body.proposal_hash, index)));
+                (body.proposal_hash, None, &body.approvals)
+            }
             _ => continue,
         };
         let facts = proposals.entry(hash).or_default();
@@ -99,6 +105,12 @@ fn collect_operator_edits<'a>(
         let is_quorum_known = has_same_operators || waiting_hash == Some(hash);
         if let Some(cause) = facts.find_objection(record.header.round, parent, is_quorum_known) {
             report(format!("proposal {hash:.16} is applied, but {cause}"));
+        }
+        let count = confirmations.iter().filter(|(confirmed, _)| *confirmed == hash).count();
+        if facts.proposal.is_some_and(Proposal::edits_validators)
+            && count <= (parent.validators.len() - 1) / 3
+        {
+            report(format!("proposal {hash:.16} edits the validators with {count} confirmations"));
         }
         facts.is_applied = true;
         edits.extend(facts.proposal.iter().flat_map(|proposal| proposal.edits.iter()));

@@ -10,15 +10,19 @@ fn add_transaction(fixture: &mut Fixture, key: &dyn Signer, round: Round, body: 
     fixture.add_call(transaction.get_header().clone(), round * 60 - 30, AttemptAnswer::Saved);
 }
 
-/// The proposal gets `approval_count` approvals in round 1, and is sent again in round 2.
 fn create_fixture(approval_count: usize) -> Fixture {
+    let edit = Edit::SetGroup { name: "bank-2".into(), group: Some("group".into()) };
+    create_fixture_with_edit(approval_count, edit)
+}
+
+/// The proposal of `edit` gets `approval_count` approvals in round 1, and is sent again in round 2.
+fn create_fixture_with_edit(approval_count: usize, edit: Edit) -> Fixture {
     let mut fixture = Fixture::with_settings(|_| {});
     fixture.history = History::new(fixture.consortium.build_genesis(), 2);
     let consortium = fixture.consortium.clone();
     let freeze = Body::MemberEdits(vec![Edit::FreezeBank { name: "bank-0".into() }].into());
     add_transaction(&mut fixture, &consortium.bank_keys[0], 1, freeze);
-    let edits = vec![Edit::SetGroup { name: "bank-2".into(), group: Some("group".into()) }];
-    let proposal = Proposal::new(&consortium.settings, 9, edits.into());
+    let proposal = Proposal::new(&consortium.settings, 9, vec![edit].into());
     let operators = &consortium.validator_keys[..approval_count];
     let approvals = operators.iter().map(|key| proposal.create_approval(key)).collect();
     let body = Body::Proposal(Box::new(SignedProposal { proposal, approvals }));
@@ -71,6 +75,18 @@ fn detects_a_frozen_key_that_counts_and_another_that_does_not() {
         plant_outcome(create_fixture(2), round, void_other)
             .assert_reported("is void for bank Some(1), expected None");
     }
+}
+
+#[test]
+fn detects_a_change_of_the_validators_without_confirmations() {
+    let edit = Edit::RemoveValidator { name: "validator-3".into() };
+    create_fixture_with_edit(3, edit.clone()).finalize_rounds().assert_broken(&[]);
+    let apply = |outcome| {
+        (outcome == Outcome::Proposal(ProposalResult::Waiting))
+            .then_some(Outcome::Proposal(ProposalResult::Applied))
+    };
+    plant_outcome(create_fixture_with_edit(3, edit), 1, apply)
+        .assert_reported("edits the validators with 0 confirmations");
 }
 
 #[test]

@@ -14,7 +14,7 @@ use crate::rules::{decode_value, reject_encoding};
 use crate::scoring::Headers;
 use crate::{
     Approval, Body, Configuration, Digest, Outcome, Proposal, ProposalResult, PublicKey, Round,
-    SignedProposal, TransactionId,
+    SignedProposal, TransactionId, get_fault_limit,
 };
 
 /// The most open proposals of one operator.
@@ -33,7 +33,8 @@ pub struct OpenProposal {
     /// The proposal, with its approvals in ascending order of key. That of a former operator does not
     /// count, and stays until a transaction names the proposal.
     pub signed: SignedProposal,
-    /// Whether it has a quorum, and waits for a record that can schedule a configuration.
+    /// Whether it has a quorum, and waits for a record that can schedule a configuration or has enough
+    /// confirmations.
     pub is_waiting: bool,
 }
 
@@ -98,7 +99,8 @@ impl Proposals {
 
     /// Applies the proposals, approvals and retractions among the `headers` of a round that has
     /// `configuration`. Of the proposals that they name or that wait, it applies those with a quorum to
-    /// `draft`, in ascending order of hash.
+    /// `draft`, in ascending order of hash. One that edits the validators also needs approvals from more
+    /// than f senders in these `headers`.
     pub(crate) fn apply_headers(
         &mut self,
         draft: &mut Draft,
@@ -108,6 +110,7 @@ impl Proposals {
     ) -> ProposalEffects {
         let mut named = Vec::new();
         let (mut new_hashes, mut retracted_hashes) = (BTreeSet::new(), BTreeSet::new());
+        let mut confirmers: BTreeMap<Digest, BTreeSet<PublicKey>> = BTreeMap::new();
         for (id, header) in headers {
             let operator_key = || configuration.find_operator_key(&header.sender);
             let (hash, approvals, proposer): (_, &[_], _) = match &header.body {
@@ -118,7 +121,10 @@ impl Proposals {
                     }
                     (hash, &signed.approvals, operator_key())
                 }
-                Body::Approvals(body) => (body.proposal_hash, &body.approvals, None),
+                Body::Approvals(body) => {
+                    confirmers.entry(body.proposal_hash).or_default().extend(operator_key());
+                    (body.proposal_hash, &body.approvals, None)
+                }
                 Body::Retraction { proposal_hash } => {
                     let open = self
                         .open
@@ -143,8 +149,10 @@ impl Proposals {
         let mut effects = ProposalEffects::default();
         let is_successor_scheduled = draft.parent.get_hash() != configuration.get_hash();
         for hash in due_hashes {
+            let confirmer_count = confirmers.get(&hash).map_or(0, BTreeSet::len);
+            let is_confirmed = confirmer_count > get_fault_limit(configuration.validators.len());
             let must_wait = is_successor_scheduled || draft.is_successor();
-            self.evaluate_proposal(hash, draft, round, must_wait, &mut effects);
+            self.evaluate_proposal(hash, draft, round, must_wait, is_confirmed, &mut effects);
         }
         self.close_stale_proposals(draft, round);
         let proposers =
@@ -206,12 +214,14 @@ impl Proposals {
     }
 
     /// Applies or closes the proposal `hash` if it is due. With `must_wait`, it changes no rules.
+    /// Without `is_confirmed`, it changes no validator.
     fn evaluate_proposal(
         &mut self,
         hash: Digest,
         draft: &mut Draft,
         round: Round,
         must_wait: bool,
+        is_confirmed: bool,
         effects: &mut ProposalEffects,
     ) {
         let Some(open) = self.open.get_mut(&hash) else { return };
@@ -228,6 +238,10 @@ impl Proposals {
         let Ok(result) = signed.proposal.apply_to_draft(draft) else {
             return self.close_proposal(hash, round, false);
         };
+        if !is_confirmed && signed.proposal.edits_validators() {
+            *is_waiting = true;
+            return;
+        }
         (*draft, effects.is_edited) = (result, true);
         if signed.proposal.changes_rules() {
             effects.rules_proposal = Some(signed.clone());

@@ -47,7 +47,8 @@ pub struct SignedProposal {
     pub approvals: Vec<Approval>,
 }
 
-/// Further approvals of a proposal that the same round, or an earlier one, records.
+/// Further approvals of a proposal that the same round, or an earlier one, records. The transaction is
+/// also its sender's *confirmation* that the proposal is safe to apply in that round.
 #[derive(Clone, Debug, PartialEq, Eq)]
 #[derive(BorshSerialize, BorshDeserialize, Serialize, Deserialize, ToSchema)]
 pub struct ProposalApprovals {
@@ -75,8 +76,8 @@ pub enum ProposalResult {
     Unknown,
     /// It was not opened, because its sender has reached the limit on open proposals.
     OverLimit,
-    /// It has a quorum and changes the rules, but so did this record or the previous one. The next
-    /// possible record applies it.
+    /// It has a quorum and changes the rules, but so did this record or the previous one; or it edits the
+    /// validators, and this record has too few confirmations. The next possible record applies it.
     Waiting,
     /// Its proposer took it back in this record.
     Retracted,
@@ -93,7 +94,7 @@ impl fmt::Display for ProposalResult {
             Self::Unknown => "is not open",
             Self::OverLimit => "was not opened, because its proposer has too many open proposals",
             Self::Waiting => {
-                "has a quorum, and waits for another change of the rules to take effect"
+                "has a quorum, and waits for another change of the rules or for confirmations"
             }
             Self::Retracted => "was retracted by its proposer",
         })
@@ -123,6 +124,12 @@ impl Proposal {
     /// Returns whether a change of the validators makes this proposal fail.
     pub fn depends_on_validators(&self) -> bool {
         self.edits.iter().any(|edit| edit.depends_on_validators())
+    }
+
+    /// Returns whether it adds, replaces or removes a validator, and so needs confirmations.
+    pub fn edits_validators(&self) -> bool {
+        (self.edits.iter())
+            .any(|edit| edit.depends_on_validators() && !matches!(edit, Edit::SetRulesVersion(_)))
     }
 
     /// Returns the configuration that replaces `parent` from `activation_round` on, if a record applies

@@ -19,6 +19,7 @@ use crate::http::{ApiListener, ApiSettings, serve_api};
 use crate::intake::arrival::{ArrivalWatermark, LagMonitor};
 use crate::intake::signatures::RequestChecker;
 use crate::maintenance::archive::{ArchiveReader, ArchiveSettings, start_archive};
+use crate::maintenance::confirmations::confirm_proposals;
 use crate::maintenance::origin::OriginTracker;
 use crate::maintenance::repair::{RepairSettings, start_repairer};
 use crate::maintenance::states::PeriodStates;
@@ -140,6 +141,7 @@ impl Assembly<'_> {
         let storage = StorageService::start(writer, node.inbox.clone(), metrics, &node.supervisor)?;
         let readers = self.start_maintenance(&transport, &storage, origin_tracker)?;
         self.start_api(api_listener, access, &transport, readers)?;
+        self.start_confirmations();
         log_start(config, &self.view, public_key, access);
         Ok(Services {
             storage,
@@ -344,6 +346,14 @@ impl Assembly<'_> {
         let runtime = node.get_runtimes().peer.handle();
         node.supervisor.spawn_task(runtime, "limit monitor", Arc::clone(&monitor).monitor_limits());
         monitor
+    }
+
+    fn start_confirmations(&self) {
+        let Self { node, view, secret_key, environment, .. } = self;
+        let Some(confirmer) = environment.proposal_confirmer else { return };
+        let clock = Arc::clone(&environment.clock);
+        let task = confirm_proposals(Arc::clone(view), Arc::clone(secret_key), clock, confirmer);
+        node.supervisor.spawn_task(node.get_runtimes().api.handle(), "confirmations", task);
     }
 
     fn start_verification(&self) -> Result<TableService, NodeError> {

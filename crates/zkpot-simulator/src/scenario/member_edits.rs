@@ -7,7 +7,8 @@ use crate::consortium::BANK_COUNT;
 use crate::{Action, MemberEdit, TransactionKind};
 
 impl Generator {
-    /// Adds up to three members' edits to each round. Most changes become a proposal and its last approval.
+    /// Adds up to three members' edits to each round. Most changes become a proposal and its last
+    /// approvals, which also confirm it.
     pub(super) fn add_member_edits(&mut self) {
         self.scenario.setup.has_registrar = true;
         let mut approvals = Vec::new();
@@ -17,10 +18,9 @@ impl Generator {
                 && self.random.random_bool(0.8)
             {
                 submission.kind = TransactionKind::MemberEdit(MemberEdit::Propose(edits.clone()));
-                approvals.push((
-                    submission.round + self.random.random_range(0..=1),
-                    MemberEdit::Approve(edits),
-                ));
+                let round = submission.round + self.random.random_range(0..=1);
+                let create_approval = |index| (round, MemberEdit::Approve(edits.clone(), index));
+                approvals.extend((0..=self.fault_limit + 1).map(create_approval));
             }
         }
         let mut edits = approvals;

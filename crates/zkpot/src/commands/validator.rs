@@ -5,6 +5,7 @@ use std::path::PathBuf;
 use std::process::ExitCode;
 
 use serde::Serialize;
+use zkpot_governance::confirm_proposal;
 use zkpot_ledger::Round;
 use zkpot_node::{
     Environment, LogFormat, ValidatorConfig, confirm_ledger, initialize_logging, run_validator,
@@ -58,7 +59,15 @@ impl fmt::Display for Confirmation {
 
 impl Arguments {
     pub fn run(self, output: Output) -> anyhow::Result<ExitCode> {
-        let environment = Environment { keyring: get_keyring().clone(), ..Environment::default() };
+        let environment = Environment {
+            keyring: get_keyring().clone(),
+            proposal_confirmer: Some(|key, parent, signed| {
+                Box::pin(async move {
+                    confirm_proposal(&key, parent, signed).await.map_err(|error| error.to_string())
+                })
+            }),
+            ..Environment::default()
+        };
         if let Some(Command::Confirm { config, last_round }) = self.command {
             confirm_ledger(&ValidatorConfig::read_file(&config)?, &environment, last_round)?;
             output.print_report(&Confirmation { last_round })?;

@@ -448,7 +448,12 @@ fn a_restart_before_a_change_takes_effect_does_not_wait_for_the_added_validator(
     let entry = format_validator(&cluster.devnet.get_validators()[index]);
     approve_change(&cluster, "change", &format!("[[edits]]\nadd_validator = {entry}"), 3);
     let saved = cluster.run_command(format!("change submit change {OPERATOR}")).unwrap();
-    let round = saved["round"].as_u64().unwrap();
+    cluster.read_record(&saved["round"]);
+    let round = saved["round"].as_u64().unwrap() + 1;
+    for index in 0..2 {
+        let command = format!("change approve change --config operator-{index}/operator.toml");
+        assert_eq!(cluster.run_command(command).unwrap()["round"], round);
+    }
     cluster.devnet.supervisor.kill_validators(&[3]).unwrap();
     cluster.devnet.supervisor.pause_validator(index).unwrap();
     cluster.read_record(round);

@@ -1,9 +1,13 @@
 //! Operators' proposals, which collect their approvals on the ledger.
 
 use serde_json::{Value, json};
+use zkpot_bank::SendOptions;
+use zkpot_client::Session;
 use zkpot_devnet::KeySource;
+use zkpot_governance::{ChangeDraft, Subject};
+use zkpot_ledger::{Body, ProposalApprovals, SignedProposal};
 
-use crate::cluster::{AUDITOR, Cluster, Workspace};
+use crate::cluster::{AUDITOR, Cluster, Workspace, wait_until};
 use crate::governance::{OPERATOR, approve_change, format_validator};
 use crate::members::{REGISTRAR, apply_command, list_field, start_cluster, write_banks};
 
@@ -103,6 +107,43 @@ fn no_operator_approves_a_committee_without_a_running_quorum() {
     assert!(failure.contains("validators would run"), "{failure}");
     cluster.start_validators();
     cluster.read_record(apply_command(&cluster, command));
+}
+
+#[test]
+fn old_approvals_change_the_validators_only_while_a_quorum_would_run() {
+    let mut cluster = Cluster::start();
+    approve_change(&cluster, "change", "[[edits]]\nremove_validator.name = 'validator-0'", 3);
+    cluster.devnet.supervisor.kill_validators(&[3]).unwrap();
+
+    // A faulty operator skips the commands' checks, and confirms the proposal itself.
+    let ChangeDraft { subject, approvals, .. } =
+        ChangeDraft::load_file(&cluster.get_path("change")).unwrap();
+    let Subject::Proposal(proposal) = subject else { panic!("expected a proposal") };
+    let confirmation =
+        ProposalApprovals { proposal_hash: proposal.compute_hash(), approvals: approvals.clone() };
+    let session = Session::open(&cluster.get_path("operator-3/operator.toml")).unwrap();
+    let runtime = tokio::runtime::Runtime::new().unwrap();
+    let bodies = [
+        Body::Proposal(SignedProposal { proposal, approvals }.into()),
+        Body::Approvals(confirmation),
+    ];
+    let reports =
+        bodies.map(|body| runtime.block_on(SendOptions::default().send_body(&session, body)));
+    let [_, round] = reports.map(|report| report.unwrap().header.round);
+    let log_path = cluster.get_path("validator-1/validator.log");
+    wait_until("a validator refuses to confirm", || {
+        std::fs::read_to_string(&log_path).unwrap().contains("validators would run")
+    });
+    cluster.read_record(cluster.get_open_round().max(round + 3));
+    assert_eq!(list_proposals(&cluster).len(), 1);
+
+    cluster.start_validators();
+    wait_until("the proposal applies", || {
+        let configuration = cluster.run_command(format!("ledger configuration {AUDITOR}"));
+        configuration.is_ok_and(|value| value["validators"].as_array().unwrap().len() == 3)
+    });
+    cluster.read_record(cluster.get_open_round() + 2);
+    cluster.run_command(format!("audit {AUDITOR}")).unwrap();
 }
 
 #[test]

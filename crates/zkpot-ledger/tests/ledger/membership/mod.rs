@@ -125,6 +125,14 @@ impl TestLedger {
         self.sign_proposal(&self.create_proposal(edits), self.get_committee().get_quorum_size())
     }
 
+    /// Returns a proposal of `edits` with a quorum of approvals, and the two confirmations that a change
+    /// of four validators needs.
+    fn sign_validator_edits(&self, edits: Vec<Edit>) -> [Transaction; 3] {
+        let proposal = self.create_proposal(edits.clone());
+        let [first, second] = [0, 1].map(|index| self.sign_approval(&proposal, index));
+        [self.sign_operator_edits(edits), first, second]
+    }
+
     /// Finalizes the open round with `transactions`, and returns their outcomes.
     fn record_outcomes<const N: usize>(&mut self, transactions: [Transaction; N]) -> [Outcome; N] {
         let record = self.settle_round(&transactions).record;

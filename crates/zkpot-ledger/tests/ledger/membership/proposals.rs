@@ -38,7 +38,8 @@ fn approvals_survive_unrelated_edits() {
     ledger.activate_edits(ledger.sign_member_edits(&derive_registrar_key(0), vec![add_bank(6)]));
     ledger.activate_edits(ledger.sign_edits(vec![Edit::SetRewardRule(RewardRule::default())]));
     let replacement = Edit::ReplaceValidator(describe_validator(3, &derive_new_key(0)));
-    ledger.activate_edits(ledger.sign_operator_edits(vec![replacement]));
+    ledger.settle_round(&ledger.sign_validator_edits(vec![replacement]));
+    ledger.settle_round(&[]);
     ledger.consortium.validator_keys[3] = derive_new_key(0);
     let transactions = [&limit, &addition].map(|proposal| ledger.sign_approval(proposal, 1));
     assert_eq!(ledger.record_results(transactions), [Open, Open]);
@@ -59,7 +60,7 @@ fn an_operator_counts_once_and_only_while_it_is_one() {
     ];
     assert_eq!(ledger.record_results(transactions), [Open; 3]);
     let replacement = Edit::ReplaceValidator(describe_validator(3, &derive_new_key(0)));
-    ledger.settle_round(&[ledger.sign_operator_edits(vec![replacement])]);
+    ledger.settle_round(&ledger.sign_validator_edits(vec![replacement]));
     // The replaced operator is still admitted in this round.
     let transactions = [1, 3].map(|index| ledger.sign_approval(&proposal, index));
     assert_eq!(ledger.record_results(transactions), [Open; 2]);
@@ -109,13 +110,40 @@ fn of_two_changes_of_the_validators_only_one_applies() {
     proposals.sort_by_key(Proposal::compute_hash);
     let (third, fourth) = (ledger.propose_removal(4), ledger.propose_removal(3));
     ledger.settle_round(&[ledger.sign_proposal(&third, 4)]);
-    let transactions = proposals.map(|proposal| ledger.sign_proposal(&proposal, 5));
-    assert_eq!(ledger.record_results(transactions), [Applied, Failed]);
+    let transactions = proposals.each_ref().map(|proposal| ledger.sign_proposal(proposal, 5));
+    assert_eq!(ledger.record_results(transactions), [Waiting; 2]);
+    let confirmations: [_; 6] =
+        std::array::from_fn(|index| ledger.sign_approval(&proposals[index / 3], index % 3));
+    assert_eq!(ledger.record_results(confirmations), [[Applied; 3], [Failed; 3]].concat()[..]);
     let transactions = [ledger.sign_approval(&third, 4), ledger.sign_proposal(&fourth, 5)];
     assert_eq!(ledger.record_results(transactions), [AlreadyClosed, Failed]);
     let stale = Proposal { expiry_round: 9, ..fourth };
-    let expected = ChangeError::StaleCommittee { expected: 4, actual: 1 };
+    let expected = ChangeError::StaleCommittee { expected: 5, actual: 1 };
     assert_eq!(ledger.find_refusal(&ledger.sign_proposal(&stale, 5)), expected);
+    assert_eq!(ledger.get_newest().validators.len(), 6);
+}
+
+#[test]
+fn a_change_of_the_validators_needs_more_than_f_confirmations_in_one_record() {
+    let operator_key = derive_new_key(0);
+    let mut ledger = TestLedger::with_settings(7, 1, |settings| {
+        settings.validators[6].operator_key = operator_key.get_public_key();
+    });
+    let proposal = ledger.propose_removal(5);
+    assert_eq!(ledger.record_results([ledger.sign_proposal(&proposal, 5)]), [Waiting]);
+    let keys = ledger.consortium.validator_keys.clone();
+    let confirm = |ledger: &TestLedger, sender: &SecretKey| {
+        let (proposal_hash, approvals) =
+            (proposal.compute_hash(), vec![proposal.create_approval(&keys[0])]);
+        ledger.sign_body(sender, Body::Approvals(ProposalApprovals { proposal_hash, approvals }))
+    };
+    // An operator and its validator count once, and the confirmations of two records do not add up.
+    for senders in [[&keys[1], &keys[6], &operator_key], [&keys[2], &keys[6], &operator_key]] {
+        let transactions = senders.map(|sender| confirm(&ledger, sender));
+        assert_eq!(ledger.record_results(transactions), [Waiting; 3]);
+    }
+    let transactions = [1, 2, 6].map(|index| confirm(&ledger, &keys[index]));
+    assert_eq!(ledger.record_results(transactions), [Applied; 3]);
     assert_eq!(ledger.get_newest().validators.len(), 6);
 }
 
@@ -132,6 +160,20 @@ fn a_proposal_whose_edits_have_become_invalid_fails_as_a_whole() {
         ledger.record_outcomes([ledger.sign_approval(&proposal, 2), ledger.sign_submission(0, 90)]);
     assert!(matches!(outcomes, [Outcome::Proposal(Failed), Outcome::Scored { .. }]));
     assert_eq!(ledger.get_newest(), expected);
+}
+
+/// Expected to fail: a proposal evicts a later claimant of its keys, but not of its names.
+#[test]
+#[should_panic(expected = "the registrar has blocked the proposal")]
+fn a_registrar_cannot_block_a_proposed_bank_by_taking_its_name() {
+    let mut ledger = create_ledger();
+    let proposal = ledger.create_proposal(vec![add_bank(6)]);
+    ledger.settle_round(&[ledger.sign_proposal(&proposal, 2)]);
+    let (name, public_key) = (format_name(6), derive_new_public_key(0));
+    let claim = vec![Edit::AddBank { name, public_key, delegate: None }];
+    ledger.activate_edits(ledger.sign_member_edits(&derive_registrar_key(0), claim));
+    let [result] = ledger.record_results([ledger.sign_approval(&proposal, 2)]);
+    assert!(result != Failed, "the registrar has blocked the proposal");
 }
 
 #[test]

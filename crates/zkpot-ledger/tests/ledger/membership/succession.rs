@@ -73,7 +73,7 @@ fn validators_alone_cannot_make_a_client_accept_a_successor() {
         Edit::RemoveValidator { name: "validator-1".to_owned() },
         rotate_key(6, 1),
     ];
-    let header = ledger.settle_round(&[ledger.sign_operator_edits(edits)]).record.header;
+    let header = ledger.settle_round(&ledger.sign_validator_edits(edits)).record.header;
     let child = header.derive_successor(&parent, &Ed25519).unwrap();
     assert_eq!(child, ledger.get_newest().without_members());
 

@@ -105,6 +105,8 @@ pub enum ChangeOutcome {
         approval_count: usize,
         required_approval_count: usize,
     },
+    /// It has a quorum, and applies once the validators confirm it.
+    Unconfirmed,
     Superseded,
     /// It had a quorum, but its edits no longer applied; or it has expired.
     Failed,
@@ -122,6 +124,11 @@ impl fmt::Display for ChangeOutcome {
             Self::Open { approval_count, required_approval_count } => write!(
                 formatter,
                 "open, with {approval_count} of {required_approval_count} approvals"
+            ),
+            Self::Unconfirmed => write!(
+                formatter,
+                "approved, but not confirmed by the validators, whose logs say why; it applies once \
+                 their checks pass, unless its proposer retracts it"
             ),
             Self::Superseded => write!(formatter, "superseded by another change; propose it again"),
             Self::Failed => write!(formatter, "closed without effect; propose it again"),

@@ -23,6 +23,9 @@ use super::report::{ChangeOutcome, Delivery, DeliveryReport};
 use super::review::{find_obstacle, find_shortfall, review_draft};
 
 const REVIEW_RETRY_DELAY: Duration = Duration::from_millis(200);
+/// `--wait` gives the validators this many rounds, and at least this time, to confirm a proposal.
+const CONFIRMATION_ROUND_COUNT: Round = 3;
+const CONFIRMATION_TIMEOUT: Duration = Duration::from_secs(30);
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum SendMode {
@@ -271,20 +274,36 @@ impl<'a> ChangeSender<'a> {
         })
     }
 
-    /// Returns the status of a proposal after `round`. One with a quorum can wait for other changes first.
+    /// Returns the status of a proposal after `round`. One with a quorum can wait for other changes, or
+    /// for confirmations.
     async fn wait_while_queued(
         &self,
         mut round: Round,
         hash: Digest,
     ) -> anyhow::Result<ChangeOutcome> {
-        let reader = self.session.get_reader();
+        let (reader, first_round) = (self.session.get_reader(), round);
+        let start_time = Instant::now();
         loop {
             match reader.fetch_proposal(round, hash).await? {
                 Some(ProposalStatus::Open(open)) if open.is_waiting => {
+                    let needs_confirmations = open.signed.proposal.edits_validators();
+                    if needs_confirmations
+                        && round >= first_round + CONFIRMATION_ROUND_COUNT
+                        && start_time.elapsed() >= CONFIRMATION_TIMEOUT
+                    {
+                        let draft = Draft::from_open_proposal(open, &self.session).file;
+                        let exceptions = &self.arguments.exceptions;
+                        if let Err(error) = review_draft(&draft, &self.session, exceptions).await {
+                            eprintln!("warning: the validators cannot confirm it: {error}");
+                        }
+                        return Ok(ChangeOutcome::Unconfirmed);
+                    }
                     round += 1;
-                    eprintln!(
-                        "It has a quorum, but another change came first. Waiting for round {round}"
-                    );
+                    let cause = match needs_confirmations {
+                        true => "the validators must confirm it",
+                        false => "another change came first",
+                    };
+                    eprintln!("It has a quorum, but {cause}. Waiting for round {round}");
                     reader.wait_for_round(round).await?;
                 }
                 Some(ProposalStatus::Open(open)) => {
