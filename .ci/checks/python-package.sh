@@ -13,8 +13,8 @@ export OMP_NUM_THREADS=1 PIP_ROOT_USER_ACTION=ignore
 python3 -m venv "$directory/environment"
 source "$directory/environment/bin/activate"
 
-# With the feature that zkpot-simulator enables, only PyO3 and the module are compiled.
-scripts/build-wheel.sh "$directory" --quiet --features zkpot-ledger/test-support &
+# With the feature that zkpot-simulator enables, only PyO3 and the module are compiled after the step `build-programs`.
+CARGO_TARGET_DIR=$PWD/target/programs scripts/build-wheel.sh "$directory" --quiet --features zkpot-ledger/test-support &
 build_process_id=$!
 pip install --quiet --no-compile catboost lightgbm mypy pandas-stubs polars pytest pytest-xdist xgboost-cpu
 wait "$build_process_id"

@@ -17,14 +17,22 @@ def select_checks(*names: str) -> dict[str, str]:
     return {name: f".ci/checks/{name}.sh" for name in names}
 
 
+def select_test_group(group: str, thread_percent: int = 100) -> dict[str, str]:
+    """Returns a step that runs `thread_percent` tests at a time for each 100 cores of its lane."""
+    thread_count = f"$((($(nproc) * {thread_percent} + 50) / 100))"
+    return {f"tests-{group}": f"RUST_TEST_THREADS={thread_count} .ci/run-test-group {group}"}
+
+
 BUILD_LANES = [
     Lane(ALL_CORES, {"fetch": "cargo fetch --locked"}),
     # Cargo locks each profile of a target directory, so these compile at the same time.
     Lane(
         ALL_CORES,
         {
-            "build": "cargo build --release --locked --workspace\n"
-            "cargo test --release --locked --workspace --no-run",
+            "build": "cargo test --release --locked --workspace --no-run",
+            # Without the tests' features, half of the crates differ. `python-package` reuses these.
+            "build-programs": "cargo build --release --locked --workspace"
+            " --target-dir target/programs",
             "build-debug-kernels": "nice cargo test --locked -p zkpot-simd --lib --tests --no-run",
             # Without the release in the history, `upgrade` reports that.
             "build-old-release": "nice scripts/build-old-release.sh || (($? == 77))",
@@ -50,21 +58,25 @@ CPU_BOUND_CHECKS = select_checks(
     "tree-differential",
 )
 
+# On 32 cores, the first lane runs throughout. The others start in this order on the remaining 24,
+# the long ones first, so that all end at about the same time.
 TEST_LANES = [
-    # These load many cores against deadlines of under a second.
-    Lane(ALL_CORES, select_checks("workloads")),
-    Lane(ALL_CORES, select_checks("connection-load")),
-    # On 32 cores, two lanes run throughout, and the others follow each other on the remaining 12.
-    Lane(12, {"tests": "cargo test --release --workspace"}),
     Lane(8, CPU_BOUND_CHECKS, uses_memory_directory=True),
-    Lane(12, select_checks("client-commands")),
-    Lane(8, select_checks("card-data")),
+    # These load many cores against deadlines of under a second.
+    Lane(24, select_checks("workloads")),
+    Lane(24, select_checks("connection-load")),
+    # These tests mostly wait for rounds, so a lane runs three of them for two cores.
+    Lane(16, select_test_group("commands", 75) | select_test_group("node", 75)),
+    Lane(8, select_test_group("other") | select_test_group("tools", 50)),
     Lane(4, select_checks("python-package"), uses_memory_directory=True),
     Lane(4, select_checks("aged-ledger")),
-    Lane(4, select_checks("known-bugs")),
-    Lane(4, select_checks("upgrade")),
+    Lane(12, select_checks("client-commands")),
     Lane(4, select_checks("explorer", "minimal-client", "ci-guards")),
+    Lane(8, select_checks("card-data")),
+    Lane(4, select_checks("known-bugs")),
+    Lane(12, select_test_group("compute")),
     Lane(4, select_checks("constant-time", "processor")),
+    Lane(4, select_checks("upgrade")),
     Lane(4, select_checks("haproxy", "keys", "monitoring", "proxy")),
 ]
 

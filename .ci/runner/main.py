@@ -28,7 +28,7 @@ def main() -> int:
     parser = argparse.ArgumentParser(
         prog=".ci/run",
         description=__doc__,
-        epilog=f"The steps are {', '.join(all_names)}. Those from `tests` on need `build`.",
+        epilog=f"The steps are {', '.join(all_names)}. The tests and checks need `build`.",
     )
     parser.add_argument("steps", nargs="*", metavar="STEP", help="a step to run (default: all)")
     parser.add_argument("--skip", action="append", default=[], metavar="STEP", help="omit a step")
