@@ -16,6 +16,7 @@ mod run;
 mod sampling;
 mod scenario;
 mod schedule;
+mod shard;
 mod sparse_rows;
 mod stalls;
 mod statistics;

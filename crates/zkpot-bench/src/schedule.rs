@@ -7,8 +7,8 @@ use rand_chacha::ChaCha8Rng;
 use serde::{Deserialize, Serialize};
 use zkpot_ledger::{Round, ValidatorIndex};
 
-use crate::run::Shard;
 use crate::scenario::{Scenario, ZipfSampler, assign_shares, create_rng};
+use crate::shard::Shard;
 use crate::workload::{Traffic, TrafficKind, Workload};
 
 /// Each non-member needs a proof of its own, so a few of them send all `unknown_bank` traffic.

@@ -54,7 +54,7 @@ sumcheck=verifier/sumcheck.rs
 vector=verifier/backend/vector.rs
 feature_key=verifier/backend/feature_key.rs
 simd=../../zkpot-simd/src
-no_self_test=("$vector" '&& run_self_test().is_ok()' '')
+no_self_test=(self_test.rs '&& run_self_test().is_ok()' '')
 
 # The constraints. The prover shares them, so it follows the weakened verifier.
 no_range_check=(

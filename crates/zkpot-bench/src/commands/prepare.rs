@@ -10,8 +10,8 @@ use zkpot_output::Output;
 
 use super::options::{CacheOptions, WorkloadOptions};
 use crate::proof_cache::{CacheContents, obtain_proofs};
-use crate::run::Shard;
 use crate::schedule::{build_shard_schedule, list_cached_proofs};
+use crate::shard::Shard;
 
 #[derive(Args)]
 pub struct Arguments {

@@ -22,12 +22,13 @@ use crate::network::{Switch, enter_namespace, get_validator_address};
 use crate::placement::Placement;
 use crate::requests::{Load, Request, prepare_requests};
 use crate::run::{
-    Collector, Destination, ResultSender, RunIdentity, RunRecord, Session, Shard, Summary,
-    encode_shard, execute_workload, get_agent_count, get_start_offset_us, list_unready_validators,
-    run_shard, write_trace,
+    Collector, Destination, ResultSender, RunIdentity, RunRecord, Session, Summary, encode_shard,
+    execute_workload, get_agent_count, get_start_offset_us, list_unready_validators, run_shard,
+    write_trace,
 };
 use crate::scenario::Scenario;
 use crate::schedule::build_shard_schedule;
+use crate::shard::Shard;
 use crate::workload::{Connections, Links};
 
 const READINESS_POLL_INTERVAL: Duration = Duration::from_millis(50);

@@ -17,7 +17,7 @@ use serde::{Deserialize, Serialize};
 use zkpot_files::{Access, IfExists, write_atomically};
 use zkpot_ledger::ConfigurationHash;
 
-use super::Shard;
+use crate::shard::Shard;
 
 const VERSION: u32 = 4;
 const MAX_LINE_LENGTH: u64 = 4096;

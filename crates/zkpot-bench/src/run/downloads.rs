@@ -1,6 +1,5 @@
 //! Each agent's download of the holdouts, and of the table that its proof opens.
 
-use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::thread::available_parallelism;
 
@@ -22,9 +21,6 @@ pub struct Download {
     pub rows: Transfer,
     pub table: Transfer,
 }
-
-/// The provers on the downloads of the banks that prove during the run, by agent and by first round.
-pub type DownloadedProvers = watch::Sender<BTreeMap<(usize, Round), Option<Prover>>>;
 
 /// Has each agent of this load generator download each holdout, until its first round's deadline.
 pub async fn download_holdouts(session: &Arc<Session>) -> anyhow::Result<Vec<Download>> {

@@ -38,7 +38,7 @@ pub use self::load::{LoadRecord, Measurement};
 use self::observations::{fetch_host_usages, gather_observations};
 pub use self::observer::list_unready_validators;
 pub use self::session::Session;
-pub use self::shard::{Shard, encode_shard, run_shard};
+pub use self::shard::{encode_shard, run_shard};
 use self::summary::write_row;
 pub use self::summary::{Summary, write_violations};
 pub use self::trace::write_trace;

@@ -19,19 +19,22 @@ use zkpot_ledger::{
     Body, Configuration, PublicKey, RecordHash, Round, SecretKey, Transaction, Validator,
     get_fault_limit, get_quorum_size,
 };
+use zkpot_proof::Prover;
 
-use super::Shard;
 use super::agent::Agent;
-use super::downloads::DownloadedProvers;
 use crate::breakdown::ReceiptPhases;
 use crate::clock::{convert_instant, get_duration_until, get_time_us};
 use crate::network::{ByteCounter, ClientLinks, Switch, WriteTimes};
 use crate::placement::Placement;
 use crate::sampling::Sampler;
 use crate::scenario::Scenario;
+use crate::shard::Shard;
 
 /// The most that the clocks of separate, synchronized hosts are assumed to differ.
 const REMOTE_CLOCK_TOLERANCE_US: u64 = 250_000;
+
+/// The provers on the downloads of the banks that prove during the run, by agent and by first round.
+pub type DownloadedProvers = watch::Sender<BTreeMap<(usize, Round), Option<Prover>>>;
 
 /// How much of a record a read asks for.
 #[derive(Clone, Copy, PartialEq, Eq)]

@@ -182,7 +182,7 @@ mod tests {
 
     use super::*;
     use crate::SystemClock;
-    use crate::intake::inbox::Clock;
+    use crate::intake::clock::Clock;
     use crate::tests::{TIMEOUT, wait_until};
     use crate::verification::testing::{build_job, create_context};
     use crate::verification::{WorkerPool, WorkerSettings};

@@ -466,7 +466,7 @@ mod tests {
     use zkpot_tls::Identity;
 
     use super::*;
-    use crate::intake::inbox::Clock;
+    use crate::intake::clock::Clock;
 
     #[tokio::test]
     async fn starts_no_handshake_with_a_client_that_has_closed() {

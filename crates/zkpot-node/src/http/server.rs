@@ -25,7 +25,7 @@ use super::short_reads::ShortReads;
 use super::stream::serve_frames;
 use super::{Api, MEMORY_BUDGET};
 use crate::intake::arrival::SocketTable;
-use crate::intake::inbox::Clock;
+use crate::intake::clock::Clock;
 use crate::intake::quota::IDLE_TIMEOUT;
 use crate::{ByteStream, ClientProtocol};
 

@@ -139,7 +139,7 @@ mod tests {
     use super::*;
     use crate::SystemClock;
     use crate::intake::arrival::SocketTable;
-    use crate::intake::inbox::Clock;
+    use crate::intake::clock::Clock;
 
     #[test]
     fn downloads_evict_all_but_the_first_upload_of_a_reserved_budget() {

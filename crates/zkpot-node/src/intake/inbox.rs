@@ -12,31 +12,14 @@
 use std::sync::mpsc::{self, Receiver, Sender};
 use std::sync::{Arc, OnceLock};
 use std::thread::{self, Thread};
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use tokio::sync::OwnedSemaphorePermit;
 use zkpot_consensus::{CheckedEvent, Event, Timestamp, Verdict};
 use zkpot_ledger::{PublicKey, TransactionId};
 
-use crate::WallClock;
+use crate::intake::clock::Clock;
 use crate::intake::requests::ClientRequest;
-
-/// The monotonic and the wall clock together.
-#[derive(Clone)]
-pub(crate) struct Clock {
-    origin: Instant,
-    wall_clock: Arc<dyn WallClock>,
-}
-
-impl Clock {
-    pub fn new(wall_clock: Arc<dyn WallClock>) -> Self {
-        Self { origin: Instant::now(), wall_clock }
-    }
-
-    pub fn get_timestamp(&self) -> Timestamp {
-        Timestamp { monotonic: self.origin.elapsed(), wall_ms: self.wall_clock.get_time_ms() }
-    }
-}
 
 #[allow(clippy::large_enum_variant, reason = "the large variants are the frequent ones")]
 pub(crate) enum Input {
@@ -136,6 +119,8 @@ impl InboxReceiver {
 
 #[cfg(test)]
 mod tests {
+    use std::time::Instant;
+
     use super::*;
     use crate::SystemClock;
     use crate::tests::TIMEOUT;

@@ -2,6 +2,7 @@
 //! of requests, and the consensus thread's queues.
 
 pub(crate) mod arrival;
+pub(crate) mod clock;
 pub(crate) mod inbox;
 pub(crate) mod quota;
 pub(crate) mod requests;

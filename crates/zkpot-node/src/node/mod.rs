@@ -11,7 +11,8 @@ use zkpot_relay::AssemblerLimits;
 use zkpot_storage::{DataDirectory, DirectoryIdentity, Origin, StoreFiles, StoreWriter};
 
 use self::runtimes::Runtimes;
-use crate::intake::inbox::{Clock, Inbox, Input};
+use crate::intake::clock::Clock;
+use crate::intake::inbox::{Inbox, Input};
 use crate::intake::requests::RequestBacklog;
 use crate::maintenance::mailbox::Mailbox;
 use crate::metrics::Metrics;

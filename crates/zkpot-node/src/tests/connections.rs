@@ -158,7 +158,7 @@ fn a_member_that_exceeds_the_connection_limit_causes_few_handshakes_and_evicts_n
 fn the_kernel_buffers_little_for_a_client_that_never_reads() {
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap();
     let _guard = runtime.enter();
-    let clock = crate::intake::inbox::Clock::new(Arc::new(crate::SystemClock));
+    let clock = crate::intake::clock::Clock::new(Arc::new(crate::SystemClock));
     let socket_table =
         crate::http::ApiListener::bind(([127, 0, 0, 1], 0).into(), clock).unwrap().socket_table;
     let listener = socket_table.get_listener();

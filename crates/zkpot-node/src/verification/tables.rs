@@ -151,7 +151,8 @@ mod tests {
 
     use super::*;
     use crate::SystemClock;
-    use crate::intake::inbox::{Clock, Inbox};
+    use crate::intake::clock::Clock;
+    use crate::intake::inbox::Inbox;
     use crate::tests::wait_until;
     use crate::verification::testing::create_replica;
 

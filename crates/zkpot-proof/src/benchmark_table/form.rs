@@ -2,8 +2,7 @@
 
 use super::layout::{DIGIT_WIDTHS, TableLayout};
 use crate::field::{Field, ONE, ZERO};
-use crate::multilinear::{build_eq_table, evaluate_tensor};
-use crate::verifier::opening::build_folding_table;
+use crate::multilinear::{build_eq_table, build_folding_table, evaluate_tensor};
 
 /// The sum over all series `s` and benchmark rows `i` of the table's entry times
 /// `series_weights[s % n] eq(series_point, s / n) eq(sample_point, i)`, for `n = series_weights.len()`.

@@ -27,7 +27,7 @@ pub use self::kind::TableKind;
 pub(crate) use self::layout::{DIGIT_WIDTHS, SERIES_PER_FEATURE, TableLayout};
 pub(crate) use self::set::TableSet;
 use crate::layout::ELEMENT_LENGTH;
-use crate::verifier::has_vector_backend;
+use crate::self_test::has_vector_backend;
 
 /// Starts an encoding, before the benchmark's digest and the kind's tag.
 const MAGIC: &[u8; 14] = b"zkpot/table/v1";

@@ -4,9 +4,8 @@
 
 use ark_ff::Field as _;
 
-use super::opening::build_folding_table;
 use crate::field::{Field, ONE, ZERO};
-use crate::multilinear::evaluate_tensor;
+use crate::multilinear::{build_folding_table, evaluate_tensor};
 
 /// The fold's factors for this many bits of an index are one table, and those for the others a second.
 const LOW_BITS: usize = 4;

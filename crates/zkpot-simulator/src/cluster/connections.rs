@@ -6,7 +6,6 @@ use zkpot_consensus::{Response, StreamId};
 use zkpot_ledger::{DirectRequest, DirectResponse};
 use zkpot_submission::{Event, RequestError, RequestKind};
 
-use super::requests::Origin;
 use super::submitters::BankTask;
 use super::{Cluster, TICK_MS};
 use crate::{Counter, HostIndex, Transport, Violation};
@@ -23,6 +22,22 @@ pub(super) struct Connection {
     pub process_index: usize,
     pub host: HostIndex,
     pub stream_id: StreamId,
+}
+
+/// Who sent a request.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Origin {
+    Bank(Connection),
+    /// The adversary, with the key of the batch's submitter.
+    Collusion,
+    /// The adversary, without that key.
+    Replay,
+}
+
+impl Origin {
+    pub fn get_connection(self) -> Option<Connection> {
+        if let Self::Bank(connection) = self { Some(connection) } else { None }
+    }
 }
 
 /// The path between one submitter process and one validator.

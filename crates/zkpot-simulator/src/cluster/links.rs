@@ -8,8 +8,8 @@ use zkpot_consensus::{
 };
 use zkpot_ledger::{PublicKey, Signer};
 
+use super::connections::Origin;
 use super::host::Host;
-use super::requests::Origin;
 use super::{Cluster, Input, Task};
 use crate::adversary::Forgery;
 use crate::consortium::find_validator;

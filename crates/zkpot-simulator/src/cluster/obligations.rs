@@ -4,7 +4,8 @@ use zkpot_api::{ApiError, ErrorCode};
 use zkpot_consensus::{MAX_CLIENT_WAIT, Refusal};
 use zkpot_ledger::{Header, RELAY_TIMEOUT, Round, Threshold, TransactionId, VOTE_TIMEOUT};
 
-use super::requests::{Origin, RequestLog};
+use super::connections::Origin;
+use super::requests::RequestLog;
 use super::{BankProcess, Cluster};
 use crate::consortium::HOLDOUT_DIGEST;
 use crate::{BankFault, Encoding, HostIndex, HostSet, Submission, Transport, Violation};

@@ -9,7 +9,7 @@ use zkpot_ledger::{
 use zkpot_submission::RequestKind;
 
 use super::api_queue::Arrival;
-use super::connections::Connection;
+use super::connections::{Connection, Origin};
 use super::host::Process;
 use super::{Cluster, Input};
 use crate::adversary::Interception;
@@ -20,22 +20,6 @@ use crate::{Counter, HostIndex, Transport, Violation};
 
 /// The most requests for one transaction that a validator lets wait for the verdict.
 const MAX_WAITING_REQUEST_COUNT: usize = 4;
-
-/// Who sent a request.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(super) enum Origin {
-    Bank(Connection),
-    /// The adversary, with the key of the batch's submitter.
-    Collusion,
-    /// The adversary, without that key.
-    Replay,
-}
-
-impl Origin {
-    pub fn get_connection(self) -> Option<Connection> {
-        if let Self::Bank(connection) = self { Some(connection) } else { None }
-    }
-}
 
 /// One request that reached a running process. Its [`RequestId`] is its index.
 pub(super) struct RequestLog {

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use zkpot_consensus::{MAX_CLIENT_WAIT, MIN_CLIENT_WAIT};
 
-use crate::intake::inbox::Clock;
+use crate::intake::clock::Clock;
 
 /// Waits below [`MAX_CLIENT_WAIT`] are distinguished in this many steps of [`MIN_CLIENT_WAIT`].
 const STEP_COUNT: usize = (MAX_CLIENT_WAIT.as_millis() / MIN_CLIENT_WAIT.as_millis()) as usize;

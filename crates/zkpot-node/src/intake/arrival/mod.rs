@@ -30,7 +30,7 @@ pub(crate) use self::lag::LagMonitor;
 pub(crate) use self::scan::ArrivalWatermark;
 pub(crate) use self::socket::ClientSocket;
 pub(crate) use self::stream::ClientStream;
-use crate::intake::inbox::Clock;
+use crate::intake::clock::Clock;
 
 /// The API's non-blocking listener, and the sockets that it has accepted.
 pub(crate) struct SocketTable {

@@ -19,7 +19,7 @@ use zkpot_tls::read_tcp_info;
 use super::LagMonitor;
 use super::activity::{Activity, TaskState};
 use super::detached_notices::{DetachedNotices, RecentDelays};
-use crate::intake::inbox::Clock;
+use crate::intake::clock::Clock;
 
 /// Input beyond this many unread samples gets the time of the socket's newest input.
 const MAX_SAMPLE_COUNT: usize = 32;

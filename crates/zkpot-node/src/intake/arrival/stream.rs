@@ -117,7 +117,7 @@ mod tests {
 
     use super::*;
     use crate::intake::arrival::SocketTable;
-    use crate::intake::inbox::Clock;
+    use crate::intake::clock::Clock;
 
     #[tokio::test]
     async fn reads_the_input_after_an_urgent_byte() {
