@@ -31,7 +31,7 @@ impl LedgerState {
     /// caller replaces their `chain_id`.
     ///
     /// They have no holdout, because a lost round may have released its rows. So no registration is
-    /// needed either.
+    /// needed either. They have at least rules version 3, because earlier ones allow no pruning.
     pub fn derive_successor(&self, start_time_ms: u64) -> Settings {
         let (round, newest) = (self.get_round(), self.get_newest_configuration());
         // A benchmark that a rolling holdout has replaced must not return.
@@ -66,7 +66,7 @@ impl LedgerState {
             schema_digest,
             schema_changes: second_schema.into_iter().chain(later_schemas).collect(),
             schedule: schedule.collect(),
-            rules_version: newest.rules_version.max(2),
+            rules_version: newest.rules_version.max(3),
             predecessor: Some(Arc::new(predecessor)),
             ..Settings::clone(newest)
         }

@@ -28,7 +28,7 @@ fn carries_the_balances_and_the_newest_members_from_either_rules_version() {
         assert!(opening_balances.0[1] > opening_balances.0[0] && opening_balances.0[0] > 0);
 
         let settings = ledger.state.derive_successor(7);
-        assert_eq!((settings.rules_version, settings.banks[1].public_key), (2, None));
+        assert_eq!((settings.rules_version, settings.banks[1].public_key), (3, None));
         let genesis = Configuration::try_from(settings.clone()).unwrap();
         assert_eq!(Configuration::decode_file(&genesis.encode_file()).unwrap(), genesis);
         let json = serde_json::to_string(&genesis).unwrap();
