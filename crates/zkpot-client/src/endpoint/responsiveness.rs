@@ -12,6 +12,8 @@ use super::{Endpoint, RequestError};
 const PROBE_LIFETIME: Duration = Duration::from_secs(10);
 /// For this long, the validator that has ended a wait is preferred to all others.
 const REPORT_LIFETIME: Duration = Duration::from_secs(1);
+/// After a read that took this long, the validators with faster answers are preferred.
+const SLOW_RESPONSE_TIME: Duration = Duration::from_secs(2);
 
 #[derive(Debug, Default)]
 pub(super) struct ReadHistory {
@@ -32,6 +34,9 @@ pub(crate) enum Responsiveness {
     Probed,
     /// It has answered its last read.
     Answered,
+    /// Its last read took [`SLOW_RESPONSE_TIME`] or longer. A fast answer to an earlier probe says nothing
+    /// about its uplink or its disk.
+    Slow,
     /// Its last read has failed, or there has been none.
     Unknown,
 }
@@ -41,6 +46,9 @@ impl Endpoint {
         match *self.lock_read_history() {
             ReadHistory { report_time: Some(time), .. } if time.elapsed() < REPORT_LIFETIME => {
                 Responsiveness::Reported
+            }
+            ReadHistory { response_time: Some(time), .. } if time >= SLOW_RESPONSE_TIME => {
+                Responsiveness::Slow
             }
             ReadHistory { probe_time: Some(time), .. } if time.elapsed() < PROBE_LIFETIME => {
                 Responsiveness::Probed
@@ -116,5 +124,29 @@ impl Drop for Measurement<'_> {
             history.probe_time = self.response_time.and(history.probe_time);
             history.report_time = self.response_time.and(history.report_time);
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+
+    use futures::FutureExt;
+    use tokio::time::sleep;
+    use zkpot_ledger::testing::TestConsortium;
+
+    use super::*;
+    use crate::ConnectionSet;
+
+    #[tokio::test(start_paused = true)]
+    async fn a_slow_read_ends_the_preference_of_a_probed_validator() {
+        let genesis = TestConsortium::new(1, 4, 1).build_genesis();
+        let validators = ConnectionSet::new(None).get_group(&genesis.validators);
+        let [slow, fast, ..] = &validators.order_endpoints()[..] else { unreachable!() };
+        slow.record_probe_answer();
+        slow.measure_read(sleep(Duration::from_secs(3)).map(Ok)).await.unwrap();
+        fast.measure_read(sleep(Duration::from_millis(20)).map(Ok)).await.unwrap();
+        let actual = validators.order_endpoints();
+        assert!(Arc::ptr_eq(&actual[0], fast) && Arc::ptr_eq(&actual[1], slow));
     }
 }
