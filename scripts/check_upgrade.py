@@ -1,18 +1,24 @@
 #!/usr/bin/env python3
 """Upgrades a running consortium from the previous release, and checks that no bank loses a round.
 
-That release creates all files and runs the validators and one agent per bank. All banks but one are
-upgraded first, and then the validators, one at a time while others are down. The operators then
-activate the newest rules. The remaining bank and its reads must work until then. Afterwards its
-agent must report an error in each round, and its reads must be complete or fail.
+That release creates all files and runs the validators and one agent per bank. Half of the banks are
+upgraded first, then the validators, one at a time while others are down, and then all other banks
+but one. The operators then activate the newest rules. The remaining bank and its reads must work
+until then. Afterwards its agent must report an error in each round, and its reads must be complete
+or fail.
+
+Each release schedules one holdout. With --rolling, a curator supplies one for each round instead,
+and is upgraded after half of the validators.
 """
 
 import argparse
+import os
 import random
 import shutil
 import signal
 import sys
 import tempfile
+import threading
 from pathlib import Path
 from typing import Any
 
@@ -27,6 +33,9 @@ RELEASE_ROUND_COUNT = 3
 NEW_RULES_VERSION = 4
 RULES_EDIT = f"[[edits]]\nset_rules_version = {NEW_RULES_VERSION}"
 MODEL_OPTIONS = ["", "--hidden 4", "--trees 3 --leaves 4"]
+ROLLING_MODEL_OPTIONS = ["--trees 3 --leaves 4", "--trees 20 --leaves 16", "--hidden 4"]
+# The rounds after the activation in which a rolling holdout must be announced, released and used.
+ROLLING_ROUND_COUNT = 6
 
 
 class Upgrade:
@@ -35,6 +44,8 @@ class Upgrade:
         self.old_program: Path = arguments.old.resolve()
         self.new_program: Path = arguments.new.resolve()
         self.down_count: int = arguments.down
+        self.is_rolling: bool = arguments.rolling
+        self.has_ended = threading.Event()
         self.generator = random.Random(arguments.seed)
         self.bank_names = [f"bank-{index}" for index in range(arguments.banks)]
         self.curator_key = ""
@@ -65,14 +76,19 @@ class Upgrade:
             "old-holdout.zkb": f"benchmark create {holdout_options}",
             "new-holdout.zkb": f"benchmark create {holdout_options}",
         }
+        model_options = ROLLING_MODEL_OPTIONS if self.is_rolling else MODEL_OPTIONS
         for index, name in enumerate(self.bank_names):
-            options = MODEL_OPTIONS[index % len(MODEL_OPTIONS)]
+            options = model_options[index % len(model_options)]
             commands[f"{name}.zkm"] = f"model train --benchmark public.zkb {options}"
         for seed, (output, command) in enumerate(commands.items()):
             consortium.write_rows("rows.csv", ROW_COUNT, FEATURE_COUNT, seed)
             consortium.run_command(f"{command} rows.csv --output {output}")
         self.curator_key = consortium.create_client("curator")
-        tables = PUBLIC_SCHEDULE + self.describe_holdout("old-holdout", 1)
+        tables = PUBLIC_SCHEDULE + (
+            consortium.create_member("curators", "curator")
+            if self.is_rolling
+            else self.describe_holdout("old-holdout", 1)
+        )
         consortium.create_genesis(
             validator_count, len(self.bank_names), round_seconds, tables=tables
         )
@@ -80,7 +96,20 @@ class Upgrade:
         consortium.sleep_until_open(1)
         for index in range(consortium.bank_count):
             self.start_agent(index)
-        self.release_holdout("old-holdout")
+        if self.is_rolling:
+            consortium.start_curator()
+            threading.Thread(target=self.write_holdout_files, daemon=True).start()
+        else:
+            self.release_holdout("old-holdout")
+
+    def write_holdout_files(self) -> None:
+        """Gives the curator a file in each round. The first follows the banks' registrations."""
+        consortium = self.consortium
+        while not self.has_ended.wait(consortium.round_seconds):
+            round_number, path = consortium.get_open_round(), consortium.directory / "holdout.csv"
+            consortium.write_rows(path.name, ROW_COUNT, FEATURE_COUNT, 1000 + round_number)
+            os.utime(path, (0, 0))
+            path.rename(consortium.directory / f"incoming/{round_number:04}.csv")
 
     def release_holdout(self, name: str) -> None:
         self.consortium.run_command(f"benchmark release {name}.zkb --config curator.toml --wait")
@@ -119,12 +148,34 @@ class Upgrade:
             f"`change propose` did not name validator {old_index}, which is not upgraded: {report}",
         )
 
-    def upgrade_banks(self) -> None:
+    def upgrade_banks(self, first_index: int) -> None:
+        """Upgrades every second bank from `first_index` on, but never the last one."""
         self.consortium.sleep_until_open(self.consortium.get_open_round() + 1)
-        for index, name in enumerate(self.bank_names[:-1]):
-            self.consortium.stop_process(name, signal.SIGTERM)
+        indexes = range(first_index, len(self.bank_names) - 1, 2)
+        for index in indexes:
+            self.consortium.stop_process(self.bank_names[index], signal.SIGTERM)
             self.start_agent(index)
-        self.report_progress(f"upgraded all banks but {self.bank_names[-1]}")
+        self.report_progress(f"upgraded banks {list(indexes)}")
+
+    def upgrade_curator(self) -> None:
+        self.consortium.stop_process("curator", signal.SIGTERM)
+        self.consortium.start_curator()
+        self.report_progress("upgraded the curator")
+
+    def schedule_new_holdout(self) -> int:
+        """Returns its first round."""
+        cutoff_round = self.consortium.get_open_round() + 3
+        self.submit_change("holdout", self.describe_holdout("new-holdout", cutoff_round))
+        self.release_holdout("new-holdout")
+        return cutoff_round + RELEASE_ROUND_COUNT
+
+    def check_rolling_holdouts(self, records: list[Any], activation_round: int) -> None:
+        """Each rules version must have used a new holdout in at least half of its rounds."""
+        for part in records[: activation_round - 1], records[activation_round - 1 :]:
+            count = len({record["benchmark"]["digest"] for record in part})
+            summary = f"rounds {part[0]['round']} to {part[-1]['round']} used {count} benchmarks"
+            self.check_condition(2 * count >= len(part), summary)
+            print(summary)
 
     def submit_change(self, name: str, tables: str) -> int:
         """Returns the round in which the change takes effect."""
@@ -221,20 +272,25 @@ class Upgrade:
         consortium = self.consortium
         self.start_old_release(validator_count, round_seconds)
         consortium.program = self.new_program
-        self.upgrade_banks()
+        self.upgrade_banks(0)
         for index in range(consortium.validator_count):
+            if self.is_rolling and index == consortium.validator_count // 2:
+                self.upgrade_curator()
             if index == consortium.validator_count - 1:
                 self.check_early_activation(index)
             self.upgrade_validator(index)
         self.check_old_reads(self.read_records(consortium.get_open_round()), may_fail=False)
+        self.upgrade_banks(1)
         activation_round = self.submit_change("rules", RULES_EDIT)
         consortium.sleep_until_open(activation_round)
-        cutoff_round = consortium.get_open_round() + 3
-        self.submit_change("holdout", self.describe_holdout("new-holdout", cutoff_round))
-        self.release_holdout("new-holdout")
-        last_round = cutoff_round + RELEASE_ROUND_COUNT
+        if self.is_rolling:
+            last_round = activation_round + ROLLING_ROUND_COUNT
+        else:
+            last_round = self.schedule_new_holdout()
+        consortium.sleep_until_open(last_round + 1)
         # An agent may report a round's failure only after its deadline.
         self.read_record(last_round + 1)
+        self.has_ended.set()
         for name, process in consortium.processes.items():
             self.check_condition(process.poll() is None, f"{name} exited by itself")
         for name in self.bank_names:
@@ -242,6 +298,8 @@ class Upgrade:
         records = self.read_records(last_round)
         for name in self.bank_names:
             self.check_bank(name, records, activation_round)
+        if self.is_rolling:
+            self.check_rolling_holdouts(records, activation_round)
         self.check_old_reads(records, may_fail=True)
 
 
@@ -253,6 +311,7 @@ def main() -> None:
     parser.add_argument("--down", type=int, default=5, help="other validators down in each step")
     parser.add_argument("--banks", type=int, default=40)
     parser.add_argument("--round-seconds", type=int, default=8)
+    parser.add_argument("--rolling", action="store_true", help="a curator, and more forests")
     parser.add_argument("--seed", type=int, default=0)
     arguments = parser.parse_args()
     directory = Path(tempfile.mkdtemp(prefix="zkpot-upgrade-"))

@@ -48,7 +48,8 @@ run_faults() {
 
 run_upgrade() {
   local old_binary
-  old_binary=$(scripts/build-old-release.sh) && scripts/check_upgrade.py --old "$old_binary"
+  old_binary=$(scripts/build-old-release.sh) && scripts/check_upgrade.py --old "$old_binary" &&
+    scripts/check_upgrade.py --old "$old_binary" --rolling
 }
 
 run_libraries() { .ci/checks/library-releases.sh --newest; }
