@@ -8,8 +8,11 @@ use crate::field::{Field, ONE, ZERO};
 use crate::multilinear::{build_folding_table, evaluate_tensor};
 
 /// The fold's factors for this many bits of an index are one table, and those for the others a second.
-const LOW_BITS: usize = 4;
+const LOW_BITS: usize = 6;
 const LOW_COUNT: usize = 1 << LOW_BITS;
+
+/// Up to this length, Horner's rule takes fewer multiplications than aligned blocks.
+const MAX_HORNER_LENGTH: usize = 16;
 
 /// The entries `weight * ratio^k` at the indexes `start + k`, for `k < length`.
 pub(super) struct Series {
@@ -49,12 +52,22 @@ impl Coefficients {
         let mut blocks = Vec::new();
         for &Series { start, length, mut weight, ratio } in &self.series {
             let (mut index, end) = (start, start + length);
-            if ratio == ONE {
+            let has_unit_ratio = length == 1 || ratio == ONE;
+            if has_unit_ratio || length <= MAX_HORNER_LENGTH {
                 while index < end {
                     let (low, count) =
                         (index % LOW_COUNT, (end - index).min(LOW_COUNT - index % LOW_COUNT));
-                    sums[index / LOW_COUNT] += weight * (low_sums[low + count] - low_sums[low]);
+                    let sum = if has_unit_ratio && count > 1 {
+                        low_sums[low + count] - low_sums[low]
+                    } else {
+                        let entries = low_table[low..low + count].iter().rev().copied();
+                        entries.reduce(|sum, entry| sum * ratio + entry).expect("count is positive")
+                    };
+                    sums[index / LOW_COUNT] += weight * sum;
                     index += count;
+                    if index < end && !has_unit_ratio {
+                        (0..count).for_each(|_| weight *= ratio);
+                    }
                 }
                 continue;
             }

@@ -62,7 +62,7 @@ fn verifies_without_a_secret_branch_or_address() {
         batch.resize(1 + valid_count, (&statement, proof));
         let results = verifier.verify_batch(&batch);
         assert_eq!(results.iter().rposition(Result::is_err), Some(0));
-        assert_eq!(verifier.verify_batch_with_dalek(&batch[..2]), results[..2]);
+        assert_eq!(verifier.verify_batch_with_dalek(&batch), results);
     }
     check_feature_sums_on_dalek();
 }
