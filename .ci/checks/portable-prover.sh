@@ -11,24 +11,24 @@ for message in map(json.loads, sys.stdin):
     if message.get("executable") and message["profile"]["test"]:
         print(os.path.basename(os.path.dirname(message["manifest_path"])), message["executable"])')
 
-# Arguments: a crate, and options for each of its test executables.
-run_tests() {
-  local crate_executables executable
-  crate_executables=$(grep "^$1 " <<<"$executables" | cut -d ' ' -f 2-)
-  while read -r executable; do
-    (cd "crates/$1" && "$executable" --quiet "${@:2}" </dev/null)
-  done <<<"$crate_executables" | .ci/require-passed-test
-}
-
 process_ids=()
-for value in avx512 1; do
+
+# Starts all test executables of a crate at once, because each ends with a few long tests.
+# Arguments: the crate, and options for each executable.
+start_tests() {
+  local crate_executables
+  crate_executables=$(grep "^$1 " <<<"$executables" | cut -d ' ' -f 2-)
   (
-    export ZKPOT_DISABLE_SIMD=$value
-    run_tests zkpot-simd
-    run_tests zkpot-proof
-    run_tests zkpot-node signatures::
+    (cd "crates/$1" && xargs -P 0 -I {} env {} --quiet "${@:2}" <<<"$crate_executables") |
+      .ci/require-passed-test
   ) &
   process_ids+=($!)
+}
+
+for value in avx512 1; do
+  ZKPOT_DISABLE_SIMD=$value start_tests zkpot-simd
+  ZKPOT_DISABLE_SIMD=$value start_tests zkpot-proof
+  ZKPOT_DISABLE_SIMD=$value start_tests zkpot-node signatures::
 done
 for process_id in "${process_ids[@]}"; do
   wait "$process_id"
