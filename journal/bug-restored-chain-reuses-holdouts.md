@@ -31,8 +31,6 @@ A list of digests in the genesis was rejected. It changes the rules, and misses 
 **What remains.** If the input directory is from a backup too, nothing shows which files were released after the last export. The same holds for rows of those rounds that arrive in a new file, or in a scheduled holdout that `released/` lacks.
 No record of those rounds survives, so no fix is possible. `a_holdout_that_was_released_after_the_last_export_is_not_used_if_both_directories_are_restored` is its expected failure.
 Two consecutive exports lack an unreleased holdout that is uploaded after the first is written, and that no record of the second lists. An export also lacks a holdout without a proof that no reachable validator stores.
-Only the direct predecessor's exports are required, and a file that was deleted from an export is not missed.
-The expected failures are `a_release_is_refused_if_its_rows_were_released_two_restores_earlier` and `a_release_is_refused_if_the_file_with_its_rows_was_deleted_from_the_export`.
 
 ## Skipped rounds skipped the previous chain
 
@@ -94,5 +92,26 @@ A holdout that was last announced after that round is announced again, as before
 An independent, model-run test of that fix found that it also refused the corrected file of a holdout that was withdrawn while the curator was stopped. Withdrawn holdouts are now left out
 (`a_restored_chain_accepts_the_rows_of_a_holdout_that_was_withdrawn_before_its_upload`).
 
-**Open, and no fix was tried for lack of time.** If such a backup's `curator.redb` is damaged, the announcement rounds are lost while the covered round survives. The curator then asks for no export, and reuses the holdout.
-A fix must store that the database was replaced. `tests/known_bugs/models/damaged_backup_reuses_exported_holdout.py` is the expected failure.
+## A backup whose database lacked the announcement
+
+**How it showed.** If such a backup's `curator.redb` was damaged, or older than its history, the announcement rounds were lost while the covered round survived. The curator asked for no export, and reused the holdout.
+
+**Fix.** If the history has a pending holdout that the database lacks, the covered round returns to 0 before that holdout is forgotten, so a second start still requires the exports. The next scan of a live chain restores it.
+A holdout that the database has as unannounced counts as announced if the history's scan lists it. Refusing all files of a lost database was rejected: on a live chain most of them were never uploaded.
+
+**Tests.** `an_idle_curator_with_a_damaged_database_requires_the_exports_of_the_previous_chain` and `a_database_that_precedes_the_announcements_does_not_repeat_them_on_a_restored_chain` fail without the fix.
+
+## An export did not say what it had
+
+**How it showed.** A benchmark file that was deleted from an export went unnoticed, and rows of the chain before the predecessor were never asked for.
+
+**Fix.** An export has `contents.zki`, with its benchmarks' digests and its chain's predecessor. A missing benchmark is an error, and the check of the exports follows the predecessors until it reaches a chain that the history covers.
+
+| Option | Result |
+| --- | --- |
+| Derive the files from the records | Not enough: an uploaded holdout has no recorded release until two rounds later, and a scheduled one never has. It remains the check of an export without the new file. |
+| A new version of the manifest | Rejected: programs that read an export by its documented layout would stop working. |
+| A separate file | Chosen. An export that loses this file too looks like one of release 0.4. |
+
+**Tests.** `a_release_is_refused_if_the_file_with_its_rows_was_deleted_from_the_export` and `a_release_is_refused_if_its_rows_were_released_two_restores_earlier` were the expected failures.
+`an_export_without_its_contents_must_have_the_benchmarks_of_its_proofs` covers older exports.

@@ -3,6 +3,7 @@
 //! ```text
 //! manifest.zkm             the range; written last, so an interrupted export has none
 //! export.incomplete        written first, locked, and removed last; lets another run continue
+//! contents.zki             the benchmarks' digests, and the chain's predecessor
 //! state.zks                the state before the range, unless the export starts at the genesis
 //! round-R.zkr              each later round, with its registrations; in the range, the transactions
 //!                          of the export's scope
@@ -30,6 +31,7 @@ use zkpot_ledger::{
     Round,
 };
 
+use crate::export_contents::ExportContents;
 use crate::source::RoundData;
 use crate::start::{ExportedState, Start};
 use crate::unproved_benchmarks::{BenchmarkFetcher, ListedBenchmarks, list_readable_benchmarks};
@@ -40,12 +42,14 @@ use crate::{
 
 /// Each file takes two `fsync` calls, which the file system merges if they are concurrent.
 const CONCURRENT_WRITE_COUNT: usize = 16;
+const CONTENTS_FILE: &str = "contents.zki";
 const MANIFEST_FILE: &str = "manifest.zkm";
 const MARKER_FILE: &str = "export.incomplete";
 const STATE_FILE: &str = "state.zks";
 const TEMPORARY_PREFIX: &str = ".tmp";
 /// The names of an export's other files, and of their temporary copies, start with these.
-const DATA_FILE_PREFIXES: [&str; 4] = [STATE_FILE, "round-", "benchmark-", TEMPORARY_PREFIX];
+const DATA_FILE_PREFIXES: [&str; 5] =
+    [CONTENTS_FILE, STATE_FILE, "round-", "benchmark-", TEMPORARY_PREFIX];
 
 /// Why an export failed.
 #[derive(Debug, thiserror::Error)]
@@ -116,6 +120,32 @@ impl Export {
         let mut paths = list_directory(&self.directory)?;
         paths.retain(|path| has_prefix(path, "benchmark-"));
         Ok(paths)
+    }
+
+    /// Returns what it had when it was written. An export of release 0.4 does not state that, so it reads
+    /// all rounds, and returns the benchmarks of their proofs and no predecessor.
+    pub fn read_contents(&self) -> Result<ExportContents, FileError> {
+        let path = self.directory.join(CONTENTS_FILE);
+        if path.exists() {
+            return ExportContents::read_file(&path);
+        }
+        let mut contents = ExportContents::default();
+        for round in self.get_rounds() {
+            let data = RoundData::read_file(&self.get_round_path(round))?;
+            contents.benchmark_digests.extend(data.get_required_benchmark());
+        }
+        Ok(contents)
+    }
+
+    fn write_contents(&self, genesis: &Configuration) -> Result<(), FileError> {
+        let parse_digest =
+            |path: &PathBuf| path.file_stem()?.to_str()?.strip_prefix("benchmark-")?.parse().ok();
+        let paths = self.list_benchmark_paths()?;
+        let contents = ExportContents {
+            benchmark_digests: paths.iter().filter_map(parse_digest).collect(),
+            predecessor: genesis.predecessor.as_ref().map(|chain| (chain.chain_id, chain.round)),
+        };
+        contents.write_file(&self.directory.join(CONTENTS_FILE), IfExists::Replace)
     }
 
     pub(crate) fn get_absolute_path(&self) -> PathBuf {
@@ -405,6 +435,7 @@ pub async fn export_rounds(
     drop(writes);
     let result = export.write_later_benchmarks(reader, &fetcher).await;
     result.map_err(|kind| AuditError { round: last_round, kind })?;
+    export.write_contents(reader.get_chain().get_trusted())?;
     manifest.write_file(&directory.join(MANIFEST_FILE), IfExists::Fail)?;
     let marker_path = directory.join(MARKER_FILE);
     fs::remove_file(&marker_path).map_err(describe_io(&marker_path))?;

@@ -9,6 +9,7 @@
 mod checks;
 mod evidence;
 mod export;
+mod export_contents;
 mod log;
 mod scope;
 mod source;
@@ -34,6 +35,7 @@ use zkpot_ledger::{
 use self::checks::{ReplayedRound, SharedVerifier, replay_round};
 pub use self::evidence::{Evidence, EvidenceError, TrustedRecord};
 pub use self::export::{Export, ExportError, ExportOptions, export_rounds};
+pub use self::export_contents::ExportContents;
 use self::log::AuditLog;
 pub use self::scope::ProofScope;
 pub use self::source::Source;

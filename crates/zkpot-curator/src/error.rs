@@ -3,7 +3,7 @@
 use zkpot_client::{ReadError, ReleaseError, SessionError};
 use zkpot_files::FileError;
 use zkpot_ledger::{
-    BenchmarkDigest, Digest, HeaderError, MAX_PENDING_HOLDOUT_COUNT, PublicKey, Round,
+    BenchmarkDigest, ChainId, Digest, HeaderError, MAX_PENDING_HOLDOUT_COUNT, PublicKey, Round,
 };
 
 /// Why the curator cannot start, or must repeat a step.
@@ -38,11 +38,11 @@ pub enum CuratorError {
     )]
     DamagedSamples(usize),
     #[error(
-        "cannot compare new holdouts with the benchmarks of the previous chain \
+        "cannot compare new holdouts with the benchmarks of the previous chain {chain_id} \
          from round {first_round} to {last_round}; pass its exports with --previous-export. If \
          they are lost, --ignore-missing-exports skips them"
     )]
-    MissingPreviousRounds { first_round: Round, last_round: Round },
+    MissingPreviousRounds { chain_id: ChainId, first_round: Round, last_round: Round },
     #[error("--drifting-column {0:?} is not a feature of any --schema-from benchmark")]
     UnknownColumn(String),
     #[error("no unreleased holdout has the file name or digest {0:?}")]

@@ -127,6 +127,11 @@ impl ScanProgress {
         self.last_record.map(|(chain_id, round, _)| (chain_id, round))
     }
 
+    /// Returns whether the ledger names the benchmark `digest`, whose rows the history lacks.
+    pub fn is_unread(&self, digest: BenchmarkDigest) -> bool {
+        self.unread_digests.contains_key(&digest)
+    }
+
     /// Returns whether one of the newer `schemas` lacks a column of rows that were read before it.
     fn lacks_projection(&self, schemas: &[FeatureSchema]) -> bool {
         (self.schema_count as usize..schemas.len()).any(|index| {

@@ -14,6 +14,8 @@ use crate::{CuratorError, History};
 pub struct PreviousExport {
     /// That chain.
     pub chain_id: ChainId,
+    /// The chain that it continues, and that chain's last round.
+    pub predecessor: Option<(ChainId, Round)>,
     /// The rounds whose benchmarks it has.
     pub rounds: RangeInclusive<Round>,
     /// The files of those benchmarks.
@@ -79,7 +81,7 @@ impl PreviousExport {
     }
 }
 
-/// Returns whether `covered_round` and `exports` cover the predecessor of `configuration`, if it has one.
+/// Returns whether `covered_round` and `exports` cover the chains that `configuration` continues.
 /// A gap is an error unless `ignores_missing_exports` is set.
 pub(crate) fn check_previous_chain(
     configuration: &Configuration,
@@ -88,35 +90,43 @@ pub(crate) fn check_previous_chain(
     ignores_missing_exports: bool,
 ) -> Result<bool, CuratorError> {
     match find_missing_rounds(configuration, covered_round, exports) {
-        Some(rounds) if !ignores_missing_exports => {
+        Some((chain_id, rounds)) if !ignores_missing_exports => {
             let (first_round, last_round) = rounds.into_inner();
-            Err(CuratorError::MissingPreviousRounds { first_round, last_round })
+            Err(CuratorError::MissingPreviousRounds { chain_id, first_round, last_round })
         }
         rounds => Ok(rounds.is_none()),
     }
 }
 
-/// Returns the rounds of the predecessor of `configuration` from the first one that is neither in
-/// `exports` nor up to `covered_round`.
+/// Returns the latest of the chains that `configuration` continues with a round that is neither in `exports`
+/// nor up to `covered_round`, and its rounds from that one on.
 fn find_missing_rounds(
     configuration: &Configuration,
     covered_round: Option<(ChainId, Round)>,
     exports: &[PreviousExport],
-) -> Option<RangeInclusive<Round>> {
+) -> Option<(ChainId, RangeInclusive<Round>)> {
     let predecessor = configuration.predecessor.as_ref()?;
-    let mut round = match covered_round {
-        Some((chain_id, _)) if chain_id == configuration.chain_id => return None,
-        // The directory may be a backup, whose holdouts were uploaded in the next round.
-        Some((chain_id, round)) if chain_id == predecessor.chain_id => round + 1,
-        _ => 1,
-    };
-    while let Some(export) = exports
-        .iter()
-        .find(|export| export.chain_id == predecessor.chain_id && export.rounds.contains(&round))
-    {
-        round = export.rounds.end() + 1;
+    let mut successor_id = configuration.chain_id;
+    let (mut chain_id, mut last_round) = (predecessor.chain_id, predecessor.round);
+    // Nothing signs an export's predecessor, so the chains could form a cycle.
+    for _ in 0..=exports.len() {
+        let mut round = match covered_round {
+            Some((covered_id, _)) if covered_id == successor_id => return None,
+            // The directory may be a backup, whose holdouts were uploaded in the next round.
+            Some((covered_id, round)) if covered_id == chain_id => round + 1,
+            _ => 1,
+        };
+        let chain_exports = || exports.iter().filter(move |export| export.chain_id == chain_id);
+        while let Some(export) = chain_exports().find(|export| export.rounds.contains(&round)) {
+            round = export.rounds.end() + 1;
+        }
+        if round <= last_round {
+            return Some((chain_id, round..=last_round));
+        }
+        successor_id = chain_id;
+        (chain_id, last_round) = chain_exports().find_map(|export| export.predecessor)?;
     }
-    (round <= predecessor.round).then_some(round..=predecessor.round)
+    None
 }
 
 #[cfg(test)]
@@ -136,6 +146,6 @@ mod tests {
         let genesis = consortium.build_genesis();
         let missing_rounds =
             [7, 8, 9].map(|round| find_missing_rounds(&genesis, Some((chain_id, round)), &[]));
-        assert_eq!(missing_rounds, [Some(8..=9), Some(9..=9), None]);
+        assert_eq!(missing_rounds, [Some((chain_id, 8..=9)), Some((chain_id, 9..=9)), None]);
     }
 }

@@ -101,8 +101,13 @@ impl Store {
         create_private_directory(&state_directory.join(SOURCES_DIRECTORY))?;
         // A backup of a running curator can have a database that is older than its history.
         store.repair_pending(&history)?;
+        let digests = Vec::from_iter(store.list_holdouts()?.iter().map(|holdout| holdout.digest));
+        if history.has_other_pending(&digests)? {
+            // Its announcement is lost, so only an export shows whether it was uploaded after the backup.
+            history.reset_covered_round()?;
+        }
         // `sources/` is kept, because it can have the only copy of a file that such a database lacks.
-        history.retain_pending(store.list_holdouts()?.iter().map(|h| h.digest).collect())?;
+        history.retain_pending(digests)?;
         Ok(store)
     }
 
@@ -201,12 +206,15 @@ impl Store {
             return Ok(());
         }
         let history = self.lock_history()?;
+        let progress = history.read_scan_progress()?;
         for holdout in self.list_holdouts()? {
+            let is_announced = match holdout.announcement_round {
+                // The database can be older than the history.
+                0 => progress.is_unread(holdout.digest),
+                round => round <= last_round,
+            };
             // `is_exposed` stays unset, or one that the new chain lists would be released unchecked.
-            if !holdout.is_exposed
-                && !history.is_withdrawn(holdout.digest)
-                && (1..=last_round).contains(&holdout.announcement_round)
-            {
+            if is_announced && !holdout.is_exposed && !history.is_withdrawn(holdout.digest) {
                 let benchmark = self.load_benchmark(&holdout)?;
                 history.insert_benchmark(holdout.file_name, &benchmark)?;
             }

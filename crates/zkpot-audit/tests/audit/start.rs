@@ -109,7 +109,10 @@ async fn reads_no_record_before_the_period_and_exports_none_before_the_range() {
         assert_eq!(run_audit(audit.clone()).await.unwrap(), online);
         let [first, last] =
             [rounds.start(), rounds.end()].map(|round| format!("round-{round}.zkr"));
-        assert_eq!(list_file_names(directory.path()), ["manifest.zkm", &first, &last, "state.zks"]);
+        assert_eq!(
+            list_file_names(directory.path()),
+            ["contents.zki", "manifest.zkm", &first, &last, "state.zks"]
+        );
         let start_point = StartPoint::Genesis;
         assert!(run_audit(Audit { start_point, ..audit }).await.unwrap_err().is_incomplete());
 

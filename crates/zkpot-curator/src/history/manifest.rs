@@ -131,6 +131,16 @@ impl History {
         self.write_manifest(Manifest { covered_round, ..self.read_manifest()? })
     }
 
+    /// Makes a restored chain require the exports of all rounds of the covered chain, until the next scan.
+    pub(crate) fn reset_covered_round(&self) -> Result<(), FileError> {
+        match self.read_covered_round() {
+            Ok(Some((chain_id, _))) => self.write_covered_round(chain_id, 0),
+            Err(error @ FileError { kind: FileErrorKind::Io(_), .. }) => Err(error),
+            // `verify_rows` replaces a damaged manifest with one that covers nothing.
+            Ok(None) | Err(_) => Ok(()),
+        }
+    }
+
     fn read_manifest(&self) -> Result<Manifest, FileError> {
         let path = self.directory.join(MANIFEST_FILE);
         if path.exists() { read_value(&path) } else { Ok(Manifest::default()) }

@@ -312,6 +312,12 @@ impl History {
         write_value(&get_path(index), samples)
     }
 
+    /// Returns whether a pending holdout is neither withdrawn nor among `digests`.
+    pub(crate) fn has_other_pending(&self, digests: &[BenchmarkDigest]) -> Result<bool, FileError> {
+        let mut pending = self.list_digests(PENDING_DIRECTORY)?.into_iter();
+        Ok(pending.any(|digest| !digests.contains(&digest) && !self.is_withdrawn(digest)))
+    }
+
     fn read_pending(&self) -> Result<BTreeMap<BenchmarkDigest, Fingerprint>, FileError> {
         self.read_pending_if(|_| true)
     }

@@ -341,3 +341,29 @@ fn a_damaged_sample_is_restored_when_its_benchmark_is_read_again() {
     let description = history.find_similar_benchmark(&benchmark).unwrap();
     assert!(description.is_some(), "the sample was not restored");
 }
+
+/// A known issue: only the running curator, which locks the database, can write these files again.
+#[test]
+#[should_panic(expected = "the check fails on damaged files in [\"pending\", \"samples\"]")]
+fn checks_a_file_although_a_fingerprint_or_a_sample_is_damaged() {
+    let is_check_failing = |subdirectory: &&str| {
+        let fixture = Fixture::new();
+        fixture.write_rows("a", 0..100);
+        assert!(matches!(fixture.process_file(0), Some(Event::Accepted { .. })));
+        fixture.write_rows("b", 100..200);
+        let (directory, inspector) = (fixture.directory.path(), &fixture.intake.inspector);
+        let check_file = || {
+            let history = crate::open_history(&directory.join("state"))?;
+            inspector.prepare_history(&history)?;
+            let schema_digest = inspector.benchmarks[0].get_schema().get_digest().into();
+            inspector.inspect_file(&history, &directory.join("b"), schema_digest, false)
+        };
+        assert!(check_file().unwrap().is_ok());
+        for entry in directory.join("state/history").join(subdirectory).read_dir().unwrap() {
+            fs::write(entry.unwrap().path(), [0; 64]).unwrap();
+        }
+        check_file().is_err()
+    };
+    let names = Vec::from_iter(["pending", "samples"].into_iter().filter(is_check_failing));
+    assert!(names.is_empty(), "the check fails on damaged files in {names:?}");
+}

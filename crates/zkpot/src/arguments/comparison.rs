@@ -2,10 +2,10 @@
 
 use std::path::PathBuf;
 
+use anyhow::{Result, ensure};
 use clap::{Args, value_parser};
 use zkpot_audit::Export;
 use zkpot_curator::PreviousExport;
-use zkpot_files::FileError;
 use zkpot_ledger::Round;
 
 #[derive(Args)]
@@ -19,8 +19,9 @@ pub struct ComparisonArgument {
     /// stores. Repeat it for several exports.
     #[arg(long, value_name = "DIR")]
     previous_export: Vec<PathBuf>,
-    /// Continue although exports of the chain before `genesis restore` are lost. Their rows can then
-    /// score again. `--compare-from-round 2` implies this option, but no later round does.
+    /// Continue although exports of the chain before `genesis restore`, or benchmarks in them, are
+    /// lost. Their rows can then score again. `--compare-from-round 2` implies this option, but
+    /// no later round does.
     #[arg(long)]
     ignore_missing_exports: bool,
 }
@@ -30,14 +31,25 @@ impl ComparisonArgument {
         self.ignore_missing_exports || self.compare_from_round == 2
     }
 
-    pub fn open_exports(&self) -> Result<Vec<PreviousExport>, FileError> {
+    pub fn open_exports(&self) -> Result<Vec<PreviousExport>> {
         let open_export = |directory: &PathBuf| {
             let export = Export::open(directory)?;
+            let contents = export.read_contents()?;
+            for digest in contents.benchmark_digests {
+                let path = export.get_benchmark_path(digest);
+                ensure!(
+                    path.exists() || self.ignores_missing_exports(),
+                    "{} is missing from its export, so its rows could score again. If it is lost, \
+                     --ignore-missing-exports skips it",
+                    path.display()
+                );
+            }
             let header = export.read_last_header()?;
             let holdouts = header.upcoming.iter().flat_map(|upcoming| &upcoming.holdouts.0);
             let released = holdouts.filter(|holdout| holdout.first_round.is_some());
             Ok(PreviousExport {
                 chain_id: header.chain_id,
+                predecessor: contents.predecessor,
                 released_digests: released.map(|holdout| holdout.digest).collect(),
                 rounds: export.get_rounds(),
                 benchmark_paths: export.list_benchmark_paths()?,

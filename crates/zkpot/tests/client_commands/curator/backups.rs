@@ -12,6 +12,7 @@ use std::time::{Duration, SystemTime};
 use serde_json::Value;
 use zkpot_audit::Export;
 use zkpot_client::{format_time, get_time_ms};
+use zkpot_files::{FileFormat, IfExists};
 use zkpot_ledger::BenchmarkDigest;
 use zkpot_train::SyntheticPopulation;
 
@@ -140,9 +141,7 @@ fn release_known_holdout(cluster: &Cluster) -> Result<Value, Value> {
         .run_command(format!("benchmark release known --previous-export export {CURATOR} --wait"))
 }
 
-/// Expected to fail: see `journal/bug-restored-chain-reuses-holdouts.md`.
 #[test]
-#[should_panic(expected = "the rows were released again")]
 fn a_release_is_refused_if_the_file_with_its_rows_was_deleted_from_the_export() {
     let mut cluster = export_released_holdout();
     restore_chain(&mut cluster, "--change change.toml");
@@ -150,12 +149,27 @@ fn a_release_is_refused_if_the_file_with_its_rows_was_deleted_from_the_export() 
     assert!(failure.contains("banks know this holdout"), "{failure}");
     let export = Export::open(&cluster.get_path("export")).unwrap();
     export.list_benchmark_paths().unwrap().iter().for_each(|path| fs::remove_file(path).unwrap());
-    assert!(release_known_holdout(&cluster).is_err(), "the rows were released again");
+    let failure = release_known_holdout(&cluster).unwrap_err().to_string();
+    assert!(failure.contains("is missing from its export"), "{failure}");
 }
 
-/// Expected to fail: see `journal/bug-restored-chain-reuses-holdouts.md`.
 #[test]
-#[should_panic(expected = "the rows were released again")]
+fn an_export_without_its_contents_must_have_the_benchmarks_of_its_proofs() {
+    let cluster = start_cluster(1, 2000, 1);
+    export_scored_holdout(&cluster);
+    let export = Export::open(&cluster.get_path("export")).unwrap();
+    fs::remove_file(cluster.get_path("export/contents.zki")).unwrap();
+    export.list_benchmark_paths().unwrap().iter().for_each(|path| fs::remove_file(path).unwrap());
+    let options = "--directory incoming --schema-from public --last-round 1";
+    let failure =
+        cluster.get_failure(format!("curator {CURATOR} {options} --previous-export export"));
+    assert!(failure.contains("is missing from its export"), "{failure}");
+    write_files(&cluster, "rows", 1..2);
+    let curator = spawn_curator(&cluster, "--previous-export export --ignore-missing-exports");
+    wait_for_event(&curator, "accepted", "rows-0001.csv");
+}
+
+#[test]
 fn a_release_is_refused_if_its_rows_were_released_two_restores_earlier() {
     let mut cluster = export_released_holdout();
     restore_chain(&mut cluster, "");
@@ -164,7 +178,12 @@ fn a_release_is_refused_if_its_rows_were_released_two_restores_earlier() {
     cluster.read_record(1);
     cluster.run_command(format!("ledger export {AUDITOR} --output export")).unwrap();
     restore_chain(&mut cluster, "--change change.toml");
-    assert!(release_known_holdout(&cluster).is_err(), "the rows were released again");
+    let failure = release_known_holdout(&cluster).unwrap_err().to_string();
+    assert!(failure.contains("pass its exports with --previous-export"), "{failure}");
+    let exports = "--previous-export export --previous-export first-export";
+    let failure =
+        cluster.get_failure(format!("benchmark release known {exports} {CURATOR} --wait"));
+    assert!(failure.contains("banks know this holdout"), "{failure}");
 }
 
 #[test]
@@ -241,8 +260,7 @@ fn a_holdout_that_an_export_shows_as_released_is_not_used_although_it_has_scored
     cluster.run_command(command).unwrap();
     restore_chain(&mut cluster, "");
     // Release 0.3 exported no such benchmark.
-    let path = format!("export/benchmark-{}.zkb", released["digest"].as_str().unwrap());
-    fs::remove_file(cluster.get_path(&path)).expect("the export has the released holdout");
+    omit_holdout_from_export(&cluster, &released);
     restore_backup(&cluster);
     assert_no_announcement(&cluster, "--previous-export export");
 }
@@ -377,20 +395,23 @@ fn an_export_has_an_uploaded_holdout_whose_announcement_has_expired() {
     assert!(early_names.is_subset(&late_names), "{early_names:?} {late_names:?}");
 }
 
+fn assert_exports_are_required(cluster: &Cluster, options: &str) {
+    let (_agent, curator) = (spawn_agent(cluster), spawn_curator(cluster, options));
+    wait_until("the curator announces the file or demands the exports", || {
+        list_events(&curator, "error").iter().any(|event| event.to_string().contains("its exports"))
+            || !list_events(&curator, "announced").is_empty()
+    });
+    assert!(list_events(&curator, "announced").is_empty(), "no export was demanded");
+}
+
 #[test]
 fn skipping_rounds_of_a_restored_chain_does_not_skip_the_previous_chain() {
     let mut cluster = start_cluster(1, 2000, 1);
     cluster.read_record(1);
     cluster.run_command(format!("ledger export {AUDITOR} --output export")).unwrap();
     restore_chain(&mut cluster, "");
-    let (_agent, curator) =
-        (spawn_agent(&cluster), spawn_curator(&cluster, "--compare-from-round 3"));
-    wait_until("the curator announces the file or demands the exports", || {
-        list_events(&curator, "error").iter().any(|event| event.to_string().contains("its exports"))
-            || !list_events(&curator, "announced").is_empty()
-    });
-    assert!(list_events(&curator, "announced").is_empty(), "no export was demanded");
-    drop(curator);
+    assert_exports_are_required(&cluster, "--compare-from-round 3");
+    let _agent = spawn_agent(&cluster);
     let curator = spawn_curator(&cluster, "--compare-from-round 3 --ignore-missing-exports");
     wait_for_event(&curator, "announced", "rows-0000.csv");
     drop(curator);
@@ -406,8 +427,17 @@ fn restore_export_without_holdout(cluster: &mut Cluster, released: &Value, last_
     let command = format!("ledger export {AUDITOR} --last-round {last_round} --output export");
     cluster.run_command(command).unwrap();
     restore_chain(cluster, "");
-    let path = format!("export/benchmark-{}.zkb", released["digest"].as_str().unwrap());
-    fs::remove_file(cluster.get_path(&path)).unwrap();
+    omit_holdout_from_export(cluster, released);
+}
+
+/// Makes `export` equal to one that was written without the `released` holdout.
+fn omit_holdout_from_export(cluster: &Cluster, released: &Value) {
+    let digest = released["digest"].as_str().unwrap().parse().unwrap();
+    let export = Export::open(&cluster.get_path("export")).unwrap();
+    fs::remove_file(export.get_benchmark_path(digest)).expect("the export has the holdout");
+    let mut contents = export.read_contents().unwrap();
+    assert!(contents.benchmark_digests.remove(&digest));
+    contents.write_file(&cluster.get_path("export/contents.zki"), IfExists::Replace).unwrap();
 }
 
 #[test]
@@ -570,11 +600,10 @@ fn check_and_withdraw_create_directories_with_the_owner_of_the_history() {
     assert_eq!(get_owner(&markers), get_owner(&history));
 }
 
-/// Its directories equal a backup, after which the listed holdouts may have been uploaded.
-#[test]
-fn an_idle_curator_does_not_announce_a_holdout_of_the_restored_records_again() {
-    let mut cluster = start_cluster(1, 2000, 24);
-    let (agent, curator) = (spawn_agent(&cluster), spawn_curator(&cluster, ""));
+/// Runs a curator until it is idle, and restores the chain up to the last record that it has read. Returns
+/// the `announced` events of those rounds.
+fn restore_chain_of_idle_curator(cluster: &mut Cluster) -> Vec<Value> {
+    let (agent, curator) = (spawn_agent(cluster), spawn_curator(cluster, ""));
     wait_for_event(&curator, "released", "");
     drop(agent);
     let index = list_events(&curator, "waiting").len();
@@ -586,12 +615,45 @@ fn an_idle_curator_does_not_announce_a_holdout_of_the_restored_records_again() {
     cluster.read_record(last_round);
     let command = format!("ledger export {AUDITOR} --last-round {last_round} --output export");
     cluster.run_command(command).unwrap();
-    restore_chain(&mut cluster, "");
-    write_files(&cluster, "rows", 24..25);
-    let _agent = spawn_agent(&cluster);
-    let curator = spawn_curator(&cluster, "--previous-export export");
+    restore_chain(cluster, "");
+    write_files(cluster, "rows", 24..25);
+    announced
+}
+
+fn assert_next_announcement_is_new(cluster: &Cluster, announced: &[Value]) {
+    let _agent = spawn_agent(cluster);
+    let curator = spawn_curator(cluster, "--previous-export export");
     let digest = &wait_for_event(&curator, "announced", "")["digest"];
     assert!(announced.iter().all(|event| event["digest"] != *digest), "{digest} is reused");
+}
+
+/// Its directories equal a backup, after which the listed holdouts may have been uploaded.
+#[test]
+fn an_idle_curator_does_not_announce_a_holdout_of_the_restored_records_again() {
+    let mut cluster = start_cluster(1, 2000, 24);
+    let announced = restore_chain_of_idle_curator(&mut cluster);
+    assert_next_announcement_is_new(&cluster, &announced);
+}
+
+#[test]
+fn a_database_that_precedes_the_announcements_does_not_repeat_them_on_a_restored_chain() {
+    let mut cluster = start_cluster(1, 2000, 8);
+    wait_for_event(&spawn_curator(&cluster, ""), "accepted", "rows-0007.csv");
+    let path = cluster.get_path("curator/state/curator.redb");
+    let old_database = fs::read(&path).unwrap();
+    let announced = restore_chain_of_idle_curator(&mut cluster);
+    fs::write(path, old_database).unwrap();
+    assert_next_announcement_is_new(&cluster, &announced);
+}
+
+#[test]
+fn an_idle_curator_with_a_damaged_database_requires_the_exports_of_the_previous_chain() {
+    let mut cluster = start_cluster(1, 2000, 24);
+    restore_chain_of_idle_curator(&mut cluster);
+    fs::write(cluster.get_path("curator/state/curator.redb"), [0; 8192]).unwrap();
+    // The second start finds an intact database.
+    wait_for_event(&spawn_curator(&cluster, ""), "error", "curator.redb is damaged");
+    assert_exports_are_required(&cluster, "");
 }
 
 #[test]
