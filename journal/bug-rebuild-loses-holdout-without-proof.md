@@ -35,6 +35,12 @@ The first version required it always, and so never ended the backfill of a fork'
 A later offer lowers them again. A validator that follows the ledger waits only after an offer or a release, so an announcement does not move them. The round is stored, so a restart during a rebuild does not forget it.
 A released holdout that nobody offers is counted in `lost_holdouts`, and asked for every minute. `a_rebuilt_validator_fetches_a_past_holdout_without_a_proof` now requires the file once the metric is complete.
 
-**What remains.** Faulty peers that offer files and then stall can occupy both downloads, and so end the wait for a benchmark without a recorded release. A holdout that was replaced in the schedule before its first round is in no header, and is not fetched.
-By reading, an interrupted download starts from its beginning, so a slow link may never finish one, and these downloads do not respect the disk reserve of the shards.
+**A faulty peer ended the wait.** It offered a file and stalled while the holder was busy. After the download's eighth query the holder's offer was ignored, and the failed download counted as an absence, whoever was connected.
+Each peer's first offer now always counts, and a failed download counts only as the eight queries that it sent. Both were found by reading, and have unit tests:
+`after_the_last_query_each_peer_has_had_one_turn` and `a_failed_download_ends_the_wait_only_once_the_holders_could_have_offered`. Each faulty peer can still delay such a download by 155 s.
+
+**A benchmark that was replaced in the schedule before its first round** is in no header. We had listed that for holdouts, but no change can remove one after its cut-off round, so it affects only public ones.
+The scan now also lists the schedule of each round's configuration, as the curator's does (`a_rebuilt_validator_fetches_a_benchmark_that_was_unscheduled_before_its_first_round`).
+
+**What remains.** By reading, an interrupted download starts from its beginning, so a slow link may never finish one, and these downloads do not respect the disk reserve of the shards.
 The curator is unchanged: it still needs f + 1 holders among the first quorum that answers. A curator that keeps its state directory has the rows, and so does an export from before the rebuild.

@@ -269,7 +269,6 @@ impl Exchange {
         }
     }
 
-    /// A faulty peer could offer an optional benchmark for ever, so its last query also ends the offers.
     fn add_offer(
         &mut self,
         peer: PublicKey,
@@ -278,7 +277,7 @@ impl Exchange {
     ) {
         let now = self.get_time();
         if let Some(download) = self.downloads.get_mut(&digest)
-            && !self.optional.is_exhausted(digest)
+            && self.optional.accept_offer(digest, peer)
         {
             download.add_offer(peer, manifest, now);
         }

@@ -64,6 +64,20 @@ impl BenchmarkStore {
         }
     }
 
+    /// Stores the tables of the open rounds' benchmarks from memory, if a file is missing. It blocks.
+    pub fn restore_deleted_tables(&self) {
+        for digest in self.list_open() {
+            let Some(verifier) = self.cache.lock().use_entry(digest) else { continue };
+            let kinds = TableKind::list_for_schema(verifier.get_benchmark().get_schema());
+            let tables = kinds.iter().map(|&kind| verifier.get_table(kind));
+            if let Ok(tables) = tables.collect::<Result<Vec<_>, _>>()
+                && kinds.iter().any(|&kind| !self.get_table_path(digest, kind).exists())
+            {
+                self.store_tables(digest, &tables);
+            }
+        }
+    }
+
     /// Returns the path of a table's file, which may be missing or damaged.
     pub fn get_table_path(&self, digest: BenchmarkDigest, kind: TableKind) -> PathBuf {
         self.get_table_directory(digest).join(kind.to_string())
@@ -105,10 +119,20 @@ impl BenchmarkStore {
         .expect("the schema admits the kinds");
         let duration_ms = start_time.elapsed().as_millis();
         tracing::info!(%digest, duration_ms, "computed a benchmark's tables");
-        if let Err(error) = self.write_tables(digest, &tables) {
+        self.store_tables(digest, &tables);
+        tables
+    }
+
+    fn store_tables(
+        &self,
+        digest: BenchmarkDigest,
+        tables: &[impl std::borrow::Borrow<BenchmarkTable>],
+    ) {
+        if let Err(error) =
+            self.write_tables(digest, tables.iter().map(|table| table.borrow()).collect())
+        {
             tracing::warn!(%digest, %error, "cannot store a benchmark's tables");
         }
-        tables
     }
 
     fn read_tables(
@@ -128,7 +152,11 @@ impl BenchmarkStore {
     }
 
     /// Writes the codes last, so that their file marks a complete set.
-    fn write_tables(&self, digest: BenchmarkDigest, tables: &[BenchmarkTable]) -> io::Result<()> {
+    fn write_tables(
+        &self,
+        digest: BenchmarkDigest,
+        tables: Vec<&BenchmarkTable>,
+    ) -> io::Result<()> {
         // A holdout that was pruned meanwhile must leave no tables.
         let _guard = self.import_lock.lock();
         if !self.contains_benchmark(digest) {

@@ -190,6 +190,10 @@ fn a_rebuilt_validator_fetches_a_past_holdout_without_a_proof() {
     fixture.cluster.finalize_round(1);
     let release = fixture.release_file(&fixture.curator, &fixture.holdout);
     fixture.cluster.runtime.block_on(release).unwrap();
+    assert_rebuilt_validator_serves_holdout(fixture);
+}
+
+fn assert_rebuilt_validator_serves_holdout(mut fixture: HoldoutCluster) {
     // An empty validator replays a shorter ledger, and follows its schedule.
     fixture.cluster.finalize_round(20);
     fixture.cluster.stop_node(3);
@@ -197,6 +201,24 @@ fn a_rebuilt_validator_fetches_a_past_holdout_without_a_proof() {
     fixture.cluster.start_nodes([3]);
     wait_until(|| fixture.has_metric(3, "zkpot_backfilled_round 20"));
     assert!(fixture.is_served_by(3), "the backfill is complete without the holdout");
+}
+
+/// It is public, because no change can remove a holdout after its cut-off round.
+#[test]
+fn a_rebuilt_validator_fetches_a_benchmark_that_was_unscheduled_before_its_first_round() {
+    let mut fixture = HoldoutCluster::new(4, 64);
+    let entry = fixture.cluster.consortium.settings.schedule.pop().unwrap();
+    fixture.cluster.start_nodes(0..4);
+    fixture.curator = fixture.cluster.consortium.validator_keys[0].clone();
+    let entry = ScheduledBenchmark { first_round: 10, evaluation: Evaluation::Public, ..entry };
+    let change = fixture.cluster.sign_change(1, vec![Edit::ScheduleBenchmark(entry)]);
+    fixture.cluster.submit_to(0, &change).unwrap();
+    let parent_hash = fixture.cluster.finalize_round(3).record.header.configuration_hash;
+    let release = fixture.release_file(&fixture.curator, &fixture.holdout);
+    fixture.cluster.runtime.block_on(release).unwrap();
+    let edits = vec![Edit::UnscheduleBenchmark { first_round: 10 }];
+    fixture.cluster.submit_to(0, &fixture.cluster.sign_change_of(parent_hash, 4, edits)).unwrap();
+    assert_rebuilt_validator_serves_holdout(fixture);
 }
 
 #[test]

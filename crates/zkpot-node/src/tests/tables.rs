@@ -100,6 +100,19 @@ fn a_restart_keeps_correct_tables_and_replaces_false_ones() {
 }
 
 #[test]
+fn stores_a_deleted_table_again_after_the_next_round() {
+    let cluster = TestCluster::start(1);
+    let kinds = TableKind::list_for_schema(cluster.benchmark.get_schema());
+    for (round, kind) in [(1, kinds[0]), (2, *kinds.last().unwrap())] {
+        let path = get_table_path(&cluster, 0, &cluster.benchmark, kind);
+        fs::remove_file(&path).unwrap();
+        cluster.finalize_round(round);
+        let expected = encode_table(&cluster.benchmark, kind);
+        wait_until(|| fs::read(&path).is_ok_and(|bytes| bytes == expected));
+    }
+}
+
+#[test]
 fn computes_tables_once_a_recorded_change_will_activate_rules_version_4() {
     let mut cluster = TestCluster::new(1, ApiAccess::Members);
     cluster.consortium.settings.rules_version = 3;

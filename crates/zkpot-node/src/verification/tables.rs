@@ -58,7 +58,10 @@ impl TableService {
             (mpsc::sync_channel(1), Arc::clone(&benchmarks));
         supervisor.spawn_thread(THREAD_NAME, move || {
             lower_thread_priority(BACKGROUND_NICENESS);
-            requests.iter().for_each(|()| store.store_upcoming_tables());
+            for () in requests {
+                store.restore_deleted_tables();
+                store.store_upcoming_tables();
+            }
             Ok(())
         })?;
         let builder = TableBuilder {

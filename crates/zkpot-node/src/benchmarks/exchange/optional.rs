@@ -5,7 +5,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use zkpot_ledger::BenchmarkDigest;
+use zkpot_ledger::{BenchmarkDigest, PublicKey};
 
 use super::download::Download;
 
@@ -19,6 +19,8 @@ pub(super) struct OptionalDownloads {
     queued: BTreeSet<BenchmarkDigest>,
     /// The running downloads, with the number of queries that have been due.
     query_counts: BTreeMap<BenchmarkDigest, u32>,
+    /// The peers that have offered each running download.
+    offering_peers: BTreeMap<BenchmarkDigest, BTreeSet<PublicKey>>,
 }
 
 impl OptionalDownloads {
@@ -33,6 +35,7 @@ impl OptionalDownloads {
         }
         let digest = self.queued.pop_first()?;
         self.query_counts.insert(digest, 0);
+        self.offering_peers.insert(digest, BTreeSet::new());
         Some(digest)
     }
 
@@ -61,6 +64,7 @@ impl OptionalDownloads {
     /// Forgets the running downloads for which `is_optional` returns false.
     pub fn retain_running(&mut self, is_optional: impl Fn(&BenchmarkDigest) -> bool) {
         self.query_counts.retain(|digest, _| is_optional(digest));
+        self.offering_peers.retain(|digest, _| self.query_counts.contains_key(digest));
     }
 
     /// Counts a due query. Returns whether to send it, which is always so for another kind of download.
@@ -69,7 +73,14 @@ impl OptionalDownloads {
         !self.is_exhausted(digest)
     }
 
-    pub fn is_exhausted(&self, digest: BenchmarkDigest) -> bool {
+    /// Returns whether to use an offer of `peer`. A faulty one could offer for ever, so after the last query
+    /// only a first offer counts. That may be the holder's, which was busy while faulty ones stalled.
+    pub fn accept_offer(&mut self, digest: BenchmarkDigest, peer: PublicKey) -> bool {
+        let is_first = self.offering_peers.get_mut(&digest).is_some_and(|peers| peers.insert(peer));
+        is_first || !self.is_exhausted(digest)
+    }
+
+    fn is_exhausted(&self, digest: BenchmarkDigest) -> bool {
         self.query_counts.get(&digest).is_some_and(|count| *count > MAX_QUERY_COUNT)
     }
 }
@@ -77,8 +88,6 @@ impl OptionalDownloads {
 #[cfg(test)]
 mod tests {
     use std::time::Duration;
-
-    use zkpot_ledger::PublicKey;
 
     use super::*;
 
@@ -97,6 +106,20 @@ mod tests {
         }
         assert!(downloads.keys().eq([&needed_digest]));
         assert_eq!(optional.start_next(), Some(past_digest));
+    }
+
+    #[test]
+    fn after_the_last_query_each_peer_has_had_one_turn() {
+        let (digest, mut optional) = (BenchmarkDigest([1; 32]), OptionalDownloads::default());
+        let [stalling_peer, holder] = [1, 2].map(|byte| PublicKey([byte; 32]));
+        optional.enqueue_digest(digest);
+        optional.start_next();
+        while optional.count_query(digest) {
+            assert!(optional.accept_offer(digest, stalling_peer));
+        }
+        let results =
+            [stalling_peer, holder, holder].map(|peer| optional.accept_offer(digest, peer));
+        assert_eq!(results, [false, true, false]);
     }
 
     #[test]

@@ -6,7 +6,7 @@
 use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
 
-use zkpot_ledger::{BenchmarkDigest, RecordHeader, Round};
+use zkpot_ledger::{BenchmarkDigest, RecordHeader, Round, ScheduledBenchmark};
 
 use crate::benchmarks::Answers;
 
@@ -14,6 +14,8 @@ use crate::benchmarks::Answers;
 const QUORUM_QUERY_COUNT: u32 = 3;
 /// Or after this many that fewer peers have, as when a survivor of a fork completes its backfill.
 const MAX_QUERY_COUNT: u32 = 30;
+/// A failed download counts as this many queries, which it has sent meanwhile.
+const DOWNLOAD_QUERY_COUNT: u32 = 8;
 const QUERY_INTERVAL: Duration = Duration::from_secs(1);
 /// The interval while a peer offers the benchmark, whose download may be queued.
 const OFFERED_QUERY_INTERVAL: Duration = Duration::from_secs(5);
@@ -28,6 +30,17 @@ pub(super) enum IdlePeers {
     Quorum,
 }
 
+impl IdlePeers {
+    /// Returns how much a query counts that these peers have left without an offer.
+    fn get_query_weight(self) -> u32 {
+        match self {
+            Self::None => 0,
+            Self::Minority => 1,
+            Self::Quorum => MAX_QUERY_COUNT / QUORUM_QUERY_COUNT,
+        }
+    }
+}
+
 struct MissingBenchmark {
     /// The first round that was found to list it.
     round: Round,
@@ -37,6 +50,8 @@ struct MissingBenchmark {
     is_awaited: bool,
     /// A query of a quorum counts several times.
     unanswered_count: u32,
+    /// The same for the queries of failed downloads, which no offer resets.
+    failed_count: u32,
     next_query_time: Instant,
 }
 
@@ -85,14 +100,17 @@ impl BenchmarkScan {
         }
     }
 
-    /// Scans the round after `last_round`, whose `header` is `None` if it cannot be read.
+    /// Scans the round after `last_round`, whose `header` is `None` if it cannot be read. `schedule` is
+    /// that of its configuration, from that round on.
     pub fn add_round(
         &mut self,
         header: Option<&RecordHeader>,
+        schedule: &[ScheduledBenchmark],
         is_missing: impl Fn(BenchmarkDigest) -> bool,
         now: Instant,
     ) {
-        let (round, digests) = (self.last_round + 1, header.map(list_digests).unwrap_or_default());
+        let round = self.last_round + 1;
+        let digests = header.map(|header| list_digests(header, schedule)).unwrap_or_default();
         // A validator that follows the ledger has missed no upload, so only an offer or a release counts.
         let is_catching_up = self.is_catching_up && round > self.scanned_round;
         for (&digest, &is_released) in &digests {
@@ -104,6 +122,7 @@ impl BenchmarkScan {
                 is_released: false,
                 is_awaited: is_catching_up,
                 unanswered_count: 0,
+                failed_count: 0,
                 next_query_time: now,
             });
             if is_released && !entry.is_released {
@@ -153,16 +172,13 @@ impl BenchmarkScan {
                 interval = OFFERED_QUERY_INTERVAL;
             }
             // Faulty peers could otherwise offer for ever what was never uploaded.
-            Answers::FailedDownload if !entry.is_released => entry.unanswered_count = u32::MAX,
+            Answers::FailedDownload if !entry.is_released => {
+                entry.failed_count += DOWNLOAD_QUERY_COUNT * idle_peers.get_query_weight();
+                entry.unanswered_count = entry.failed_count;
+            }
             Answers::FailedDownload => entry.unanswered_count = 0,
             Answers::None if entry.is_absent() => {}
-            Answers::None => {
-                entry.unanswered_count += match idle_peers {
-                    IdlePeers::None => 0,
-                    IdlePeers::Minority => 1,
-                    IdlePeers::Quorum => MAX_QUERY_COUNT / QUORUM_QUERY_COUNT,
-                }
-            }
+            Answers::None => entry.unanswered_count += idle_peers.get_query_weight(),
         }
         if entry.is_absent() {
             if !entry.is_released {
@@ -195,12 +211,15 @@ impl BenchmarkScan {
     }
 }
 
-/// Returns the benchmarks in `header` that are public or whose cut-off round is final, and whether each
-/// has a recorded release.
-fn list_digests(header: &RecordHeader) -> BTreeMap<BenchmarkDigest, bool> {
+/// Returns the benchmarks in `header` or `schedule` that are public or whose cut-off round is final, and
+/// whether each has a recorded release. A change can replace a scheduled one before any header names it.
+fn list_digests(
+    header: &RecordHeader,
+    schedule: &[ScheduledBenchmark],
+) -> BTreeMap<BenchmarkDigest, bool> {
     let queue = header.upcoming.iter().flat_map(|upcoming| &upcoming.holdouts.0);
     let rolling = queue.map(|holdout| (holdout.to_scheduled(), holdout.first_round.is_some()));
-    (header.benchmark.map(|entry| (entry, false)).into_iter().chain(rolling))
+    (schedule.iter().chain(&header.benchmark).map(|entry| (*entry, false)).chain(rolling))
         .filter(|(entry, _)| entry.get_cutoff_round().is_none_or(|cutoff| cutoff <= header.round))
         .map(|(entry, is_released)| (entry.digest, is_released))
         .collect()
@@ -227,7 +246,7 @@ mod tests {
         });
         let mut scan = BenchmarkScan { is_catching_up, ..BenchmarkScan::new(0) };
         for header in [None, Some(&header), None] {
-            scan.add_round(header, |digest| digest == DIGEST, Instant::now());
+            scan.add_round(header, &[], |digest| digest == DIGEST, Instant::now());
         }
         scan.finish_step(3, Some(3));
         scan
@@ -270,11 +289,26 @@ mod tests {
     }
 
     #[test]
+    fn a_failed_download_ends_the_wait_only_once_the_holders_could_have_offered() {
+        for (peers, expected) in
+            [(IdlePeers::None, None), (IdlePeers::Minority, Some(4)), (IdlePeers::Quorum, Some(1))]
+        {
+            let mut scan = scan_holdout(false, true);
+            let download_count = (1..100).find(|_| {
+                assert!(scan.handle_answers(DIGEST, Answers::Offer, peers, Instant::now()));
+                scan.handle_answers(DIGEST, Answers::FailedDownload, peers, Instant::now());
+                scan.get_round_limit().is_none()
+            });
+            assert_eq!(download_count, expected);
+        }
+    }
+
+    #[test]
     fn skipped_rounds_are_scanned_only_once_they_have_packs() {
         let mut scan = BenchmarkScan::new(0);
         let states = [(0, true), (8, false), (8, true)].map(|(skipped_round, has_packs)| {
             scan.postpone_unpacked_rounds(skipped_round, has_packs);
-            scan.add_round(None, |_| false, Instant::now());
+            scan.add_round(None, &[], |_| false, Instant::now());
             (scan.last_round, scan.get_complete_round(), scan.is_restart_due)
         });
         assert_eq!(states, [(1, 1, false), (9, 1, false), (10, 1, true)]);

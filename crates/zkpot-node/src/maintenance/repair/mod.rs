@@ -12,7 +12,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use zkpot_ledger::{BenchmarkDigest, RecordHash, Round};
+use zkpot_ledger::{BenchmarkDigest, Configuration, RecordHash, Round};
 use zkpot_storage::{IdentityFile, Repair, Store};
 use zkpot_transport::Transport;
 
@@ -75,6 +75,8 @@ struct Repairer {
     /// The last benchmark that the current scrub has found intact.
     scrubbed_benchmark: Option<BenchmarkDigest>,
     benchmark_scan: BenchmarkScan,
+    /// The configuration of that scan's last round.
+    scanned_configuration: Option<Arc<Configuration>>,
     /// The result of that scan from which the next start continues.
     stored_complete_round: Round,
     next_benchmark_scan_time: Instant,
@@ -111,6 +113,7 @@ pub(crate) fn start_repairer(
         remaining_round_count: 0,
         scrubbed_benchmark: None,
         benchmark_scan: BenchmarkScan::new(complete_round),
+        scanned_configuration: None,
         stored_complete_round: complete_round,
         next_benchmark_scan_time: Instant::now(),
         has_checkpoint: false,

@@ -3,9 +3,12 @@
 //! No backfill fetches one that no proof is about, but curators must know its rows. The scan follows
 //! the backfill, and each scrub repeats it. A peer offers only what banks can download from it.
 
+use std::sync::Arc;
 use std::time::Instant;
 
-use zkpot_ledger::{BenchmarkDigest, get_quorum_size};
+use zkpot_ledger::{
+    BenchmarkDigest, Configuration, ConfigurationTransition, RecordHeader, get_quorum_size,
+};
 use zkpot_transport::{BenchmarkMessage, PeerMessage};
 
 use super::benchmark_scan::IdlePeers;
@@ -29,7 +32,13 @@ impl Repairer {
                 break;
             }
             let stored = store.read_header(round).ok().flatten();
-            scan.add_round(stored.as_ref().map(|stored| &stored.header), is_missing, now);
+            let header = stored.as_ref().map(|stored| &stored.header);
+            let previous = self.scanned_configuration.take();
+            self.scanned_configuration =
+                header.and_then(|header| settings.load_header_configuration(header, previous));
+            let schedule =
+                self.scanned_configuration.as_ref().map(|each| each.get_benchmarks_from(round));
+            scan.add_round(header, schedule.unwrap_or_default(), is_missing, now);
         }
         scan.finish_step(backfilled_round, settings.view.get_ledger_view().reported_round);
 
@@ -57,6 +66,20 @@ impl Repairer {
 }
 
 impl RepairSettings {
+    /// Returns the configuration that `header` names, unless it cannot be read. It may be `previous`.
+    fn load_header_configuration(
+        &self,
+        header: &RecordHeader,
+        previous: Option<Arc<Configuration>>,
+    ) -> Option<Arc<Configuration>> {
+        let mut known = previous.iter().chain([self.store.get_genesis()]);
+        known.find(|each| each.get_hash() == header.configuration_hash).cloned().or_else(|| {
+            let rounds = self.store.get_activation_rounds();
+            let round = rounds.into_iter().rfind(|round| *round <= header.round)?;
+            Some(self.store.read_transition::<ConfigurationTransition>(round).ok()?.configuration)
+        })
+    }
+
     /// A holdout that shards have replaced is not missing.
     fn is_missing(&self, digest: BenchmarkDigest) -> bool {
         !self.benchmarks.contains_benchmark(digest)

@@ -171,6 +171,16 @@ fn trials_cost_one_chunk_for_each_old_peer_over_a_shared_link_of_any_rate() {
     }
 }
 
+/// A known issue: each old peer's trial costs a chunk, which is much of a small benchmark.
+#[test]
+#[should_panic(expected = "the download takes over twice the link's time")]
+fn a_small_download_from_old_peers_takes_at_most_twice_the_time_of_a_link_of_300_kbit_s() {
+    let (chunk_count, chunk_ms) = (7, 28_000);
+    let (seconds, _) = simulate_download(&[create_old_peer(1, true); 30], chunk_count, chunk_ms);
+    let ratio = seconds * 1e3 / (chunk_count as u64 * chunk_ms) as f64;
+    assert!(ratio <= 2.0, "the download takes over twice the link's time: {ratio}");
+}
+
 #[test]
 fn equally_slow_old_peers_send_at_most_three_copies() {
     for chunk_ms in [20, 500, 6_000, 30_000] {
