@@ -73,5 +73,5 @@ The remaining scenarios, the directed tests with S = 60 s and the exhaustive mod
 
 1. Let the client upload directly if that fits before T + S and a repair does not. Excuse only a bank that got `missing_proof`, or draw longer settlement intervals beside relays.
 2. Allow `missing_proof` in the simulator only for a member without its proof.
-3. Limit the excuse in `timelines` to rules version 1 and the timeout of one attempt.
+3. Limit the excuse in `timelines` to the timeout of one attempt. It now applies only to a genesis before rules version 3.
 4. Check the entry of a `ChangeProof` that has one.

@@ -180,6 +180,27 @@ async fn a_silent_outage_of_five_seconds_costs_a_download_less_than_a_round_of_f
     assert!(duration.as_secs() < 15, "the stalled download outlasts a round: {duration:?}");
 }
 
+/// A known issue: a stalling source looks like a busy one, so each further request waits longer.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the delays of the stalling sources grow")]
+async fn stalling_sources_in_a_row_each_delay_a_download_as_long_as_one_does() {
+    let (file, manifest) = &create_file();
+    let measure_download = async |stalling_count: usize| {
+        let start_time = Instant::now();
+        let fetch_range = |index: usize, range: Range<usize>| async move {
+            if index < stalling_count { pending().await } else { Ok(file[range].to_vec()) }
+        };
+        let chunks = download_chunks(manifest, VALIDATOR_COUNT, fetch_range).await.unwrap();
+        assert!(chunks.concat() == *file);
+        start_time.elapsed()
+    };
+    let (single, all) = (measure_download(1).await, measure_download(FAULTY_COUNT).await);
+    assert!(
+        all <= single * FAULTY_COUNT as u32,
+        "the delays of the stalling sources grow: {single:?} for one, {all:?} for ten"
+    );
+}
+
 #[tokio::test(start_paused = true)]
 async fn fails_once_every_validator_has_sent_wrong_bytes() {
     let (request_count, (file, manifest)) = (&Cell::new(0), &create_file());

@@ -38,6 +38,20 @@ fn detects_the_loss_of_a_valid_transaction_that_reached_a_faultless_quorum() {
     fixture.assert_broken(&[]);
 }
 
+/// A known issue: the history does not show whether the sender or a validator delayed the certificate.
+#[test]
+#[should_panic(expected = "DeliveredIsRecorded")]
+fn excuses_the_loss_of_a_transaction_whose_sender_outlasts_the_submitter_timeout() {
+    let mut fixture = Fixture::with_settings(|_| {}).finalize_rounds();
+    assert!(fixture.history.genesis.has_version_4_rules());
+    let call = fixture.submit(2, 1, 40, AttemptAnswer::Unanswered);
+    set_answers(call, &[ACCEPTED; 4]);
+    // All votes arrived 20 s before the deadline, and the sender combined them 20 s after it.
+    (call.certificate_us, call.has_disclosed_votes) = (Some(80 * SECOND_US), true);
+    call.outcome = SubmissionOutcome::Absent;
+    fixture.assert_broken(&[]);
+}
+
 #[test]
 fn excuses_the_loss_of_a_crashed_banks_transaction_only_until_it_restarts() {
     let mut fixture = Fixture::new().finalize_rounds();

@@ -184,3 +184,15 @@ fn the_slowest_validator_of_an_exact_quorum_does_not_delay_the_receipts_of_a_bur
     assert_eq!(cluster.count_entries(1)?, BANK_COUNT);
     Ok(())
 }
+
+/// `invalid_proof` needs the verdicts of f + 1 validators (rule B4), which the other two give.
+#[test]
+fn a_starved_verifier_of_an_exact_quorum_hides_no_invalid_proof() -> TestResult {
+    let mut cluster = start_cluster(Setup::new(4))?;
+    cluster.stop_hosts(select_host(3))?;
+    cluster.apply_action(Action::SlowVerifiers(select_host(0), 60_000))?;
+    (0..8).try_for_each(|bank| {
+        let process = cluster.send_transaction(bank, 1, TransactionKind::InflatedScore)?;
+        cluster.expect_refusal(process, ErrorCode::InvalidProof)
+    })
+}

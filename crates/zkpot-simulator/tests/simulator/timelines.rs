@@ -8,7 +8,7 @@ use zkpot_consensus::{Heartbeat, Message};
 use zkpot_ledger::{BootId, Round, Signer, get_fault_limit};
 use zkpot_simulator::{
     Action, BankFault, Behavior, Cluster, FOREVER_MS, HostIndex, HostSet, LinkFault, LinkRule,
-    MessageKind, Scenario, Setup, Submission, get_validator_signer,
+    Membership, MessageKind, Scenario, Setup, Submission, TransactionKind, get_validator_signer,
 };
 use zkpot_timeline::{CauseKind, RoundReport, RoundTimelines};
 
@@ -128,9 +128,10 @@ fn check_seed(seed: u64) -> Result<[usize; 3], String> {
     for round in 1..=last_round {
         let (report, hosts) = combine_timelines(&cluster, round, liars);
         let late_hosts = list_late_hosts(&report, &hosts);
-        // A new validator can need over a short round to catch up (rule R11), and is then truly absent.
+        // A known issue: before rules version 3, a new validator can need over a short round to catch up.
         let rows = report.validators.iter().zip(&hosts).filter(|(row, host)| {
-            **host >= scenario.setup.validator_count
+            scenario.setup.genesis_rules_version < 3
+                && **host >= scenario.setup.validator_count
                 && row.lateness == Some(CauseKind::Absent)
                 && row.waits_ms.contains_key(&Wait::Recovery)
         });
@@ -362,6 +363,49 @@ fn names_a_bank_and_none_of_the_validators_that_it_holds() {
         assert_eq!(report.late_validators, [""; 0], "{report:#?}");
         assert_eq!(cause.delay_ms >= 3_900, held_count > 2, "{report:#?}");
     }
+}
+
+/// A known issue: a timeline does not show how many proofs a validator's verifiers were given.
+#[test]
+#[should_panic(expected = "the flooded validator is named as late")]
+fn names_no_validator_that_alone_got_the_proofs_of_many_banks() {
+    let mut cluster = start_cluster(Setup { bank_count: 20, ..Setup::new(7) }).unwrap();
+    cluster.apply_action(Action::SlowVerifiers(HostSet::ALL, 50)).unwrap();
+    cluster.run_until(ROUND_MS - 100).unwrap();
+    for bank in 0..20 {
+        let (reachable, fault) = (select_host(0), BankFault::CrashAfterSending);
+        cluster.start_bank(Submission { reachable, fault, ..build_submission(bank) }).unwrap();
+    }
+    cluster.run_until(2 * ROUND_MS - 1).unwrap();
+    let row = &combine_timelines(&cluster, 1, HostSet::EMPTY).0.validators[0];
+    assert!(row.lateness.is_none(), "the flooded validator is named as late: {row:?}");
+}
+
+/// A known issue: no peer offers a state before rules version 3, and without the liar the genesis validators
+/// that say so are no quorum, so the attempt of rule R11 ends only at its timeout.
+#[test]
+#[should_panic(expected = "the new validator is late under rules versions [1, 2]")]
+fn a_silent_peer_does_not_make_a_new_validator_miss_its_first_round() {
+    let is_new_validator_late = |&genesis_rules_version: &u32| {
+        let (byzantine, behaviors) = (select_host(1), Behavior::Idle.into());
+        let mut setup = Setup { genesis_rules_version, byzantine, behaviors, ..Setup::new(4) };
+        (setup.spare_count, setup.round_duration_ms, setup.latency_ms) = (2, 3_000, 100..=125);
+        setup.parameters.max_replay_round_count = 2;
+        let mut cluster = start_cluster(setup).unwrap();
+        for (round, time_ms, edit) in
+            [(1, 1_000, Membership::Replace(3, 5)), (5, 12_500, Membership::Replace(0, 4))]
+        {
+            cluster.run_until(time_ms).unwrap();
+            let process = cluster.send_transaction(0, round, TransactionKind::Change(vec![edit]));
+            cluster.expect_receipt(process.unwrap()).unwrap();
+        }
+        cluster.wait_until_reported(9).unwrap();
+        cluster.run_for(TRAILING_MS).unwrap();
+        let (report, hosts) = combine_timelines(&cluster, 7, byzantine);
+        list_late_hosts(&report, &hosts).contains(4)
+    };
+    let versions = Vec::from_iter((1..=4).filter(is_new_validator_late));
+    assert!(versions.is_empty(), "the new validator is late under rules versions {versions:?}");
 }
 
 #[test]

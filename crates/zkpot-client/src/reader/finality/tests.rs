@@ -70,6 +70,31 @@ async fn a_paused_validator_costs_a_bank_without_streams_one_interval() {
     assert!(delays[240] <= ROUND_TRIP / 2 && delays[285] < Duration::from_secs(3), "{delays:?}");
 }
 
+/// A known issue: a validator that withholds its answer looks like one that has not reported the round yet.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the result is delayed with has_streams in [true, false]")]
+async fn three_silent_validators_delay_a_reported_result_by_under_a_second() {
+    let mut delayed_cases = Vec::new();
+    // With streams the silent validators are liars, which answer pings.
+    for has_streams in [true, false] {
+        let mut consortium = TestConsortium::new(1, 31, 1);
+        let timing = &mut consortium.settings.timing;
+        timing.start_time_ms = get_time_ms() - timing.round_duration_ms;
+        let reader = create_reader(&consortium.build_genesis());
+        let (start_time, poll_count) = (Instant::now(), Cell::new(0));
+        let poll = |_, _| {
+            poll_count.update(|count| count + 1);
+            sleep(Duration::from_secs(if poll_count.get() <= 3 { 3_600 } else { 0 })).map(Ok)
+        };
+        reader.poll_responsive_validators(1, async |_| has_streams, poll).await.unwrap();
+        delayed_cases.extend((start_time.elapsed().as_secs() >= 1).then_some(has_streams));
+    }
+    assert!(
+        delayed_cases.is_empty(),
+        "the result is delayed with has_streams in {delayed_cases:?}"
+    );
+}
+
 #[tokio::test(start_paused = true)]
 async fn overload_adds_no_polls() {
     let reader = create_reader(&build_target_genesis());
