@@ -150,6 +150,7 @@ pub enum Counter {
     MemberSaved,
     RelayedProofSaved,
     RepairedProofSaved,
+    RelayReplacedByUploads,
     MemberRefusedBesideSaved,
     MemberCancelled,
     BankSaved,

@@ -105,6 +105,8 @@ pub(crate) struct Recipient {
     pub missing: MemberSet,
     /// The relayed members whose proofs it gets directly.
     pub repaired: MemberSet,
+    /// Those of them whose relayed request may still get a `missing_proof`, which the upload has answered.
+    overtaken: MemberSet,
     /// The members whose arrival it may have recorded, which makes a repetition on time (rule A1).
     arrived: MemberSet,
     /// The members for which it has been told that the round need not wait.
@@ -148,6 +150,7 @@ impl Recipient {
             verified: MemberSet::EMPTY,
             missing: MemberSet::EMPTY,
             repaired: MemberSet::EMPTY,
+            overtaken: MemberSet::EMPTY,
             arrived: MemberSet::EMPTY,
             withdrawn: MemberSet::EMPTY,
             request_count: 0,
@@ -253,6 +256,23 @@ impl Recipient {
         members
     }
 
+    /// Uploads the proofs of those of `members` that it has not voted for, even while it decodes them.
+    pub fn start_upload(&mut self, members: MemberSet) {
+        let members = members - self.stored - self.repaired;
+        self.overtaken |= members & self.select_members([AwaitingVote]);
+        self.repaired |= members;
+        self.set_phase(members & self.select_members([AwaitingVote, Missing]), Ready);
+    }
+
+    /// Handles a `missing_proof` for those of `members` whose uploads are under way, and returns them.
+    pub fn take_overtaken(&mut self, members: MemberSet) -> MemberSet {
+        let members = members & self.overtaken;
+        self.overtaken -= members;
+        self.missing |= members - self.stored;
+        self.arrived |= members;
+        members
+    }
+
     pub fn handle_connection(&mut self) {
         if self.connection == Connection::Opening {
             (self.connection, self.connection_error) = (Connection::Open, None);
@@ -262,7 +282,7 @@ impl Recipient {
     pub fn handle_closure(&mut self, error: RequestError, context: &Context) {
         (self.connection, self.connection_error) = (Connection::Closed, Some(error));
         self.arrived |= self.select_members([AwaitingVote]);
-        self.unanswered = MemberSet::EMPTY;
+        (self.unanswered, self.overtaken) = Default::default();
         // A voter needs a connection for the renewal of its vote.
         self.record_failure(
             self.select_in_flight() | self.select_members([Voted, Missing]),

@@ -46,6 +46,8 @@ pub(crate) struct Schedule {
     pub first_contact_end_time: Duration,
     /// From when a repair goes at once to every validator that asks for it, because the submitter timeout runs.
     pub full_repair_time: Duration,
+    /// From when a validator may have sealed the round, whatever it waits for.
+    pub earliest_settlement_time: Duration,
     /// When every validator has sealed the round, so that no further vote is worth waiting for.
     pub settlement_time: Duration,
     /// From when the record is read, if the transaction may be in it.
@@ -82,6 +84,7 @@ impl Schedule {
             deadline,
             first_contact_end_time: get_time(round, skew_ms),
             full_repair_time: get_time(round, skew_ms + RELAY_TIMEOUT.as_millis() as u64),
+            earliest_settlement_time: get_time(round, settings.get_settlement_interval_ms()),
             settlement_time: get_time(round, settings.get_settlement_interval_ms() + skew_ms)
                 .max(REQUEST_TIMEOUT),
             record_time: deadline + REQUEST_TIMEOUT,

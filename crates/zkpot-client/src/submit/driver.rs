@@ -17,7 +17,7 @@ use zkpot_submission::{
     Action, Event, ON_TIME_MARGIN, REQUEST_TIMEOUT, RequestKind, SubmissionMachine, is_invalid,
 };
 
-use super::relay::{Encoding, plan_upload};
+use super::relay::{Encoding, fall_back_to_uploads, plan_upload, wait_for_round_trips};
 use crate::connection::{Attachment, Link, Message, Repetitions};
 use crate::{Endpoint, LedgerReader, SubmitOptions, SubmitOutcome, SubmitReport};
 
@@ -54,8 +54,11 @@ pub(super) struct Driver {
     machine: SubmissionMachine,
     /// Whether a connection has been open. The first one starts the choice between a relay and uploads.
     has_connected: bool,
+    has_planned_upload: bool,
     /// The machine is not polled before this has ended.
     encoding: Option<Encoding>,
+    /// The time since `start_time` at which a relay without a certificate is replaced by uploads.
+    fallback_time: Option<Duration>,
     /// The reader's newest configuration when the machine's committee was last updated.
     newest_configuration_hash: ConfigurationHash,
     start_time: Instant,
@@ -85,7 +88,9 @@ impl Driver {
             reader,
             machine,
             has_connected: false,
+            has_planned_upload: false,
             encoding: None,
+            fallback_time: None,
             start_time: Instant::now(),
             retry_end_time: options.retry_timeout.unwrap_or(Duration::MAX),
             links: HashMap::new(),
@@ -107,12 +112,15 @@ impl Driver {
     ) -> Option<(usize, SubmitReport)> {
         self.repetitions.set_end_time(self.start_time.checked_add(self.retry_end_time));
         while !should_stop(&self.machine) {
-            self.wait_for_encoding().await;
+            self.prepare_upload().await;
             self.extend_timeouts_for_trials();
             match self.poll_action(sender) {
                 Action::Finish { member_index, outcome } => {
                     let outcome = self.apply_late_repetitions(outcome);
                     return Some((member_index, self.build_report(member_index, outcome)));
+                }
+                Action::Wait(time) => {
+                    self.wait_for_input(time.min(self.fallback_time.unwrap_or(time))).await;
                 }
                 action => self.perform_action(action).await,
             }
@@ -120,10 +128,23 @@ impl Driver {
         None
     }
 
-    async fn wait_for_encoding(&mut self) {
+    /// Chooses between a relay and uploads once a connection is open, and again at the fallback time.
+    async fn prepare_upload(&mut self) {
+        let connections = self.reader.get_connections();
+        if self.has_connected && !self.has_planned_upload {
+            wait_for_round_trips(connections, &self.machine, self.start_time).await;
+            self.encoding = plan_upload(connections, &self.machine, self.start_time.elapsed());
+            self.has_planned_upload = true;
+        }
+        if self.fallback_time.take_if(|time| self.start_time.elapsed() >= *time).is_some() {
+            fall_back_to_uploads(connections, &mut self.machine);
+        }
         let Some(encoding) = &mut self.encoding else { return };
-        match encoding.await {
-            Ok((plan, pieces)) => self.machine.set_relay(plan, pieces),
+        match (&mut encoding.task).await {
+            Ok((plan, pieces)) => {
+                self.machine.set_relay(plan, pieces);
+                self.fallback_time = encoding.fallback_time;
+            }
             Err(error) if error.is_panic() => std::panic::resume_unwind(error.into_panic()),
             Err(_) => {}
         }
@@ -331,9 +352,7 @@ impl Driver {
             _ => {}
         }
         self.update_committee();
-        if event == Event::Connected && !std::mem::replace(&mut self.has_connected, true) {
-            self.encoding = plan_upload(self.reader.get_connections(), &self.machine);
-        }
+        self.has_connected |= event == Event::Connected;
         self.machine.handle_event(validator, event, self.start_time.elapsed());
     }
 

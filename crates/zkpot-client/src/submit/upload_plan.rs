@@ -12,7 +12,7 @@ use zkpot_tls::SendWindow;
 use crate::ConnectionSet;
 use crate::connection::{Path, PathDelays};
 
-/// Assumed before any handshake has ended. It only makes a lone bank keep the option of a relay.
+/// Assumed until the handshakes of a quorum have ended.
 const UNKNOWN_ROUND_TRIP: Duration = Duration::from_millis(250);
 /// An uplink is assumed to carry this many bytes a second (20 Mbit/s) unless it has shown more, or has
 /// been full.
@@ -109,6 +109,16 @@ impl UploadConditions {
         direct_time + saved_time > relay_time
     }
 
+    /// Returns the time of a direct upload until its certificate has arrived, with witnesses.
+    pub fn estimate_direct_time(&self, proof_length: usize) -> Duration {
+        self.compute_reservation(proof_length, false) + self.round_trip * 5 / 2
+    }
+
+    /// Returns the time that a relay takes until its certificate, if nothing fails or waits.
+    pub fn estimate_relay_time(&self, proof_length: usize) -> Duration {
+        self.compute_reservation(proof_length, true) + self.round_trip * 2 + CODING_TIME
+    }
+
     /// Returns for how long a batch reserves the uplink: for its proofs or pieces, and its certificates.
     pub fn compute_reservation(&self, proof_length: usize, is_relayed: bool) -> Duration {
         let length = if is_relayed { self.get_piece_length(proof_length) } else { proof_length };
@@ -142,7 +152,13 @@ fn summarize_paths(paths: &[PathDelays], validator_count: usize) -> (Duration, D
         answering_paths.map(|path| path.round_trip),
         get_quorum_size(validator_count),
     );
-    (round_trip.unwrap_or(UNKNOWN_ROUND_TRIP), shared_delay + stream_delay.unwrap_or_default())
+    // The first handshakes are those of the nearest validators.
+    let min_round_trip =
+        UNKNOWN_ROUND_TRIP * u32::from(paths.len() < get_quorum_size(validator_count));
+    (
+        round_trip.unwrap_or_default().max(min_round_trip),
+        shared_delay + stream_delay.unwrap_or_default(),
+    )
 }
 
 fn compute_assumed_rate(round_trip: Duration) -> f64 {

@@ -1,6 +1,7 @@
 //! Bank processes: the calls that each send one transaction, alone or as a member of a batch.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use rand::RngExt;
 use zkpot_ledger::{
@@ -42,6 +43,8 @@ pub struct BankProcess {
     pub(super) is_cancelled: bool,
     /// Whether, at its start, it knew and reached a healthy quorum.
     pub(super) reaches_ready_quorum: bool,
+    /// How long after its start it replaces a relay without a certificate by uploads.
+    pub(super) fallback_delay_ms: Option<u64>,
 }
 
 impl BankProcess {
@@ -157,6 +160,15 @@ impl Cluster {
         }
 
         let (submitter_index, first_index) = (self.submitters.len(), self.banks.len());
+        // The uplinks of the other banks have no room for a fallback, so they depend on the repair.
+        let has_fallback = submission.relay.is_some() && submission.bank.is_multiple_of(2);
+        let receipt_time = Duration::from_millis(self.compute_max_receipt_ms(&submission, true));
+        let fallback_delay_ms = (machine.as_ref().filter(|_| has_fallback))
+            .and_then(|machine| machine.find_fallback_time(receipt_time))
+            .map(|time| time.as_millis() as u64);
+        if let Some(delay_ms) = fallback_delay_ms {
+            self.schedule_bank_task(delay_ms, BankTask::FallBack(submitter_index));
+        }
         let reaches_ready_quorum = !is_stale
             && self.monitor.get_round(submission.round).is_some_and(|log| {
                 log.is_quorum(self.list_ready_hosts(submission.round) & submission.reachable)
@@ -176,6 +188,7 @@ impl Cluster {
                 started_at_ms: now_ms,
                 outcome: None,
                 reaches_ready_quorum,
+                fallback_delay_ms,
                 submission,
                 transaction,
                 id,

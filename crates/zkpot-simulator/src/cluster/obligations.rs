@@ -121,7 +121,7 @@ impl Cluster {
         u64::from(is_outdated) * self.compute_max_vote_ms(submission)
     }
 
-    fn compute_max_vote_ms(&self, submission: &Submission) -> u64 {
+    pub(super) fn compute_max_vote_ms(&self, submission: &Submission) -> u64 {
         let relay_ms = u64::from(submission.relay.is_some()) * self.setup.latency_ms.end();
         submission.upload_delay_ms
             + relay_ms
@@ -212,6 +212,7 @@ impl Cluster {
         host: HostIndex,
         bank: &BankProcess,
         sent_at_ms: u64,
+        has_proof: bool,
         error: &ApiError,
     ) -> Result<(), Violation> {
         let (submission, header) = (&bank.submission, bank.transaction.get_header());
@@ -225,7 +226,7 @@ impl Cluster {
             && *error == Refusal::Sealed { round: header.round }.into()
             || self.is_overloaded(header.round, sent_at_ms, ADMISSION_MARGIN_MS + relay_ms)
             || self.is_over_limit(header)
-            || error.code == ErrorCode::MissingProof && self.may_need_repair(bank);
+            || error.code == ErrorCode::MissingProof && !has_proof && self.may_need_repair(bank);
         if !is_excused || error.code == ErrorCode::Late {
             return Err(Violation::ReceiptDenied { host, id: bank.id, error: error.clone() });
         }
@@ -271,6 +272,11 @@ impl Cluster {
         let repair_ms =
             if self.may_need_repair(bank) { self.compute_max_repair_ms(submission) } else { 0 };
         let upload_ms = u64::from(repair_ms > 0) * self.compute_max_vote_ms(submission);
+        // Rule B7: from its fallback on, it needs no longer than a direct upload.
+        let has_timely_fallback = bank
+            .fallback_delay_ms
+            .is_some_and(|delay_ms| receipt_at_ms + delay_ms + upload_ms < settlement_ms);
+        let repair_ms = if has_timely_fallback { upload_ms } else { repair_ms };
         receipt_at_ms + upload_ms + u64::from(has_backlog) * MAX_CLIENT_WAIT.as_millis() as u64
             >= cutoff_ms
             || receipt_at_ms + repair_ms >= settlement_ms

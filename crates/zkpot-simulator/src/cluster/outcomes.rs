@@ -57,6 +57,11 @@ impl Cluster {
             self.setup.holdout_round == Some(header.round) && !self.is_only_sender(bank);
         let repetition_ms =
             u64::from(may_repeat_verification) * self.setup.max_verification_delay_ms;
+        // The certificate waits behind the uploads of a fallback.
+        let elapsed_ms = self.get_time_ms() - bank.started_at_ms;
+        let has_fallen_back =
+            bank.fallback_delay_ms.is_some_and(|ms| (1..elapsed_ms).contains(&ms));
+        let fallback_ms = u64::from(has_fallen_back) * self.compute_max_vote_ms(&bank.submission);
         // Each entry is a condition with its counter, and the failure that the condition rules out.
         let checks = [
             (
@@ -73,8 +78,9 @@ impl Cluster {
                         && !self.may_need_repair(bank),
                     latency_counter,
                 ),
-                self.get_time_ms() - bank.started_at_ms
+                elapsed_ms
                     > self.compute_max_receipt_ms(&bank.submission, false)
+                        + fallback_ms
                         + repetition_ms
                         + u64::from(bank.is_hosted) * PARTIAL_CERTIFICATE_INTERVAL_MS,
                 "it waited for a timeout",

@@ -62,6 +62,11 @@ impl RequestLog {
         request.relay.as_ref().map(|relay| &relay.plan)
     }
 
+    fn has_proof(&self, member_index: usize) -> bool {
+        let BatchRequest::Vote(request) = &self.request else { return false };
+        (request.members.iter()).any(|m| usize::from(m.index) == member_index && m.proof.is_some())
+    }
+
     pub fn is_from_submitter(&self, submitter_index: usize) -> bool {
         let connection = self.origin.get_connection();
         connection.is_some_and(|connection| connection.process_index == submitter_index)
@@ -368,7 +373,7 @@ impl Cluster {
             && self.monitor.is_admissible(id)
         {
             let bank = &self.banks[self.get_bank_index(connection, member_index)];
-            self.check_denial(host, bank, log.arrival.time_ms, error)?;
+            self.check_denial(host, bank, log.arrival.time_ms, log.has_proof(member_index), error)?;
         }
         Ok(())
     }

@@ -63,6 +63,8 @@ pub(super) enum BankTask {
     ReadRecord(usize, MemberSet),
     /// The call of the bank process at this index is cancelled.
     Cancel(usize),
+    /// The submitter at this index replaces its relay by uploads.
+    FallBack(usize),
     /// The validator receives a handshake, a notice or both.
     DeliverOpening {
         connection: Connection,
@@ -93,6 +95,14 @@ impl Cluster {
             }
             BankTask::ReadRecord(index, members) => self.read_final_record(index, members),
             BankTask::Cancel(bank_index) => self.cancel_member(bank_index),
+            BankTask::FallBack(index) => {
+                let machine = self.submitters[index].machine.as_mut();
+                if let Some(machine) = machine.filter(|machine| machine.is_relay_pending()) {
+                    machine.fall_back_to_uploads();
+                    self.monitor.coverage.increment(Counter::RelayReplacedByUploads);
+                }
+                self.advance_submitter(index)
+            }
             BankTask::DeliverOpening { connection, has_notice, has_handshake } => {
                 self.deliver_opening(connection, has_notice, has_handshake)
             }

@@ -67,6 +67,34 @@ fn a_faulty_encoding_just_before_the_deadline_is_repaired() -> TestResult {
     Ok(())
 }
 
+#[test]
+fn a_relay_that_fails_near_the_end_of_the_settlement_interval_is_replaced_in_time() -> TestResult {
+    for (seed, transport) in (0..).zip(TRANSPORTS) {
+        for lead_ms in [100, 500] {
+            let mut cluster = start_cluster(Setup {
+                seed,
+                settlement_interval_seconds: Some(1),
+                submitter_timeout_seconds: None,
+                ..build_setup(Behavior::StallClients)
+            })?;
+            cluster.run_until(ROUND_MS - lead_ms)?;
+            let rule =
+                LinkRule::cut_links(HostSet::ALL, HostSet::ALL).with_kinds(MessageKind::Piece);
+            cluster.apply_action(Action::DisturbLinks(
+                rule.with_fault(LinkFault::UnreportedCut),
+                ROUND_MS,
+            ))?;
+            let process =
+                cluster.start_bank(Submission { transport, ..build_relayed_submission(0) })?;
+            // This one has no fallback, and loses its round.
+            cluster.start_bank(Submission { transport, ..build_relayed_submission(1) })?;
+            cluster.expect_receipt(process)?;
+            assert_eq!(cluster.count_entries(1)?, 1, "{lead_ms} ms");
+        }
+    }
+    Ok(())
+}
+
 /// Returns whether a relayed proof is recorded, if it starts at `lead_ms` before the deadline and `fault`
 /// follows after `delay_ms`. The liars answer no bank, so each correct validator is needed.
 fn is_recorded_after(fault: &Action, lead_ms: u64, delay_ms: u64) -> Result<bool, Violation> {

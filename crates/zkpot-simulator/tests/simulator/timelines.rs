@@ -1,5 +1,7 @@
 //! Whom the combined timelines name, while the Byzantine validators forge their own.
 
+use std::collections::BTreeMap;
+
 use rayon::prelude::*;
 use zkpot_api::{
     OpenVote, PeerTimes, PhaseTimes, ProposalState, RoundTimeline, ViewTimeline, Wait,
@@ -124,16 +126,22 @@ fn check_seed(seed: u64) -> Result<[usize; 3], String> {
     let correct_host = scenario.setup.list_correct_validators().iter().next().unwrap();
     let last_round = cluster.get_status(correct_host).map_or(0, |status| status.reported_round);
     cluster.run_for(TRAILING_MS).map_err(|violation| format!("seed {seed}: {violation}"))?;
-    let mut counts = [0; 3];
+    let (mut counts, mut first_rounds) = ([0; 3], BTreeMap::new());
+    let attempt_ms = 4 * scenario.setup.parameters.request_timeout.as_millis() as u64;
     for round in 1..=last_round {
         let (report, hosts) = combine_timelines(&cluster, round, liars);
         let late_hosts = list_late_hosts(&report, &hosts);
-        // A known issue: before rules version 3, a new validator can need over a short round to catch up.
+        // A known issue: under rules version 1, a liar can hold a new validator's attempt to adopt a state
+        // until it times out (rule R11). The validator is then truly absent.
         let rows = report.validators.iter().zip(&hosts).filter(|(row, host)| {
-            scenario.setup.genesis_rules_version < 3
-                && **host >= scenario.setup.validator_count
+            **host >= scenario.setup.validator_count
+                && scenario.setup.genesis_rules_version == 1
+                && !liars.is_empty()
                 && row.lateness == Some(CauseKind::Absent)
                 && row.waits_ms.contains_key(&Wait::Recovery)
+                && (round - *first_rounds.entry(**host).or_insert(round))
+                    * scenario.setup.round_duration_ms
+                    <= attempt_ms
         });
         let late_hosts = late_hosts - (HostSet::of(rows.map(|(_, host)| *host)) - liars);
         let is_accused = |host: &HostIndex| {

@@ -8,6 +8,7 @@ use zkpot_ledger::{Committee, MemberSet, Piece, RelayPlan, RelayedProofs, Thresh
 use super::SubmissionMachine;
 use crate::member_counts::MemberCounts;
 use crate::recipient::{Context, Phase, Recipient};
+use crate::schedule::MAX_CLOCK_SKEW;
 
 /// A repair starts once no new vote has arrived for this long. Until then the other validators may complete
 /// the quorum, and those that lack the proofs may still decode them.
@@ -73,6 +74,30 @@ impl SubmissionMachine {
     pub fn count_repairs(&self, member_index: usize) -> Option<usize> {
         self.relay.as_ref().filter(|relay| relay.plan.members.contains(member_index))?;
         Some(self.recipients.iter().filter(|r| r.repaired.contains(member_index)).count())
+    }
+
+    /// Returns the last time at which a direct upload can replace a relay, if it takes `receipt_time` until its
+    /// receipt. That is `None` if it would end after the settlement interval even from the start.
+    pub fn find_fallback_time(&self, receipt_time: Duration) -> Option<Duration> {
+        let time = self.schedule.earliest_settlement_time.checked_sub(receipt_time)?;
+        Some(time.saturating_sub(MAX_CLOCK_SKEW))
+    }
+
+    /// Returns whether a relayed member still lacks its certificate.
+    pub fn is_relay_pending(&self) -> bool {
+        !self.select_pending_relay().is_empty()
+    }
+
+    /// Uploads the proofs of such members to all validators that have not voted for them, because no time is
+    /// left to wait for `missing_proof`. The relay continues, and may still be faster.
+    pub fn fall_back_to_uploads(&mut self) {
+        let members = self.select_pending_relay();
+        self.recipients.iter_mut().for_each(|recipient| recipient.start_upload(members));
+        self.scan = None;
+    }
+
+    fn select_pending_relay(&self) -> MemberSet {
+        self.relay.as_ref().map_or(MemberSet::EMPTY, Relay::get_members) & self.select_uncertified()
     }
 
     /// Uploads directly from now on, unless each piece has the same validator in `committee`.

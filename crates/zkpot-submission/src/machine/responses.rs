@@ -225,11 +225,14 @@ impl SubmissionMachine {
         &mut self,
         recipient_index: usize,
         kind: RequestKind,
-        members: MemberSet,
+        mut members: MemberSet,
         error: RequestError,
         now: Duration,
     ) {
         let (context, recipient) = (self.build_context(now), &mut self.recipients[recipient_index]);
+        if kind == RequestKind::Vote && error.get_code() == Some(ErrorCode::MissingProof) {
+            members -= recipient.take_overtaken(members);
+        }
         recipient.handle_error(kind, members, &error, &context);
         if error.get_code() == Some(ErrorCode::OutcomeUnknown)
             && !self.attempt.get_batch().is_single()

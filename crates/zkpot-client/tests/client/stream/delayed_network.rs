@@ -1,10 +1,12 @@
 //! Validators at a distance, behind one uplink of limited rate, in virtual time.
 
+use std::collections::HashMap;
+
 use bytes::Bytes;
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::time::sleep_until;
 use zkpot_client::{SubmitReport, verify_admission};
-use zkpot_ledger::{BatchRequest, BatchVoteRequest, NEWEST_RULES_VERSION, Transaction};
+use zkpot_ledger::{BatchRequest, BatchVoteRequest, Notice, Transaction};
 
 use super::*;
 
@@ -22,10 +24,29 @@ pub struct Conditions {
     pub request_delay: Duration,
     /// How much longer a relayed vote request takes.
     pub relay_delay: Duration,
+    /// The longest time from a batch's notice to its vote request, at any validator.
+    pub max_notice_age: Duration,
+    /// When each notice first arrived.
+    notice_times: HashMap<Notice, Instant>,
     idle_time: Instant,
 }
 
 impl Conditions {
+    fn observe_frame(&mut self, frame: &ClientFrame) {
+        match frame {
+            ClientFrame::Notice(notice) => {
+                _ = self.notice_times.entry(*notice).or_insert_with(Instant::now)
+            }
+            ClientFrame::Request(_, DirectRequest::Batch(BatchRequest::Vote(request))) => {
+                let time =
+                    self.notice_times.get(&request.attempt.compute_notice(request.validator));
+                self.max_notice_age =
+                    time.map_or(Duration::ZERO, Instant::elapsed).max(self.max_notice_age);
+            }
+            _ => {}
+        }
+    }
+
     /// Returns when the uplink has transmitted `length` further bytes.
     fn queue_bytes(&mut self, length: usize) -> Instant {
         let duration = Duration::from_secs_f64(length as f64 / self.rate);
@@ -98,7 +119,8 @@ impl Connector for DelayedNetwork {
         forward_chunks(near_reader, far_writer, delay, Some(Arc::clone(&self.conditions)));
         let (requests, conditions) = (self.relayed_requests.clone(), self.conditions.clone());
         let get_delay = move |frame: &ClientFrame| {
-            let conditions = conditions.lock().unwrap();
+            let conditions = &mut *conditions.lock().unwrap();
+            conditions.observe_frame(frame);
             match frame {
                 ClientFrame::Request(_, DirectRequest::Batch(BatchRequest::Vote(request)))
                     if request.relay.is_some() =>
@@ -127,23 +149,25 @@ impl DelayedNetwork {
     ) -> (Arc<Self>, LedgerReader) {
         let mut consortium = TestConsortium::new(1, 31, 200);
         consortium.settings.rules_version = rules_version;
-        Self::connect_consortium(consortium, vec![round_trip; 31], rate)
+        Self::connect_consortium(consortium, ROUND_DURATION_MS, vec![round_trip; 31], rate)
     }
 
     /// Returns a validator at each of `round_trips`, and 200 banks.
     pub fn create_regions(round_trips: Vec<Duration>, rate: f64) -> (Arc<Self>, LedgerReader) {
         let consortium = TestConsortium::new(1, round_trips.len(), 200);
-        assert_eq!(consortium.settings.rules_version, NEWEST_RULES_VERSION);
-        Self::connect_consortium(consortium, round_trips, rate)
+        Self::connect_consortium(consortium, ROUND_DURATION_MS, round_trips, rate)
     }
 
-    fn connect_consortium(
+    /// The deadline is `remaining_ms` after the start of each submission, because the wall clock does not advance
+    /// with virtual time.
+    pub fn connect_consortium(
         mut consortium: TestConsortium,
+        remaining_ms: u64,
         round_trips: Vec<Duration>,
         rate: f64,
     ) -> (Arc<Self>, LedgerReader) {
-        consortium.settings.timing =
-            Timing { start_time_ms: get_time_ms(), round_duration_ms: ROUND_DURATION_MS };
+        let start_time_ms = get_time_ms() + remaining_ms - ROUND_DURATION_MS;
+        consortium.settings.timing = Timing { start_time_ms, round_duration_ms: ROUND_DURATION_MS };
         let genesis = consortium.build_genesis();
         let conditions = Conditions {
             rate,
@@ -151,6 +175,8 @@ impl DelayedNetwork {
             silent_count: 0,
             request_delay: Duration::ZERO,
             relay_delay: Duration::ZERO,
+            max_notice_age: Duration::ZERO,
+            notice_times: HashMap::new(),
             idle_time: Instant::now(),
         };
         let network = Arc::new(Self {

@@ -109,3 +109,42 @@ async fn a_processor_relays_only_while_its_measured_uplink_is_saturated() {
         assert!(max_time < 3 * DISTANT, "{interval_ms}: {max_time:?}");
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn one_near_validator_does_not_make_a_slow_uplink_look_fast() {
+    let round_trips = [vec![Duration::from_millis(1)], vec![DISTANT; 30]].concat();
+    let (network, reader) = DelayedNetwork::create_regions(round_trips, SLOW_RATE);
+    let report = network.submit_proof(&Submitter::new(reader), 0, 100_000).await;
+    assert_eq!(report.repair_count, Some(0));
+}
+
+/// A known issue: the bank assumes 20 Mbit/s, and has 1.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the bank uploaded directly")]
+async fn a_bank_without_measurements_relays_a_short_proof_on_a_very_slow_uplink() {
+    let (network, reader) = DelayedNetwork::create_reader(4, DISTANT, SLOW_RATE / 20.0);
+    let report = network.submit_proof(&Submitter::new(reader), 0, 10_000).await;
+    assert!(report.repair_count.is_some(), "the bank uploaded directly: {:?}", report.end_time);
+}
+
+/// The validators never decode, and do not say so.
+#[tokio::test(start_paused = true)]
+async fn a_failed_relay_is_replaced_by_uploads_before_the_settlement_interval_ends() {
+    // A short upload replaces the relay from the start if the interval is short. A long one follows it.
+    for (settlement_seconds, proof_length, expected_count) in
+        [(2, 20_000, None), (6, 20_000, Some(31)), (3, 100_000, Some(31))]
+    {
+        let mut consortium = TestConsortium::new(1, 31, 1);
+        consortium.settings.settlement_interval_seconds = Some(settlement_seconds);
+        let (network, reader) =
+            DelayedNetwork::connect_consortium(consortium, 1_000, vec![DISTANT; 31], SLOW_RATE);
+        network.lock_conditions().relay_delay = Duration::from_secs(100);
+        let report = network.submit_proof(&Submitter::new(reader), 0, proof_length).await;
+        assert_eq!(report.repair_count, expected_count, "{settlement_seconds}");
+        let certificate_time = report.certificate_time.unwrap();
+        assert!(
+            certificate_time + DISTANT < Duration::from_secs(1 + u64::from(settlement_seconds)),
+            "{report:?}"
+        );
+    }
+}

@@ -28,6 +28,8 @@ pub struct Batch {
     pub is_relayed: bool,
     /// Whether its submitter can upload a missing proof to every validator.
     pub can_upload: bool,
+    /// Whether it may also upload to a validator that is still decoding.
+    pub has_fallback: bool,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -79,6 +81,7 @@ const fn build_batch(members: Members) -> Batch {
         earliest_stamp: BeforeDeadline,
         is_relayed: false,
         can_upload: true,
+        has_fallback: false,
     }
 }
 
@@ -212,6 +215,10 @@ pub const SMALL_SCENARIOS: &[NamedScenario] = &[
     (
         "a restarted submitter, before the deadline",
         BEFORE_DEADLINE.set_batches(CRASHING, build_restarted_batch(build_batch(A))),
+    ),
+    (
+        "relayed with a fallback",
+        VERIFIED_ON_TIME.set_batch(Batch { has_fallback: true, ..RELAYED }),
     ),
     ("relayed without uploads", VERIFIED_ON_TIME.set_batch(Batch { can_upload: false, ..RELAYED })),
     ("relayed, late", UNSEALED.set_batch(build_late_batch(Batch { guaranteed: NONE, ..RELAYED }))),

@@ -167,6 +167,12 @@ impl AdmissionModel {
                     request,
                 ));
             }
+            // Rule B7: near T + S it does not wait for `missing_proof`.
+            if parameters.has_fallback && !feasible.is_disjoint(exchange.decoding) {
+                let (witnessed, proofs) = (Members::empty(), parameters.members - vote.stored);
+                let request = Request { stamp: validator.clock, witnessed, proofs };
+                steps.push(send_request(*state, index, batch, request));
+            }
         }
         // The faulty validator gets witnesses as well, by answering `late`.
         if !faulty_answers.late.is_empty() {
