@@ -90,3 +90,18 @@ These are single runs on generated Parquet of 500,000 × 433, on four cores of a
 three passes over all rows for each column. With an early return, and 32 columns in each pass, it takes 52 CPU-s. The running curator and the agent were not timed again at this size.
 
 With a file of 50,000 × 433, clients and validators of release 0.4.2 uploaded, fetched and downloaded beside new ones, and every download equalled the original.
+
+## The real curator and agent
+
+One run had `zkpot curator`, one `zkpot agent` with 100 trees, and one validator, with rounds of 75 s on four cores of a Zen 4 at a load average of up to 500. The holdout was a Parquet file of 51 MB with 500,000 × 433 generated cells.
+
+| Step | Wall s | CPU s | Peak MiB |
+| --- | --- | --- | --- |
+| The curator reads, checks and stores the file | 64 | 57 | 2,687 |
+| It announces, compresses, uploads and releases it, in three rounds | | 28 | |
+| The agent downloads the rows and gets their table | 16 | | |
+| It proves | 42; 45 in the next round | 176 for the download and both proofs | 1,741 |
+| The validator stores the rows, computes their tables and verifies | | about 130 | 1,801 |
+
+The agent had its verified result in the holdout's first round, and spent no time on the file in the second. Its first vote took 28 s instead of 34 ms. The validator was still using CPU time then,
+presumably for the tables, whose threads have a low priority beside the agent's prover.

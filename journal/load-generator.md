@@ -65,6 +65,8 @@ Each row is a request and then a certificate, at 250 ms with CUBIC. The prototyp
 Fourteen of those 17 runs were within 20% of the prototype's range. The others had a p99 of 4.2, 9.5 and 10.7 s. With the product's client and four validators, `slow-start.toml` has a median of 515 ms for proofs of 4.6 KB,
 and 771 ms for those of mostly 16.7 KB.
 
+A repetition at a load average of 150 gave 508 ms, 753 ms, and 1,579 / 2,327 ms as the medians of nine runs. Seven of those were within 20%, and two had a p99 of 4.2 and 4.4 s.
+
 - **Wrong guess:** that the slow runs were CUBIC leaving slow start because of the switch's jitter. A higher priority for its threads did not remove them. In three runs of 2.9 to 3.7 s, `ss` showed an untouched slow-start
   threshold, and the sender limited by the *receive* window for 39 to 62% of the time. So a processor's shared connection also needs a large receive buffer at the validator from the start. The slowest runs were not inspected.
 - **Wrong guess:** that a new namespace uses CUBIC. It inherits the machine's algorithm, which was BBR. With it, those proofs of 16.7 KB had a median of only 567 ms. The routes now name the algorithm.

@@ -84,14 +84,24 @@ Confirmations of different records do not add up, because the state would have t
 
 ## On real processes
 
-`workloads/membership.toml` has 12,000 banks and 200 rounds of 4 s. Seven validators and the load generator shared three cores of a busy host, and two validators at a time were killed, paused or wiped, in 132 of the rounds.
-Only 100 banks submit, because proofs for all would be 2.4 million. It ran once.
+`workloads/membership.toml` has 12,000 banks and 200 rounds of 4 s. Seven validators and the load generator shared a few cores of a busy host, and two validators at a time were killed, paused or wiped, in 132 of the rounds.
+Few banks submit, because proofs for all would be 2.4 million. The second run had a later build with relays, and `--set submitting_banks=200 --set benchmark_rows=128`, which saturated four cores at a load average of 140 to 370.
 
-| | Result |
+| | 100 submitting banks, three cores | 200, four cores |
+| --- | --- | --- |
+| Banks added | 5 in each round; a client found each in force two rounds later | the same workload, whose checks passed |
+| Two proposals | open from round 1, with approvals spread up to round 198; applied in rounds 198 and 200 | not inspected beyond those checks |
+| 5,000 keys | frozen and replaced in round 100, while two validators were down; the new keys submitted in round 102 | not inspected beyond those checks |
+| Submissions | 20,000 of 20,000 saved and recorded; no violation | 40,000 of 40,000; no violation |
+| Receipts | median 24 ms, p99 245 ms; 1.07 s at most, in round 102, in which the 50 submitting banks with new keys connected anew | median 23 ms, p99 671 ms, 1.98 s at most; 85% of the slowest 1% were in rounds 3 and 4 |
+| A wiped validator caught up | in 0.8 s | in 0.8 s |
+
+| Target | Result |
 | --- | --- |
-| Banks added | 5 in each round; a client found each in force two rounds later |
-| Two proposals | open from round 1, with approvals spread up to round 198; applied in rounds 198 and 200 |
-| 5,000 keys | frozen and replaced in round 100, while two validators were down; the new keys submitted in round 102 |
-| Submissions | 20,000 of 20,000 saved and recorded; no violation |
-| Receipts | median 24 ms, p99 245 ms; 1.07 s at most, in round 102, in which the 50 submitting banks with new keys connected anew |
-| A wiped validator caught up | in 0.8 s |
+| 200 rounds of edits beside two open proposals, and no missed round | Met for the 200 banks that submitted. Not run with all 12,000 submitting. |
+| 5,000 keys replaced within four rounds | Met: two rounds. |
+| An edit costs in proportion to the edit | Met: [534 bytes with 12,000 banks, and 532 with 65,536](following-edits.md#measurements). |
+| An empty validator starts as fast after 10,000 edits as after ten | Met: 0.62 against 0.87 s. |
+| So does a new client | **Missed**: 0.21 against 0.08 s. It downloads and indexes each bank that differs from the genesis. After the second run's 6,000 changed banks, `ledger show` took 0.21 to 0.22 s, of which 0.13 to 0.15 were CPU time. |
+| The checks protect the ledger when a proposal applies | Met by [confirmations](#checks-at-the-time-of-application). |
+| Another author has tried each stolen key | Met. [The second trial](independent-trial-membership.md#the-second-trial) found one more fault, which is fixed. |

@@ -106,3 +106,16 @@ Of about 36 ms for a bank and round, 4 are not the proof's, so the prover is the
 `strace` counted 424 `fsync` calls for 30 banks in two rounds. Against validators of release 0.4.2, 200 banks registered and submitted in 16 s, at the pace of 25 a second.
 
 Not measured: 5,000 banks, 100 validators or distant ones, production-size forests in a full queue, and the archives over thousands of rounds.
+
+## With relays, on a saturated host
+
+`scripts/check_processor.py` ran again at its full size, with rounds of 90 s. The agent and the validators had four cores of a Zen 4 at a load average of 100 to 200, beside compilers and a prover of low priority.
+
+| Target | Result |
+| --- | --- |
+| 3,000 of 12,000 banks miss no round across a change, a `kill -9` and a new holdout | Met: all seven records have each bank once. |
+| At most 1.5 GiB | Met: 438 MiB. |
+| At most six connections to a validator | Met, with no margin: six in one round, and otherwise three or four. |
+
+A bank and round took 56 to 77 ms of CPU time, twice as much as on the Zen 5. The last results of rounds 1 and 2 came 126 and 37 s after their deadlines, and later ones within 3 s.
+That was not traced. The second verification has the lowest priority, and the cores were never idle.

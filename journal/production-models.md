@@ -76,6 +76,19 @@ The bound that hides a forest's size is the same sum for the largest counts of i
 
 In the two worst runs, the timed multiplication took 6.2 ns instead of the usual 4.7. Another process on the same core changes it that much, and 30 ms do not represent minutes. Only this processor was measured.
 
+A later check trained five new models on 120 generated columns, and proved them on 40,000 rows with AVX-512, at a load average of about 150. The measured time includes reading the benchmark and computing its table, which the estimate excludes.
+
+| Model | Rows on which its rounding changes the prediction | Estimated; measured CPU s | Error of the time | Of the memory |
+| --- | --- | --- | --- | --- |
+| LightGBM, 700 trees of 47 leaves, twice | 1 | 7.9; 12.5, and 8.5; 10.3 | **-37%**, -17% | -9%, -10% |
+| CatBoost, 600 trees of depth 8 | 0 | 10; 11.8 | -15% | -18% |
+| XGBoost, 300 trees of depth 14 | 1 | 12; 13.7 | -12% | -18% |
+| LightGBM, 40 trees of 1,500 leaves, which are cut | 1 | 13; 14.5 | -10% | -17% |
+| LightGBM, 1,200 trees of 256 leaves | 0 | 51; 58.9 | -13% | -10% |
+
+Before rounding, each import had exactly its library's confusion matrix. So the imports meet their target, and **the time misses its 30% in 2 of 27 runs**. The first model's import had estimated 12 s a minute earlier:
+three estimates of one model on one machine differed by half, because the 30 ms that time the machine depend on the core's other thread.
+
 `check_prover_bounds` ran 12 costly forests on both backends. They took 24 to 90% of the time bound, and 44 to 71% in most cases. The smallest took 104%, so the bound gained 150 ms. 256 levels exceeded the memory by 18%, which was a missing table.
 Trained forests took 8 to 30% of their bound, and the large model 8%, because ordinary rows leave a tree early. A delay therefore still reaches its cap for the largest classes, and that cap is now three quarters of the round.
 

@@ -76,3 +76,20 @@ The count omits one inlined map removal for each response. It was one run of `zk
 linear models on 64 rows, so real ones lower the share. It has not been measured with 100 validators, where comparing the forwarded certificates adds about 20,000 map look-ups to a round.
 
 A timeline of 7 validators has 0.8 KB. With 12,000 members and 7 validators, two of them of release 0.4.2, `ledger timeline` took 0.18 s, and 2.7 s while one validator was paused.
+
+## With batches and relays
+
+These runs had seven validator processes at a 100 ms round trip, and a processor that relayed about nine tenths of the proofs. All but the last two rows are `workloads/timeline-causes.toml`.
+
+| Fault | The timeline's cause | Delay |
+| --- | --- | --- |
+| A proposer that equivocates | `invalid_proposal`, with its name | 1.9 s |
+| One validator's links are 0.8 s slower | `slow_link`, with its name | 0.7 s |
+| One validator gets 1% of a core | `paused`, with its name | 0.7 s |
+| Five validators are paused until 4 s after the deadline | `paused`, with all five names | 4.0 s |
+| The same workload with only a `stalling_bank` | `bank`, with one bank's name | 12.0 s |
+| A hung `fsync`, in the test `names_a_slow_disk`, which has no relay | `slow_disk`, with its name | |
+
+In an earlier order of these faults, the liar came in the round after its own quota. That round was reported in 0.35 s, and had no cause.
+
+The recording again took 0.18% of the validators' CPU time: 16 of 8,785 samples, in a burst of 800 of the cheapest proofs within 7 s, of which 80% were in batches and 30% relayed.
