@@ -93,6 +93,10 @@ async fn run_agent(session: Arc<Session>, bank: usize, start_us: u64) {
     // The start of the round after the last one coincides with the last results.
     for round in 1..=workload.last_round + Round::from(workload.should_read_results()) {
         let agent = session.get_agent(bank, round);
+        if workload.holdout.is_some_and(|holdout| !holdout.has_submissions(round - 1)) {
+            // The previous round has no result, whose read would have ended the count of its bytes.
+            agent.counter.take_count();
+        }
         if round > 1 {
             wait_for_start_time(agent.client.get_reader()).await;
         }
