@@ -65,3 +65,63 @@ Background batches were postponed for at most 2 s, and so began in the middle of
 | Over two full batches of proofs queue for each worker | Every 49 ms | Every 99 ms | 680 fewer writes and reads a second, or 0.08 cores at 30 µs for each packet and acknowledgment. The verdicts wait longer than the pieces then. |
 
 We also tried a longer time slice for the verifiers, so that any other thread preempts them. The test machine's load of 140 hid any effect, and it is not built.
+
+## On 100 machines
+
+With these changes and the submitter's, the spike's p99 was 1.57 to 1.64 s while no live host was badly starved, against 1.68 to 2.15 s for the earlier code. The changes were not timed separately there, and the wait for verdicts alone
+shows no gain: its p99 was 0.5 to 0.7 s with either. Where one live host lost 42 to 65% of its time to its hypervisor, its votes made the p99 2.5 to 4.3 s. `SCHED_IDLE` for the verifiers gained nothing.
+
+What stands in the way of 1 s is that host in an exact quorum, and otherwise CPU time: requests and the kernel take two of four cores. No single item of the requests' profile exceeds 1.5% of a host, so we cut none.
+
+## A validator's other targets
+
+These ran on six shared cores of a host whose load was 130 to 650. Equal builds differ by a third there.
+
+| Target | Result |
+| --- | --- |
+| 260 µs of requests for each submission, 80% hosted | **Missed:** 334 µs in one run of [the spike at one validator](../experiments/validator-capacity), at a load of 600. The API's threads took 127, signatures 116, consensus 50 and storage 41. The time is [spread thin](batched-admission.md#the-cost-of-requests). |
+| No more than before batches for lone banks | Met: 623 µs in one run, against 698 and 778. |
+| Capacity grows with the cores up to 16 | **Not measured**, for lack of 16 idle cores. The only serial thread, consensus, took 50 and 69 µs, which allows 20,000 and 14,000 submissions a second. |
+| Over 90% of the capacity in an overload, and at most 1.2 times the bytes | Met, [below](#overload). |
+| A slow validator of an exact quorum loses nothing that fits | Met, [below](#overload). |
+| Beside healthy validators, stalling banks delay a record by at most 15 s | Met while no validator has waits of 100 ms: 10.8 s in one run at 250 ms, and 14.8 s in one with relays. **Missed** beyond that. Ten such waits can precede an honest certificate, so [the cutoff must move](submitter-timeout.md#short-waits) by up to 10 s. |
+
+The first two runs verified 56% and 51% of the proofs at the priority of a receipt, against the least of 51%, in batches of 30.
+
+### Overload
+
+This is `slow-quorum` with 3,000 banks. The loads of a series ran at the same time, so that they had the same noise. [Earlier runs](overload.md#a-slow-validator) one after another had shown 78 to 87% at three times the capacity.
+
+| Offered, a second | 200 | 400 | 1,350 | Worst share of the rate at 200 |
+| --- | --- | --- | --- | --- |
+| Receipts a second | 157 | 152 | 156 | 97% |
+| Second series | 165 | 158 | 168 | 96% |
+| At a load of 590, where the generator lagged by 2 to 8 s | 106 | 101 | 116 | 95% |
+
+In the first two series that is 1.2, 2.5 and 8.4 times the capacity. No request to the slow validator was repeated. Alone, a submission caused 21,634 bytes on all connections at 80 a second, and 25,235 at 1,350, or 1.17 times as many.
+
+The loads that lost submissions in release 0.4.2 were registrations. These single runs have submissions, which cost more, and so start earlier: within 20 s from T − 55 s.
+
+| Banks | Connections | The slow validator's share of a core | Lost with 0.4.2 | Lost now | Last receipt |
+| --- | --- | --- | --- | --- | --- |
+| 12,000 | New | 25% | 0 | 0 | T − 24 s |
+| 12,000 | New | 15% | 7,014 | 0 | T + 30 s |
+| 3,900 | New | 7% | 590 | 0 | T + 8 s |
+| 3,900 | Opened in advance | 3% | 2,619 | 0 | T + 32 s |
+
+The first and third run **failed the check `recovery`**: the slow validator stored the record in time, but reported it only with the next round. A test suite had started on the same cores and left none idle,
+and the background verifiers got 1 to 3% of a core. That is [a known issue](../docs/known-issues.md#delayed-rounds). The other two runs preceded the suite and passed.
+
+## The cost of a start
+
+In `churn-wan` the busiest validator took 55 CPU-s and 260 MiB, against 33 and 210 with release 0.4.2. We started one idle validator of each, with 600 banks and 50,000 rows, on AVX-512:
+
+| | Dalek's key, CPU-s | The first verifier's key and tables | All threads | Peak MiB |
+| --- | --- | --- | --- | --- |
+| 0.4.2 | 5.8 | 1.3 | 7.2 | 223 |
+| Proof version 3 | 10.3 | 2.4 | 13.1 | 254 |
+
+The widest model now has 2^19 columns on those rows instead of 2^18, and dalek's key costs 20 µs a column. That workload restarts validators, and two starts explain 12 of the 22 s, and 31 of the 50 MiB. The rest is not traced.
+
+We kept it. The hourly renewal is about 0.3% of a core, at a low priority. A key that is built on first use would instead delay the first report after a start by up to 10 s, or 20 s on 500,000 rows,
+and a registration does not reveal which widths will come.

@@ -39,7 +39,7 @@ The capacity was about 130 to 155 a second. The bytes are those that the slow va
 | 1,300 | 86, 115 | 120, 146 | 6,378, 6,078 | 5,511, 5,511 |
 
 Against the same series' rate at 195 a second, the throughput is now 78 and 87% at three times the capacity, and 90 and 93% at ten times. It was 58 and 68%, and 80 and 74%.
-The aim of 90% is not shown. The noise is as large as the gap, and the bytes show no repeated work.
+The aim of 90% is not shown. The noise is as large as the gap, and the bytes show no repeated work. [Simultaneous runs](burst-sharing.md#overload) later met it.
 
 Single runs with 7% of a core, and all banks within 6 s, show the steps. That work does not fit before the quota ends, 30 s after the deadline.
 
