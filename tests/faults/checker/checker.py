@@ -757,7 +757,7 @@ class HistoryCheck(LedgerCheck):
                     (number, bank_id, entry["rank"], entry["reward"], "0x" + entry["id"])
                     for number in range(1, last_round + 1)
                     for bank_id, entry in sorted(self.list_ranked_entries(number).items())
-                    if command[2:] in ([], [names[bank_id]])
+                    if command[2:] in ([], names[bank_id : bank_id + 1])
                 ]
             self.require("AU-8,AU-9 statements", actual == expected, command)
 
