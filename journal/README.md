@@ -178,6 +178,7 @@ its writing, so [the manual](../README.md#manual) is the authority on today's be
 - [Promise checks of release 0.2](promise-check.md)
 - [Release check of 0.3: formats, old commands and the manual](release-check-0.3.md)
 - [Promise check of release 0.3](promise-check-0.3.md)
+- [Promise check of release 0.5](promise-check-0.5.md)
 - [A second reading of three exemptions in the simulator's monitor](monitor-exemptions.md)
 - [Leads in the models and the bank's clients that were no bugs](leads-in-models-and-clients.md)
 - [The review of proof version 3](proof-3-review.md)
