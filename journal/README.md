@@ -34,6 +34,7 @@ its writing, so [the manual](../README.md#manual) is the authority on today's be
 - [Batches at the validator](batched-admission.md)
 - [The submitter of a batch](batching-submitter.md)
 - [The submitter's side of relays](relaying-submitter.md)
+- [Measuring the uplink's queue](uplink-queue.md)
 - [The validator's side of relays](relay-service.md)
 - [What a spike's receipts wait for](burst-sharing.md)
 - [Overload adds no work](overload.md)

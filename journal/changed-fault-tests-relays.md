@@ -71,7 +71,7 @@ The remaining scenarios, the directed tests with S = 60 s and the exhaustive mod
 
 ## Open work
 
-1. Let the client upload directly if that fits before T + S and a repair does not. Excuse only a bank that got `missing_proof`, or draw longer settlement intervals beside relays.
-2. Allow `missing_proof` in the simulator only for a member without its proof.
-3. Limit the excuse in `timelines` to the timeout of one attempt. It now applies only to a genesis before rules version 3.
-4. Check the entry of a `ChangeProof` that has one.
+The client now [falls back to uploads](uplink-queue.md#a-relay-near-the-end-of-the-settlement-interval), and the simulator keeps the wide excuse only for the half of its submitters that have no room for that.
+It allows `missing_proof` only for a member without its proof. The excuse in `timelines` needs rules version 1 and a liar, and lasts for one attempt.
+
+What remains: check the entry of a `ChangeProof` that has one.

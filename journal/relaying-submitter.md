@@ -54,6 +54,7 @@ A processor now also fills 80% of its uplink directly instead of 67%, and collec
 The run did not log its estimate. A round trip that is known 10 ms too long inflates a short sample by half, so each sample now includes that error. The decision also got feedback, which covers a link that becomes slower too:
 if the median validator answers over a round trip, and at least 250 ms, later than its fastest answer, that excess counts as backlog, and halves the rate once a second. The two were measured only together, and no test on one machine reproduces the loss.
 This takes the rejected option above as a last resort, with its cost: saturated validators now cause relays too.
+That diagnosis was wrong. [Pings](uplink-queue.md) have since replaced this feedback, the median validator and the fixed 50 ms.
 
 **Voters first.** 100 certificates are 550 KB, or 220 ms on 20 Mbit/s. Sending the 67 voters' first saves a computed 75 ms when the others are paused.
 

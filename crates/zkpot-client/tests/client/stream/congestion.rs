@@ -132,3 +132,22 @@ async fn a_request_that_waits_for_the_uplink_keeps_its_notice() {
     let age = processor.network.lock_conditions().max_notice_age;
     assert!(age <= Duration::from_secs(2), "a notice has lapsed after {age:?}: {result:?}");
 }
+
+async fn check_burst_after_idle_time(resets_idle_windows: bool) {
+    let processor = Processor::start_round(vec![ROUND_TRIP; 4], 125e6).await;
+    processor.network.lock_conditions().resets_idle_windows = resets_idle_windows;
+    let result = processor.submit_burst(600, 2.0).await;
+    assert!(result.max_time < 3 * ROUND_TRIP, "the burst has waited for slow start: {result:?}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_burst_takes_two_round_trips_if_the_kernel_keeps_idle_windows() {
+    check_burst_after_idle_time(false).await;
+}
+
+/// A known issue: a program can prevent the reset only by selecting BBR.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the burst has waited for slow start")]
+async fn a_burst_takes_two_round_trips_if_the_kernel_resets_idle_windows() {
+    check_burst_after_idle_time(true).await;
+}

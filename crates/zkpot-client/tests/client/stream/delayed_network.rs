@@ -1,12 +1,13 @@
 //! Validators at a distance, behind one uplink of limited rate, in virtual time.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, VecDeque};
 
 use bytes::Bytes;
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::time::sleep_until;
 use zkpot_client::{SubmitReport, verify_admission};
 use zkpot_ledger::{BatchRequest, BatchVoteRequest, Notice, Transaction};
+use zkpot_tls::SendWindow;
 
 use super::*;
 
@@ -18,6 +19,8 @@ pub struct Conditions {
     /// If set, the connections take turns, and each has an unbounded queue of its own, as in a proxy.
     /// Otherwise all share one queue.
     pub has_fair_queues: bool,
+    /// If set, a connection has TCP's initial window again after a second without data, as by Linux's default.
+    pub resets_idle_windows: bool,
     /// The validators with a lower index answer nothing.
     pub silent_count: usize,
     /// How long a request waits in a validator's queues. A ping does not wait.
@@ -66,6 +69,30 @@ pub struct DelayedNetwork {
     pub relayed_requests: Arc<Mutex<Vec<(usize, BatchVoteRequest)>>>,
 }
 
+/// The congestion window of a connection in slow start.
+struct Window {
+    length: usize,
+    /// When each chunk in flight is acknowledged, and its length.
+    acks: VecDeque<(Instant, usize)>,
+    send_time: Instant,
+}
+
+impl Window {
+    /// Waits until it has room, and adds a chunk of `length` bytes.
+    async fn add_chunk(&mut self, length: usize, round_trip: Duration) {
+        if self.send_time.elapsed() > Duration::from_secs(1) {
+            (self.length, self.acks) = (SendWindow::INITIAL.length, VecDeque::new());
+        }
+        while self.acks.iter().map(|(_, length)| length).sum::<usize>() >= self.length {
+            let (ack_time, acked_length) = self.acks.pop_front().unwrap();
+            sleep_until(ack_time).await;
+            self.length += acked_length;
+        }
+        self.send_time = Instant::now();
+        self.acks.push_back((self.send_time + round_trip, length));
+    }
+}
+
 /// Copies each chunk of `source` after `delay`. With `uplink`, it is transmitted on that first.
 fn forward_chunks(
     mut source: impl AsyncRead + Send + Unpin + 'static,
@@ -82,7 +109,12 @@ fn forward_chunks(
         {}
     });
     tokio::spawn(async move {
+        let mut window =
+            Window { length: usize::MAX / 2, acks: VecDeque::new(), send_time: Instant::now() };
         while let Some(chunk) = queued_chunks.recv().await {
+            if uplink.as_ref().is_some_and(|uplink| uplink.lock().unwrap().resets_idle_windows) {
+                window.add_chunk(chunk.len(), 2 * delay).await;
+            }
             let (end_time, should_wait) =
                 uplink.as_ref().map_or((Instant::now(), false), |uplink| {
                     let conditions = &mut *uplink.lock().unwrap();
@@ -172,6 +204,7 @@ impl DelayedNetwork {
         let conditions = Conditions {
             rate,
             has_fair_queues: false,
+            resets_idle_windows: false,
             silent_count: 0,
             request_delay: Duration::ZERO,
             relay_delay: Duration::ZERO,
