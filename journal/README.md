@@ -116,6 +116,7 @@ its writing, so [the manual](../README.md#manual) is the authority on today's be
 - [A faster forest prover for proof version 3](forest-prover.md)
 - [Forests of the size that competitions' winners train](production-models.md)
 - [The verifier's speed in proof version 3](verifier-speed-v3.md)
+- [How far a valid proof is from the verifier's roofline](verifier-roofline.md)
 - [Bounding a proof's verification time](verification-time.md)
 - [Proof version 3 against release 0.4.2](proof-3-timing.md)
 
