@@ -65,3 +65,9 @@ That is the longest step after the build, so all other steps fit beside it.
 | `saturation.rs` | The validator's start and the proofs had to fit into 3 s. | A slower setup is repeated with a later deadline. A stall of over a second near the deadline still fails these tests. |
 | `scheduling_an_old_benchmark…` | Not confirmed. A validator that adopted the clock's jump 7 s after its peers answered the next round's request, instead of refusing it with `round_not_open`. | None. The helper already repeats such a request. |
 | `serves_a_bank_while_stalled_uploads…` | Not found. It passed 134 of 134 runs on overloaded cores, and a reading of the eviction's path showed no lost wake-up. | None |
+
+## The slower backends
+
+`portable-prover` grew to 37 minutes. One test summed up to 2^20 labels for each of thousands of weights, which took half an hour on one thread without vectors. The labels enter the weights only through that sum,
+so the test now states a random one, and takes 20 s. The step also starts its test executables together, because each ends with a few long tests.
+Those of `zkpot-proof` and `zkpot-simd` then took 222 s and 1,724 CPU-s on eight cores of a Zen 3, beside builds. The step's other tests had taken 10 s.

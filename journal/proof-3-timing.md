@@ -2,7 +2,7 @@
 
 Release 0.4.2 (`a6ae45b`, proof version 2) and commit `b9d79497` (proof version 3) ran alternately, three times each, without a warm-up run.
 Cells give the median and the range of the three runs. The machine was an otherwise idle virtual machine with 32 cores of an AMD EPYC
-(Zen 3: family 25, model 1, 2.45 GHz) and 128 GiB. **It has AVX2 and no AVX-512, so every figure is for AVX2.**
+(Zen 3: family 25, model 1, 2.45 GHz) and 128 GiB. **It has AVX2 and no AVX-512, so every figure of this first series is for AVX2.**
 
 ## Proving on 500,000 rows
 
@@ -45,21 +45,71 @@ Other forests, in version 3 on 500,000 rows, from the proving runs (process CPU 
 | 500 × 63, 12; 30 (the one-thread runs) | 2.28 (2.20 to 2.94) | 4.55 (4.51 to 5.01) |
 | 1,000 × 63, 12; 433 | 2.64 (2.56 to 2.81) | 7.83 (7.41 to 8.38) |
 
+## A second series
+
+The first series kept 22 cores busy, and lacked one thread for 1,000 trees. Release 0.4.2 and commit `05a471e1` therefore ran alternately again, three times each, on the same kind of machine.
+Version 3 ran five cases at a time, each on one thread. Release 0.4.2 ran one at a time on all 32 threads, which raises its CPU time: 500 trees took 868 s on 16 above.
+No idle machine had AVX-512. That column is from a Zen 4 at a load average of 150 to 580, and was not alternated with 0.4.2.
+
+| On 500,000 rows unless stated | 0.4.2, AVX2 | Version 3, AVX2 | Version 3, AVX-512, busy |
+| --- | --- | --- | --- |
+| Prove 500 × 63 on 30 columns, CPU s | 1,150 (971 to 1,155) | 36.1 (35.5 to 41.5), nine runs | 27.1 (24.2 to 28.1) |
+| Its peak heap, MiB | 3,519 | 809 | 809 |
+| Prove 1,000 × 63 on 433 columns, CPU s | 2,708 (2,532 to 2,817) | 221 (218 to 222) | 140 (130 to 147) |
+| Its peak heap, MiB | 6,176 | 2,008 | 2,008 |
+| Verify 100 trees in a batch of 32, ms: 50,000 × 30 | first series | 1.52 (1.48 to 1.58) | 1.26 (1.06 to 1.27) |
+| 500,000 × 30 | first series | 1.81 (1.79 to 1.84) | 1.51 (1.49 to 1.51) |
+| 500,000 × 512 | first series | 1.86 (1.86 to 1.89) | 1.48 (1.16 to 1.48) |
+| The same three alone | first series | 2.8, 4.1, 6.9 | |
+| The same three on curve25519-dalek, in a batch of 32 | | 4.6, 6.0, 5.7 | |
+
+A batch repeats two distinct proofs with AVX2, and one with AVX-512. Most of the difference from the first series is probably its load: [the last changes](verifier-roofline.md) gain at most 4%.
+
+## The audit
+
+12,000 proofs on 500,000 × 512 would take well over 100 core-hours, so the figure is a sum of measured parts. The audits are real: `zkpot audit` against one validator on loopback, with a ledger from `zkpot-bench run`.
+Cells are CPU seconds on the busy Zen 4, medians and ranges of three runs, of a build before `05a471e1`. Dalek keeps AVX-512 in both columns; on the Zen 3 it is no slower than here.
+
+| Part | AVX-512 | AVX2 |
+| --- | --- | --- |
+| A: an audit of 12,000 distinct proofs on 500,000 × 30, those of `workloads/target-hosted.toml` | 33.9 (33.6 to 34.8) | 45.2 (41.0 to 46.7) |
+| B: an audit of 96 of them | 9.3 (8.7 to 9.4) | 9.9 (9.8 to 9.9) |
+| Each further proof, with its download, signature and share of dalek, in ms: (A − B) / 11,904 | 2.07 | 2.97 |
+| C: an audit of 8 forests on 500,000 × 512 (`experiments/audit/forests.toml`), with the download of the rows and the table | 7.2 (7.0 to 8.0) | 8.2 (8.1 to 8.8) |
+| D: dalek's keys and table check on 500,000 × 512, which C lacks because it rewarded nobody; one run of `time_verifier` | 7.4 | 7.4 |
+| E: 12,000 times what 100 trees on 512 columns cost more in a batch than the proofs of A | 0.4 | 2.0 |
+| **12,000 further proofs + C + D + E** | **40** | **53** |
+
+By its verification time alone, release 0.4.2 would need 5,300 s with AVX2.
+
 ## Targets
 
-| Target | AVX-512 | AVX2, on Zen 3 |
+| Target | AVX-512, on a busy Zen 4 | AVX2, on an idle Zen 3 |
 | --- | --- | --- |
-| Verify a forest in a batch, up to 512 columns: 0.9 ms; 1.8 ms | Not measured | **Missed**: 2.2 ms for 100 trees, 1.83 for 16, 2.6 for 1,000 |
-| At most 1.3 times its cost on 50,000 × 30 | Not measured | **Met**: 0.99 times on 500,000 × 512 (0.90 to 1.10), and 0.99 on 500,000 × 30 (0.93 to 1.13) |
-| Prove 500 trees on 30 columns: 20 CPU-s; 45 CPU-s | Not measured | **Met on one thread**: 41.7. Missed on eight: 53.2 |
-| The same in 1 GiB | Not measured | **Met**: at most 829 MiB |
-| Prove 1,000 trees on 433 columns: 90 CPU-s; 270 CPU-s | Not measured | **Missed** on eight threads: 306. One thread was not measured |
-| The same in 2.5 GiB | Not measured | **Met**: 2,032 MiB |
-| Audit 12,000 forests on 512 columns in 60 CPU-s | Not measured | Not measured |
+| Verify a forest in a batch, up to 512 columns: 0.9 ms; 1.8 ms | **Missed**: 1.5 ms | **Missed** by 3%: 1.86 ms for 100 trees. 16 trees on 30 columns take 1.53, and 1,000 on 433 take 2.2 |
+| At most 1.3 times its cost on 50,000 × 30 | **Met** in the median: 1.17 (0.92 to 1.40) | **Met**: 1.25 (1.17 to 1.26) |
+| Prove 500 trees on 30 columns: 20 CPU-s; 45 CPU-s | **Missed**: 27 | **Met** on one thread: 36. Eight took 53 in the first series |
+| The same in 1 GiB | **Met**: 809 MiB | **Met**: 809 MiB |
+| Prove 1,000 trees on 433 columns: 90 CPU-s; 270 CPU-s | **Missed**: 140 | **Met** on one thread: 221. Eight took 306 in the first series |
+| The same in 2.5 GiB | **Met**: 2,008 MiB | **Met**: 2,008 MiB |
+| Audit 12,000 forests on 512 columns in 60 CPU-s | **Met** as a sum of parts: 40 | **Met** as a sum of parts, on the busy Zen 4: 53 |
 
-The ratios are taken within each run. The targets were derived from measurements on one Zen 5 core, a newer processor than this one. The timed commit precedes two changes of the verifier, `37f6c438` and `5918d100`.
+The ratios are taken within each run. The targets were derived from measurements on one Zen 5 core, a newer processor than these.
 
-## Method
+What stands in the verifier's way is [its point arithmetic](verifier-roofline.md#what-stands-in-the-way). With AVX-512, the passes over the code bits and the lower feature bits take 15 of 27 s for 500 trees, and 80 of 147 s for 1,000.
+They are mostly additions that [wait for the caches](forest-prover.md#what-stands-in-the-way), so AVX-512 gains least there. With AVX2 on the same busy machine, the first pass took 6.5 s against 5.5, and the indicators 5.7 against 1.9.
+We tried four more ways to relieve the caches, on 500 trees:
+
+| Attempt | CPU s in three runs, AVX2 on the idle Zen 3 | The unchanged prover next to each |
+| --- | --- | --- |
+| A feature pass takes four digits at a time instead of eight, which halves its 512 KiB of products | 35.0, 35.9, 37.3 | 35.8, 36.7, 39.3 |
+| Blocks of 1,024 rows instead of 2,048 | 35.4, 36.9, 42.6 | 35.5, 36.1, 41.5 |
+| Steps of 4,096 rows instead of 8,192 | 35.7, 36.6, 43.5 | 35.5, 36.1, 41.5 |
+| Huge pages (`GLIBC_TUNABLES=glibc.malloc.hugetlb=1`); one pair with AVX-512, both on one core of the Zen 4 | 38.8 | 38.8 |
+
+The first gains 2 to 5%, which is within the range of the unchanged prover. None was kept.
+
+## Method of the first series
 
 The rows and forests are synthetic, from the same generators and seeds in both commits. The cases of a run ran at the same time on disjoint cores (`taskset`),
 so they shared caches and memory bandwidth: 19 cores for 0.4.2, and 22 for version 3. `ZKPOT_DISABLE_SIMD=avx512` selects AVX2 on a processor with AVX-512.
