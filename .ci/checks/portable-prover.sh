@@ -13,14 +13,24 @@ for message in map(json.loads, sys.stdin):
 
 process_ids=()
 
+# Prints the output of a command at once, so that concurrent commands do not mix their lines.
+run_buffered() {
+  local output status=0
+  output=$("$@") || status=$?
+  echo "$output"
+  return $status
+}
+export -f run_buffered
+
 # Starts all test executables of a crate at once, because each ends with a few long tests.
 # Arguments: the crate, and options for each executable.
 start_tests() {
   local crate_executables
   crate_executables=$(grep "^$1 " <<<"$executables" | cut -d ' ' -f 2-)
   (
-    (cd "crates/$1" && xargs -P 0 -I {} env {} --quiet "${@:2}" <<<"$crate_executables") |
-      .ci/require-passed-test
+    cd "crates/$1"
+    xargs -P 0 -I {} bash -c 'run_buffered "$@"' _ {} --quiet "${@:2}" <<<"$crate_executables" |
+      ../../.ci/require-passed-test
   ) &
   process_ids+=($!)
 }
