@@ -267,6 +267,18 @@ fn a_curator_s_database_of_format_4_keeps_its_rows_and_its_unreleased_holdouts()
     check_curator_directory("format-4.tar.gz", ["10dc615a", "4e5a47d1"]);
 }
 
+#[test]
+fn a_curator_s_database_of_format_5_keeps_its_rows_and_its_unreleased_holdouts() {
+    // This release names a directory after each pending holdout's digest, and a file in it after its source.
+    let workspace = extract_archive("format-5.tar.gz");
+    let mut directories =
+        zkpot_files::list_directory(&workspace.get_path("curator/history/names")).unwrap();
+    directories
+        .sort_by_key(|path| fs::read_dir(path).unwrap().next().unwrap().unwrap().file_name());
+    let digests = [0, 1].map(|index| directories[index].file_name().unwrap().to_str().unwrap());
+    check_curator_directory("format-5.tar.gz", digests);
+}
+
 /// These releases have also withdrawn file 104, and recorded that they sent no release of 102.
 fn check_curator_directory(archive_name: &str, digest_prefixes: [&str; 2]) {
     let workspace = extract_archive(archive_name);

@@ -16,7 +16,7 @@ use zkpot_node::ValidatorConfig;
 
 use crate::resumed_ledger::{RESUMED_ROUND, ResumedLedger, TIMEOUT};
 use crate::stored_formats::{
-    FORMAT_1, FORMAT_2, FORMAT_3, FORMAT_4, Fixture, assert_contains, read_reports,
+    FORMAT_1, FORMAT_2, FORMAT_3, FORMAT_4, FORMAT_5, Fixture, assert_contains, read_reports,
 };
 
 async fn activate_rules_3(session: &Session, operator_keys: &[SecretKey]) {
@@ -137,7 +137,7 @@ fn directories_of_format_2_are_packed_and_pass_an_audit() {
 
 /// The archive's validators have packed rounds 1 to 6, and reported round 7. With the default settings,
 /// they prune no further round and adopt no further state.
-fn resume_packed_ledger(fixture: &Fixture) -> ResumedLedger {
+pub fn resume_packed_ledger(fixture: &Fixture) -> ResumedLedger {
     let ledger = ResumedLedger::new(fixture, |text| {
         text.replace("log_retention", "# log_retention").replace("parameters.", "# parameters.")
     });
@@ -158,6 +158,11 @@ fn directories_of_format_3_serve_every_round_and_none_of_their_packs_or_states_i
 #[test]
 fn directories_of_format_4_serve_every_round_and_none_of_their_packs_or_states_is_replaced() {
     check_packed_directories(&FORMAT_4);
+}
+
+#[test]
+fn directories_of_format_5_serve_every_round_and_none_of_their_packs_or_states_is_replaced() {
+    check_packed_directories(&FORMAT_5);
 }
 
 /// A file that a release cannot read would be replaced, and every read would still succeed.
@@ -201,10 +206,19 @@ fn check_packed_directories(fixture: &Fixture) {
     }
 }
 
-/// Validators of different releases must compute the same shards.
 #[test]
 fn the_deleted_packs_shards_and_states_of_format_3_are_written_again_with_the_same_bytes() {
-    let ledger = resume_packed_ledger(&FORMAT_3);
+    check_rewritten_files(&FORMAT_3);
+}
+
+#[test]
+fn the_deleted_packs_shards_and_states_of_format_5_are_written_again_with_the_same_bytes() {
+    check_rewritten_files(&FORMAT_5);
+}
+
+/// Validators of different releases must compute the same shards.
+fn check_rewritten_files(fixture: &Fixture) {
+    let ledger = resume_packed_ledger(fixture);
     let directories = ["packs", "states"].map(|name| ledger.configs[3].data_directory.join(name));
     let files = directories.into_iter().flat_map(read_modification_times);
     let expected_files = Vec::from_iter(files.map(|(path, _)| (fs::read(&path).unwrap(), path)));

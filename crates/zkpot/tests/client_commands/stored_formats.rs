@@ -53,6 +53,10 @@ pub const FORMAT_3: Fixture =
 /// The same consortium of release 0.4, whose log frames have tags.
 pub const FORMAT_4: Fixture = Fixture { archive_name: "format-4.tar.gz", ..FORMAT_3 };
 
+/// Release 0.5 adds a processor with two banks, relayed submissions, a registrar's edits and proposals.
+pub const FORMAT_5: Fixture =
+    Fixture { archive_name: "format-5.tar.gz", saved_count: 53, ..FORMAT_4 };
+
 pub fn extract_archive(name: &str) -> Workspace {
     let workspace = Workspace::new();
     let status = Command::new("tar")
@@ -174,7 +178,14 @@ impl Fixture {
                 let fetch_record =
                     || runtime.block_on(endpoint.fetch_record(selector, Duration::ZERO));
                 wait_until("the validator serves the record", || fetch_record().is_ok());
-                let record = chain.verify_record(fetch_record().unwrap()).unwrap();
+                // A client stores only the newest members, so an audit checks the rewards after their edits.
+                let record = match chain.has_exact_members(round) {
+                    true => chain.verify_record(fetch_record().unwrap()),
+                    false => {
+                        chain.get_committee(round).unwrap().verify_record(fetch_record().unwrap())
+                    }
+                };
+                let record = record.unwrap();
                 assert!(record.record.find_entry_index(id).is_some(), "{id} of round {round}");
                 let actual = runtime.block_on(endpoint.fetch_transaction(round, id)).unwrap();
                 assert_eq!(&actual, expected);
@@ -239,6 +250,11 @@ fn offline_commands_read_the_files_of_format_4() {
 }
 
 #[test]
+fn offline_commands_read_the_files_of_format_5() {
+    FORMAT_5.check_offline_commands();
+}
+
+#[test]
 fn a_validator_continues_on_a_database_of_format_1() {
     FORMAT_1.check_validators();
 }
@@ -249,8 +265,8 @@ fn validators_continue_on_databases_of_format_2() {
 }
 
 #[test]
-fn encrypted_state_directories_of_formats_2_to_4_have_the_registered_model() {
-    [FORMAT_2, FORMAT_3, FORMAT_4].iter().for_each(check_encrypted_model);
+fn encrypted_state_directories_of_formats_2_to_5_have_the_registered_model() {
+    [FORMAT_2, FORMAT_3, FORMAT_4, FORMAT_5].iter().for_each(check_encrypted_model);
 }
 
 fn check_encrypted_model(fixture: &Fixture) {
