@@ -485,3 +485,9 @@ while the last report took 7.8 s. A host with that much steal time is a 34th fai
 4. **The report** still waits until T + 0.75 s for submissions that straddle the deadline.
 
 No run had AVX2 validators, slow start, or large forests on 500,000 rows for all banks, whose proofs would take hundreds of core-hours.
+
+## The whole target
+
+Questions, written before the runs: does the whole target settle, with regions, a rolling holdout that every agent downloads, results and an audit, while 33 validators are cut off, crash and return, or lie?
+Do the changes to the ranks of verifiers and to the relay decision bring the spike back to 1 s? And what breaks first with 65,536 banks, 24,000 in 2 s, proofs of 100 KB and 256 validators?
+One machine cannot tell, because 67 live validators need 150 to 270 cores.
