@@ -32,7 +32,7 @@ Findings 1 to 3 are [fixed](membership.md#faults-found-afterwards).
 
 ## The second trial
 
-A second author, who had not written the rules or the commands either, repeated the trial as `tests/promises/check_stolen_keys.py`. Its validators serve only members, and it reads the rewards from the records.
+A second author, who had not written the rules or the commands either, repeated the trial as `tests/faults/members/check_stolen_keys.py`. Its validators serve only members, and it reads the rewards from the records.
 
 | Scenario | Result |
 | --- | --- |

@@ -68,7 +68,7 @@ These promises have their evidence elsewhere:
 | A faulty submitter delays a record by at most U, or S beside a faulty validator (S7) | The simulator and the timeout model. On real processes, only the bound S is checked. |
 | No bank makes a validator relay more than its quota (A11) | The simulator's monitor, and five rule removals |
 | No correct validator is named in a timeline | The simulator, with forged timelines |
-| The limits of each stolen key | `tests/promises/check_stolen_keys.py` |
+| The limits of each stolen key | `tests/faults/members/check_stolen_keys.py` |
 | A proof is sound and hides its model | The [soundness tests](../docs/testing.md#soundness-and-privacy), and the removals below. Neither Python checker verifies a proof. |
 
 ## Rule removals, seeds and fuzzing

@@ -32,7 +32,7 @@ run_commands() {
   local directory
   directory=$(mktemp --directory)
   python3 tests/promises/check_commands.py target/release/zkpot "$directory/run" "$RANDOM" && rm -r "$directory" &&
-    python3 tests/promises/check_stolen_keys.py target/release/zkpot
+    python3 tests/faults/members/check_stolen_keys.py target/release/zkpot
 }
 
 run_faults() {

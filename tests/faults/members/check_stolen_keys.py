@@ -1,6 +1,6 @@
 """Uses each kind of key as its thief would, and compares the result with docs/security.md.
 
-Usage: PYTHONPATH=tests python3 tests/promises/check_stolen_keys.py ZKPOT [SCENARIO...]
+Usage: PYTHONPATH=tests python3 tests/faults/members/check_stolen_keys.py ZKPOT [SCENARIO...]
 
 Each scenario uses only commands, and has its own four validators, which serve only members.
 """
