@@ -61,9 +61,7 @@ class Trial(Consortium):
 
     def read_reward(self, submission):
         record = self.run_as("auditor", f"ledger show --round {submission['round']} --wait")
-        (entry,) = [
-            e for e in record["entries"] if e["submission_id"] == submission["submission_id"]
-        ]
+        (entry,) = [e for e in record["entries"] if e["submission_id"] == submission["submission_id"]]
         return entry["reward"]
 
     def submit_model(self, sender):
@@ -125,9 +123,7 @@ def check_recovery_key(trial):
         "member remove --name a",
         "member add --name x --public-key {thief-0}",
     )
-    trial.apply_as(
-        "a-recovery", "member replace-key --public-key {thief-0} --recovery-key {thief-1}"
-    )
+    trial.apply_as("a-recovery", "member replace-key --public-key {thief-0} --recovery-key {thief-1}")
     assert trial.read_reward(trial.submit_model("thief-0")) > 0
     trial.wait_for_next_round()
     # The thief replaces the key again in the round of the registrar's remedy.
@@ -194,9 +190,7 @@ def check_operator_key(trial):
         "change propose edits.toml",
         "member freeze --name a",
     )
-    entry = trial.describe_validator(0).replace(
-        trial.public_keys["operator-0"], trial.public_keys["new"]
-    )
+    entry = trial.describe_validator(0).replace(trial.public_keys["operator-0"], trial.public_keys["new"])
     trial.sleep_until_open(trial.submit_change([f"replace_validator = {entry}"], [1, 2, 3]), 0.1)
     for index in [1, 2]:
         report = trial.run_as(f"operator-{index}", f"change approve {change_hash} --wait")
