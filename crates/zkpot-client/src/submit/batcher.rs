@@ -15,6 +15,7 @@ use zkpot_ledger::{
 
 use super::driver::Driver;
 use super::relay::should_relay;
+use super::upload_plan::UploadConditions;
 use crate::{
     LedgerReader, ON_TIME_MARGIN, SubmissionMachine, SubmitOptions, SubmitReport, get_time_ms,
 };
@@ -25,6 +26,8 @@ const BATCH_WINDOW: Duration = Duration::from_millis(25);
 /// batch costs a validator a piece from every peer, and in a spike the validators have no time to spare.
 const SPIKE_BATCH_WINDOW: Duration = Duration::from_millis(50);
 const MIN_SPIKE_MEMBER_COUNT: usize = 10;
+/// The upper limit on the interval between two batches that the uplink requires.
+const MAX_BATCH_INTERVAL: Duration = Duration::from_millis(500);
 /// Within [`ON_TIME_MARGIN`], the interval between two batches is the remaining time divided by this.
 const LATE_WINDOW_DIVISOR: u32 = 8;
 /// The lower limit on that interval. A submitter cannot keep up with a batch in each millisecond.
@@ -118,8 +121,14 @@ impl Batcher {
             let index = state.open_batches.iter().position(is_suitable).unwrap_or_else(|| {
                 let deadline_ms = committee.get_configuration().timing.get_deadline_ms(round);
                 let remaining = deadline_ms.checked_sub(get_time_ms()).map(Duration::from_millis);
-                let end_times = [BATCH_WINDOW, SPIKE_BATCH_WINDOW]
-                    .map(|window| plan_window(window, remaining, state.last_end_time, now));
+                let conditions =
+                    UploadConditions::measure(self.reader.get_connections(), &committee);
+                let interval = conditions.compute_batch_interval().min(MAX_BATCH_INTERVAL);
+                let elapsed = state.last_end_time.map_or(interval, |time| now.duration_since(time));
+                let min_window = interval.saturating_sub(elapsed);
+                let end_times = [BATCH_WINDOW, SPIKE_BATCH_WINDOW].map(|window| {
+                    plan_window(window.max(min_window), remaining, state.last_end_time, now)
+                });
                 state.last_end_time = Some(end_times[0]);
                 state.open_batches.push(self.open_batch(committee.clone(), options, end_times));
                 state.open_batches.len() - 1

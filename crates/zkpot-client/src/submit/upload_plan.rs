@@ -28,6 +28,12 @@ const MIN_FLUSH_WAIT: Duration = Duration::from_millis(8);
 const PIECE_OVERHEAD: usize = 320;
 /// The bytes of one vote in a certificate.
 const VOTE_LENGTH: usize = 81;
+/// Batches are this many times the upload of their certificates apart, so those take a quarter of the uplink.
+const INTERVAL_PER_CERTIFICATE_TIME: u32 = 4;
+/// Only a backlog causes a longer interval between batches, because the rate may be far too low.
+const MAX_CERTIFICATE_INTERVAL: Duration = Duration::from_millis(250);
+/// A backlog beyond this adds half of the excess to that interval. Direct uploads cause a shorter one.
+const MIN_INTERVAL_BACKLOG: Duration = Duration::from_millis(100);
 /// Uploads reserve the uplink for this multiple of their time, so direct ones take at most 80% of it.
 const RESERVATION_FACTOR: f64 = 1.25;
 /// A backlog delays the requests and the certificates of all later batches, so it counts this many times.
@@ -109,6 +115,14 @@ impl UploadConditions {
         direct_time + saved_time > relay_time
     }
 
+    /// Returns the least time between two batches. Each sends every validator a certificate, whatever its number
+    /// of members, and with 256 validators that takes 28 ms of 1 Gbit/s.
+    pub fn compute_batch_interval(&self) -> Duration {
+        let certificate_time = self.get_upload_time(self.get_certificate_length());
+        (certificate_time * INTERVAL_PER_CERTIFICATE_TIME).min(MAX_CERTIFICATE_INTERVAL)
+            + self.backlog.saturating_sub(MIN_INTERVAL_BACKLOG) / 2
+    }
+
     /// Returns the time of a direct upload until its certificate has arrived, with witnesses.
     pub fn estimate_direct_time(&self, proof_length: usize) -> Duration {
         self.compute_reservation(proof_length, false) + self.round_trip * 5 / 2
@@ -122,8 +136,11 @@ impl UploadConditions {
     /// Returns for how long a batch reserves the uplink: for its proofs or pieces, and its certificates.
     pub fn compute_reservation(&self, proof_length: usize, is_relayed: bool) -> Duration {
         let length = if is_relayed { self.get_piece_length(proof_length) } else { proof_length };
-        self.get_upload_time(length + get_quorum_size(self.validator_count) * VOTE_LENGTH)
-            .mul_f64(RESERVATION_FACTOR)
+        self.get_upload_time(length + self.get_certificate_length()).mul_f64(RESERVATION_FACTOR)
+    }
+
+    fn get_certificate_length(&self) -> usize {
+        get_quorum_size(self.validator_count) * VOTE_LENGTH
     }
 
     fn get_piece_length(&self, proof_length: usize) -> usize {

@@ -79,6 +79,15 @@ async fn a_burst_beyond_the_uplink_is_relayed_from_its_start() {
     assert!(result.lost_count == 0 && result.max_time.as_millis() < 800, "{result:?}");
 }
 
+/// The certificates of a batch in each 25 ms would alone fill the uplink.
+#[tokio::test(start_paused = true)]
+async fn batches_to_the_most_validators_leave_room_for_their_certificates() {
+    let processor = Processor::start_round(vec![ROUND_TRIP; 256], 125e6).await;
+    processor.network.lock_conditions().silent_count = 85;
+    let result = processor.submit_burst(6 * 134, 6.0).await;
+    assert!(result.lost_count == 0 && result.max_time < 4 * ROUND_TRIP, "{result:?}");
+}
+
 #[tokio::test(start_paused = true)]
 async fn an_uplink_that_has_become_slower_than_its_measurement_loses_nothing() {
     for (has_fair_queues, silent_count) in [(false, FAULT_LIMIT), (true, 0), (true, FAULT_LIMIT)] {
