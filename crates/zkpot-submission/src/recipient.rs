@@ -105,7 +105,8 @@ pub(crate) struct Recipient {
     pub missing: MemberSet,
     /// The relayed members whose proofs it gets directly.
     pub repaired: MemberSet,
-    /// Those of them whose relayed request may still get a `missing_proof`, which the upload has answered.
+    /// Those of them whose relayed request may still get a `missing_proof` or a `late`, after which the
+    /// upload's own answer is outstanding.
     overtaken: MemberSet,
     /// The members whose arrival it may have recorded, which makes a repetition on time (rule A1).
     arrived: MemberSet,
@@ -264,12 +265,19 @@ impl Recipient {
         self.set_phase(members & self.select_members([AwaitingVote, Missing]), Ready);
     }
 
-    /// Handles a `missing_proof` for those of `members` whose uploads are under way, and returns them.
-    pub fn take_overtaken(&mut self, members: MemberSet) -> MemberSet {
+    /// Handles a refusal with `code` for those of `members` whose uploads are under way, and returns them.
+    /// The second of two `late` answers would otherwise pass for the refusal of the witnesses.
+    pub fn take_overtaken(&mut self, members: MemberSet, code: Option<ErrorCode>) -> MemberSet {
         let members = members & self.overtaken;
+        match code {
+            Some(ErrorCode::MissingProof) => {
+                self.missing |= members - self.stored;
+                self.arrived |= members;
+            }
+            Some(ErrorCode::Late) => {}
+            _ => return MemberSet::EMPTY,
+        }
         self.overtaken -= members;
-        self.missing |= members - self.stored;
-        self.arrived |= members;
         members
     }
 

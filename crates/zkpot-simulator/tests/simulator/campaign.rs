@@ -47,6 +47,14 @@ fn a_bank_without_retries_uploads_after_a_plan_for_an_outdated_committee() {
     assert_no_failure(&run_campaign(37_376..37_377, 4..=4, 1));
 }
 
+/// A validator answers `late` to the relay and to the upload that has replaced it, and then needs witnesses.
+#[test]
+fn a_late_answer_to_a_fallback_is_no_refusal_of_the_witnesses() {
+    for seed in [55_041_985, 57_008_005] {
+        assert_no_failure(&run_campaign(seed..seed + 1, 5..=5, 1));
+    }
+}
+
 /// A known issue: two of the four validators that the bank knows are retired, and it does not retry.
 #[test]
 #[should_panic(expected = "but it reached a healthy quorum")]

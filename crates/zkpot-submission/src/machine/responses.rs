@@ -230,8 +230,8 @@ impl SubmissionMachine {
         now: Duration,
     ) {
         let (context, recipient) = (self.build_context(now), &mut self.recipients[recipient_index]);
-        if kind == RequestKind::Vote && error.get_code() == Some(ErrorCode::MissingProof) {
-            members -= recipient.take_overtaken(members);
+        if kind == RequestKind::Vote {
+            members -= recipient.take_overtaken(members, error.get_code());
         }
         recipient.handle_error(kind, members, &error, &context);
         if error.get_code() == Some(ErrorCode::OutcomeUnknown)
