@@ -56,6 +56,15 @@ So an upload's time counts 1 + wρ times. Each cell has the relayed share and th
 The limit is 0.625 s. The price is 24 relayed batches a second in the ordinary burst, where validators have idle time, instead of 15. In the spike with slow validators it is 11 instead of 17, and 62% of the proofs instead of 84%.
 Pacing direct uploads would let the others overtake them without more relays. It was not built: the rate is only a lower bound, and paced uploads could never raise it.
 
+## Certificates of many validators
+
+**A regression of the short window.** With 256 validators on their own machines, the largest processor's median was 4.2 s, and 181 on-time submissions were lost. A batch sends n certificates of q votes each, which is about 25 ms of 1 Gbit/s.
+With a batch every 32 ms, those and the headers exceed the link even if every proof is relayed. The reservations showed that backlog, but the only response to it was to relay.
+
+Batches are now at least four times that upload apart, and further behind a backlog. It is an interval since the last batch, so a rare batch does not wait for it. With 100 validators it is 17 ms, and has no effect.
+In virtual time, the slowest receipt at 134 proofs a second took 1.27 s after 6 s before, and takes 0.80 s within 30 s now. The second processor's median of 2.7 s, at half that load, was not reproduced with the old code: that run timed out.
+The reservations still omit the members' headers, so only the pings cover those.
+
 ## Regions
 
 The decision read the median validator's round trip, but a receipt waits for a quorum. It now reads the farthest validator of the nearest quorum whose pings are answered.
@@ -76,8 +85,8 @@ A failed relay needs up to 4 s for its repair, so a bank could lose a round that
 | Validators answer `missing_proof` earlier | It changes the validators, and causes the same uploads. |
 | Upload at the last time at which that fits, without waiting for an answer | **Built.** A processor with thousands of waiting batches would block its own certificates, so it stops at a backlog of 0.5 s. |
 
-The simulator gives half of the submitters that fallback, and owes them the receipt whenever a direct upload would fit. The others depend on the repair as before. 18,000 seeds pass.
-One of them showed the price: a healthy relay's certificate waits behind the fallback's upload, so the bound on such a receipt has one more request.
+The simulator gives half of the submitters that fallback, and owes them the receipt whenever a direct upload would fit. The others depend on the repair as before. 18,000 seeds passed, and 60,000 more found a fault, since fixed:
+with two requests outstanding, the second `late` passed for a refusal of the witnesses. One seed showed the price: a healthy relay's certificate waits behind the fallback's upload, so the bound on such a receipt has one more request.
 
 ## On real TCP
 
@@ -89,9 +98,9 @@ These are the [scaled loads](relaying-submitter.md#measurements) of one processo
 | 310 proofs, 31 validators, 170 Mbit/s, dilation 4; one run each, on saturated cores | 1.12; 1.24 | 1.25; 1.45 |
 
 **The second row is worse.** Its batches have two members, so they keep the short window, and its saturated validators get about half as many again. The full load has 13 members after 25 ms, and collects for 50 as before.
-Slow votes would be a better reason for the long window than the member count. That is not built.
+Both rows precede the interval for certificates, which lengthens those windows. Slow votes would be a better reason for the long window than the member count. That is not built.
 
-Twelve lone banks on 20 Mbit/s with 105 KB and 31 validators had a median of 0.87 s and a maximum of 0.97 s, while other processes took 83% of the cores.
+Twelve lone banks on 20 Mbit/s with 105 KB and 31 validators had a median of 0.87 s and a maximum of 0.97 s, while other processes took 83% of the cores. 100 validators did not start on them within 130 s.
 
 Each interface relayed a proof of 13 KB to 43 validators, through a proxy with 250 ms and 10 Mbit/s. Each sent 195 KB in all, where the copies alone would have 578.
 From a cold start, `submit --submission` took 1.3 s, of which 4.5 round trips are 1.1. With the first read and 0.2 s of proving, `submit --model` took 2.5 s and the agent 2.2. Python took 1.9 s, with its library from before these changes.
