@@ -71,3 +71,17 @@ That is the longest step after the build, so all other steps fit beside it.
 `portable-prover` grew to 37 minutes. One test summed up to 2^20 labels for each of thousands of weights, which took half an hour on one thread without vectors. The labels enter the weights only through that sum,
 so the test now states a random one, and takes 20 s. The step also starts its test executables together, because each ends with a few long tests.
 Those of `zkpot-proof` and `zkpot-simd` then took 222 s and 1,724 CPU-s on eight cores of a Zen 3, beside builds. The step's other tests had taken 10 s.
+
+## Dividing the tests
+
+With rules version 4, the checks took 1,200 s after the build for 12,000 CPU-s. One step ran 107 test executables in turn on 12 cores, for 980 s at 28% of those cores. Four executables took 660 s of that,
+and mostly waited for rounds. The workloads held all 32 cores for 200 s, and used about three.
+
+| Option | Result |
+| --- | --- |
+| Five groups of executables, through Cargo's runner | Chosen. `-p` and `--exclude` resolve other features, and compile again. Two groups share 16 cores with 24 tests at a time. |
+| The CPU-bound checks on 8 cores from the start, and the workloads on 24 | Chosen. It overlaps 200 s. |
+| The CPU-bound checks under `SCHED_IDLE` on all cores | Not built. It would save an estimated 180 s more, but they would compete with the validators' low-priority threads. |
+| One `cargo build --lib --bins --tests` | It does not replace the plain build: the tests' features change half of the crates. So the plain build runs at the same time, in its own directory. |
+
+A replay of the steps' earlier times in the new lanes gives 860 s. The new groups' times in it are estimates.
