@@ -6,6 +6,7 @@ its writing, so [the manual](../README.md#manual) is the authority on today's be
 ## The main job
 
 - [Where the time goes at the target size](where-the-time-goes.md)
+- [The next limits](next-limits.md)
 - [Where the time goes with 31 validators and 600 banks](brief-size-table.md)
 - [Round timelines](round-timelines.md)
 - [From the deadline to the report](report-latency.md)
@@ -70,6 +71,7 @@ its writing, so [the manual](../README.md#manual) is the authority on today's be
 - [The validator's crates and modules](node-layout.md)
 - [One pipelined fetcher](fetcher.md)
 - [Distributing a holdout of 500,000 × 433](holdout-compression.md)
+- [Catching up and reading, beside their targets](catch-up-targets.md)
 - [A validator's size, and its check of its limits](sizing.md)
 - [A trial of stolen keys](independent-trial-membership.md)
 - [Voting before the admissions are fetched](early-votes.md)

@@ -80,4 +80,4 @@ The holdout misses half of a gigabit link, which is 62.5 MB/s. Its time includes
 A later measurement has 433 incompressible columns, the same two liars and a load average of 115, and counts from the link's first byte. In three fetches each, 130 MB reached 34, 41 and 36 MB/s, and 434 MB reached 53, 69 and 69.
 The traffic was 1.01 times the file. About 2 s of each fetch do not depend on its length, so a holdout of the target size reaches half of a gigabit link, and a smaller one does not.
 
-The backfill of real proofs beside liars has not been measured.
+[A later entry](catch-up-targets.md) has the holdout on 1 Gbit/s, and backfill beside liars.

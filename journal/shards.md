@@ -79,7 +79,7 @@ Old rounds are read rarely and stored for ever, so shards were chosen.
 
 ## Results
 
-[The manual](../docs/performance.md#old-history) has the costs by age. A pruned round takes 1,103,786 bytes, against a target of 1.2 MB: 908 KB of shard, and the rest records and signatures.
+[The figures of release 0.3](performance-0.3.md#old-history) have the costs by age. A pruned round takes 1,103,786 bytes, against a target of 1.2 MB: 908 KB of shard, and the rest records and signatures.
 The log, the index and the open holdouts stayed at 17 MB.
 
 One ledger of 31 validators, with 600 registrations in round 1 and 6,000 proofs on 50,000 rows in rounds 5 to 14, was pruned and then went through these steps in turn. Each audit

@@ -55,8 +55,8 @@ Four validators stored one round of 12,000 submissions, whose proofs were [padde
 | --- | --- | --- |
 | The pack: the record and the senders' signatures | 3,313,432, or 276 for each submission | 9 KB more, for two certificates |
 | A shard, of which two restore the proofs | 104,001,683, or 1.0008 times half of the proofs | 1/34 of the proofs. `retention = "full"` keeps the 34 data shards and its own. |
-| The log | the proofs, and 765 for each submission | About 1,600 more by calculation, because 3,400 lone or small batches have a certificate of over 4 KB |
-| The log's index | 315 for each submission, from a round of 65,536 | the same |
+| The log | the proofs, and 765 for each submission | Up to 4,700 for each, because a certificate has over 4 KB. A round at full size took 251 MB, with 194 MB of proofs and up to 17 MB of zeros. |
+| The log's index | 178 for each submission | the same, at full size |
 | The record's index, for at most 65,536 rounds | 91,136 | the same |
 | A period's state | 937,806 | the same |
 

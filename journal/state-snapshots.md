@@ -74,7 +74,7 @@ It costs a second computation of each record, at a low priority. For rounds of r
 
 ## Measurements
 
-[The performance page](../docs/performance.md#an-empty-validator) has the figures and the method. The comparison is the same program with `max_replay_round_count` at its
+[The entry of release 0.3](performance-0.3.md#an-empty-validator) has the figures and the method. The comparison is the same program with `max_replay_round_count` at its
 maximum, in alternating runs. Its 39 s are less than the 57 s of release 0.2, which were measured on fewer cores and with submissions, whose entries are longer.
 
 The 0.56 s are seven round trips. We expect TCP's slow start, which the test lacks, to add about five with 600 banks and eight with 12,000. On loopback, the records of
