@@ -17,7 +17,7 @@ The workloads are `workloads/limit-*.toml`: a third of the validators are paused
 | Proofs of 105 KB, 320 a second | Nothing but the latency | Verification, by calculation: 6.8 ms a proof need 2.2 cores, or 4.1 with AVX2. Relays need up to 470 Mbit/s each way, and a week takes 1.3 TB. | Local, with [padded proofs](../experiments/limits): none of 11,699 was lost, with 786 MiB. Without its verification, such a proof costs a validator about 1.1 ms more than a small one. `limit-long-proofs` has real proofs, and was not run. |
 | The same in a spike, or on slow verifiers | Beyond 512 MiB, refused proofs were uploaded again every second. **Fixed** up to 128 KiB a bank. | [The queue](#the-queue-of-proofs) is in memory. | Local, with a queue of 32 MiB and 9,600 proofs of 20 KB: the links carried 5.1 GB instead of 0.6, and 90% of the relays needed a repair. |
 | A sender's backlog at the deadline | **On-time submissions are lost.** | A notice covers 2 s of its sender's delay, and a longer one would move the deadline. 1 Gbit/s relays 700 proofs of 105 KB a second, by calculation. | Local: 9,600 such proofs from T − 5 s on took the starved generator 11 s to send, and 7,220 were refused as late or overloaded. |
-| 256 validators | **On-time submissions are lost,** and the largest processor's receipts take 4.2 s. | Probably that processor's uplink, which was not traced. A batch sends 256 certificates of 11 KB, so 24 batches a second take 540 Mbit/s. Its notices then lapse, as in the row above. | Full, with the target's proofs: 181 of 11,699 were refused. The median was 0.65 s for small processors and 0.82 s for lone banks. The p99 of all was 6.5 s, while the median host was 61% busy. It used 921 MiB at most, and the report came at T + 5.5 s. |
+| 256 validators | **On-time submissions are lost,** and the largest processor's receipts take 4.2 s. | That processor's uplink. A batch sends 256 certificates of 11 KB, so 24 batches a second take 540 Mbit/s, and its notices lapse as in the row above. That queue was reproduced in virtual time, and the submitter now [spaces its batches](uplink-queue.md) by their fixed bytes. This run precedes that change. | Full, with the target's proofs: 181 of 11,699 were refused. The median was 0.65 s for small processors and 0.82 s for lone banks. The p99 of all was 6.5 s, while the median host was 61% busy. It used 921 MiB at most, and the report came at T + 5.5 s. |
 
 ## The queue of proofs
 
