@@ -221,7 +221,9 @@ impl Cluster {
             + self.compute_max_vote_ms(submission)
             + relay_ms
             + 2 * self.setup.bank_latency_ms.end();
+        // Rule B5: a cancelled member is withdrawn, so the round does not wait for its pieces.
         let is_excused = (verdict_at_ms >= self.compute_earliest_cutoff_ms(header.round)
+            || bank.is_cancelled && submission.relay.is_some()
             || !self.has_enough_witnesses(header))
             && *error == Refusal::Sealed { round: header.round }.into()
             || self.is_overloaded(header.round, sent_at_ms, ADMISSION_MARGIN_MS + relay_ms)
@@ -237,11 +239,12 @@ impl Cluster {
     /// and a quorum may seal without the others (rule S4).
     fn has_enough_witnesses(&self, header: &Header) -> bool {
         let Some(round) = self.monitor.get_round(header.round) else { return false };
-        let id = header.compute_id();
+        let (id, deadline_ms) = (header.compute_id(), round.context.get_deadline_ms());
+        let on_time_ms = deadline_ms - self.setup.round_duration_ms..deadline_ms;
         let logs = self.requests.iter().filter(|log| {
             log.find_member(id).is_some()
                 && log.arrival.is_host_ready
-                && log.arrival.stamp.wall_ms < round.context.get_deadline_ms()
+                && on_time_ms.contains(&log.arrival.stamp.wall_ms)
         });
         round.has_reached(Threshold::OneCorrect, HostSet::of(logs.map(|log| log.host)))
     }

@@ -55,6 +55,27 @@ fn a_late_answer_to_a_fallback_is_no_refusal_of_the_witnesses() {
     }
 }
 
+/// The request of a cancelled member still waits for its pieces when the round is sealed.
+#[test]
+fn a_withdrawn_relay_is_owed_no_vote() {
+    for seed in [58_088_817, 58_091_701] {
+        assert_no_failure(&run_campaign(seed..seed + 1, 5..=5, 1));
+    }
+}
+
+/// The transaction is on time at two of seven validators, and has reached a third before its round opened.
+#[test]
+fn an_early_request_makes_no_witness() {
+    assert_no_failure(&run_campaign(58_139_947..58_139_948, 7..=7, 1));
+}
+
+/// A known issue: a validator that has the round's record answers a batch's certificate with `outcome_unknown`.
+#[test]
+#[should_panic(expected = "but it waited for a timeout")]
+fn a_final_round_does_not_delay_the_receipt_of_a_batch() {
+    assert_no_failure(&run_campaign(58_153_404..58_153_405, 4..=4, 1));
+}
+
 /// A known issue: two of the four validators that the bank knows are retired, and it does not retry.
 #[test]
 #[should_panic(expected = "but it reached a healthy quorum")]
