@@ -666,7 +666,11 @@ class HistoryCheck(LedgerCheck):
         is_available = self.list_healthy_validators(
             self.get_round_at(event["start"]), event["start"] - 3, event["time"]
         )
-        if event.get("is_final") or is_available and final_round:
+        departures = {bank["name"]: bank["departure"] for bank in self.get_configuration(self.last_round)["banks"]}
+        if (departure := departures.get(event["member"])) and not departure["last_key"]:
+            # A key that was frozen at its bank's removal reads nothing.
+            self.require("RD-2,RD-3 access", event["status"] == 1 and "unauthorized" in str(report), case)
+        elif event.get("is_final") or is_available and final_round:
             self.require("AU-1,RD-7,ST-7 reads_succeed", event["status"] == 0, case)
         self.require(
             "AU-1,RD-7,ST-7 reads_succeed",
