@@ -229,7 +229,9 @@ run_case forest-levels forest::false_tables::rejects_change_to_each_array "$acce
   "$forms" 'let levels = ' 'let scale = ZERO * scale; let levels = '
 run_case forest-padding-rows rejects_padding_row_that "$accepted" \
   "$forms" 'sum_eq_prefix(row_point, layout.sample_count)' ONE \
-  "$digit_rounds" 'get_labels().iter()' 'get_labels().iter().chain(&[false; 512]).take(512)'
+  "$digit_rounds" 'get_labels().iter()' 'get_labels().iter().chain(&[false; 512]).take(512)' \
+  "$digit_rounds" 'build_margin_term(label_weights, sign_lane)' \
+  'LinearTerm { runs: vec![SampleRun { first_sample: 0, weight_range: 0..512, scale: ONE }], ..build_margin_term(label_weights, sign_lane) }'
 
 # Forests: the challenges.
 one_half='ONE / (ONE + ONE)'
