@@ -115,9 +115,10 @@ impl Cluster {
         let stalled_ms = 2 * (self.setup.round_duration_ms + interval_ms) + views_ms;
         // Faulty clocks can have closed rounds that lie in the future.
         let closed_until_ms = self.monitor.get_newest_round().get_deadline_ms();
+        // A slow API's queue can outlast the end of its fault, and no host counts as healthy before then.
+        let start_ms = self.get_time_ms().max(self.healthy.map_or(0, |(_, since_ms)| since_ms));
         let limit_ms =
-            self.get_time_ms().max(closed_until_ms).max(self.compute_recovery_wait_end_ms())
-                + stalled_ms;
+            start_ms.max(closed_until_ms).max(self.compute_recovery_wait_end_ms()) + stalled_ms;
         while !condition(self) {
             if self.get_time_ms() >= limit_ms {
                 return Err(Violation::Stall { goal, stalled_ms, statuses: self.describe_hosts() });

@@ -69,6 +69,12 @@ fn an_early_request_makes_no_witness() {
     assert_no_failure(&run_campaign(58_139_947..58_139_948, 7..=7, 1));
 }
 
+/// One API of an exact quorum needs over 260 s for its queue, and each round meanwhile ends at T + S.
+#[test]
+fn a_round_opens_after_a_long_queue() {
+    assert_no_failure(&run_campaign(58_183_014..58_183_015, 6..=6, 1));
+}
+
 /// A known issue: a validator that has the round's record answers a batch's certificate with `outcome_unknown`.
 #[test]
 #[should_panic(expected = "but it waited for a timeout")]
