@@ -3,7 +3,7 @@
 The problem: after the [check of 0.3](promise-check-0.3.md), admission got batches, relays and a submitter timeout, and the ledger got registrars, freezes, recovery keys and proposals.
 This check was made by an author of none of that code. It is the project's own, made by a model, and no outside audit.
 
-**Result.** No run lost a saved submission, forked, recorded a forgery or a late submission, or paid a wrong reward. It found one fault of the product, in `zkpot prove`, and five of the checks.
+**Result.** No run lost a saved submission, forked, recorded a forgery or a late submission, or paid a wrong reward. It found two faults of the product that cost a bank its round, both fixed, one slow receipt, which is a known issue, and ten faults of the checks.
 
 ## Method
 
@@ -25,7 +25,8 @@ All runs had six cores of a shared machine, at load averages of 140 to 650.
 | --- | --- | --- | --- |
 | First | 0811f63e, and a build shortly before it | 35510; 70002 to 70006 | Findings 1 and 6 |
 | After the uplink's pings and the new ranks | 8356671d | 71030, 71032: `relayed-pauses`, `hosted-stamps`, and a relaying processor under pauses | No violation |
-| Second | 2bb7cfec | 35520 | No violation |
+| Second | 2bb7cfec | 35520 | No violation, in 11 minutes |
+| Third, with the relay's fallback but before the fix of finding 7 | 1892b950 | 35530, and 55003 for `relay-fallback` | One false report, finding 10 |
 
 ## Promises and evidence
 
@@ -76,9 +77,14 @@ These promises have their evidence elsewhere:
 | Run | Commit | Result |
 | --- | --- | --- |
 | All 135 removals of protocol rules | 86e7e8a6 | All detected, in 88 CPU-minutes |
+| All 136, with the new one of the relay's fallback | 90ca1747 | All detected, in 19 CPU-minutes |
+| All 105 removals of the verifier's rules | 0811f63e, before a change to the vector kernels | Each lets its forgery pass, one after finding 11 |
+| 60,000 new seeds, from 55,000,000 and 57,000,000 | 90ca1747 | Finding 7, twice |
+| 200,000 new seeds, from 58,000,000 | 98fa12d3 with the fix of finding 7 | Five failures: findings 8 and 9 |
+| 100 seeds with 31 validators, from 56,000,000, and 100 from 59,000,000 | 90ca1747; with the fixes of findings 7 and 9 | No failure |
 | libFuzzer on `relay_messages`, `compressed_chunks` and `benchmark_tables`, for 600 s each on a fraction of a core | 0811f63e | No failure in 999,182, 702,954 and 21,185 inputs. The last target's inputs reached only 58 bytes. |
 
-A build for each protocol removal did not fit. Now 130 patches share one, in which an environment variable selects a patched function body. Each mutant runs its tests from the cheapest on, and ends at the first failure.
+A build for each protocol removal did not fit. Now all but five patches share one, in which an environment variable selects a patched function body. Each mutant runs its tests from the cheapest on, and ends at the first failure.
 So a removal counts as detected by any test of the simulator, the replica or the submission machine, and the run no longer says whether random seeds find it too.
 
 ## Findings
@@ -105,6 +111,23 @@ A stalled process also stays `ready` for the length of its stall, as F2 says. Ne
 
 **6. The checker made its own requests late.** It started dozens of commands in one iteration of its event loop, which stalled it for seconds on the loaded machine. Two runs therefore reported 7 members without a receipt, whose handshakes had not ended by the deadline.
 It now starts one at a time. No limit changed, and the second pass had 11 stalls in four runs, against 30 to 45 in each of those two.
+
+**7. A relay's fallback could lose an on-time submission. Fixed.** The fallback leaves two requests outstanding at a validator. If it answered both with `late`, the second answer passed for a refusal of the witnesses that followed the first.
+The bank then withdrew its votes. That needs a settlement interval of a few seconds. Seeds 55,041,985 and 57,008,005 are its regression test. The real processes of `relay-fallback` did not hit it.
+
+**8. A final round can delay a batch's receipt. Open.** In seed 58,153,404 a round became final while the certificate waited in one validator's queue, which then answered `outcome_unknown`. The third ack needed a disk that took 6 s. The submission was saved.
+
+**9. The simulator's monitor was wrong in three cases.** Each seed is now a test.
+
+| Seeds | The monitor | Why that is wrong |
+| --- | --- | --- |
+| 58,088,817 and 58,091,701 | owed a vote to a cancelled member that waited for its pieces | Its submitter has withdrawn it, so the round need not wait (B5). |
+| 58,139,947 | counted a request from before the round's opening as a witness | It is not on time (A1), which leaves two of the three witnesses. |
+| 58,183,014 | timed out before the moment from which it counts the validators as healthy | One API had a queue of over 260 s. Every round meanwhile ended at T + S. |
+
+**10. The black-box checker expected a statement for every former bank.** One had been frozen when it was removed, and such a key reads nothing. The checker now requires the denial. The same history then has no violation.
+
+**11. One removal of the verifier's rules was stale.** The forests' prover no longer weights padding rows, so the forgery of `forest-padding-rows` failed even without the rule. The removal now changes the prover too.
 
 ## Fault tests that changed since 0.4.2
 
@@ -134,7 +157,8 @@ These changed during this check:
 | The simulator allows a bank that has fallen back from its relay one more vote's time. | Yes. That bank may have uploaded twice. It is now owed its receipt where a repair would be too late, and `missing_proof` is excused only without the proof. |
 | The timelines' excuse for a new validator | Stricter: only under rules version 1, beside a liar, for one attempt |
 | The tests of the verification queue have batches of 16 instead of 8. | Yes. They follow the constant, with exact sizes. |
-| This check's own edits of the black-box checker | They add checks and traffic, and finding 6 changes when commands start. They have had no second reader. |
+| The simulator sends f + 2 approvals instead of one for a proposal. | Yes. They are the confirmations that it now needs. |
+| This check's own edits | They add checks and traffic. Finding 6 changes when commands start, and findings 9 and 10 narrow four expectations. They have had no second reader. |
 
 ## Not covered
 
