@@ -105,8 +105,10 @@ fn a_stalling_bank_holds_the_round_open_while_hosted_and_proving_banks_are_saved
         run_command(&["run", path.to_str().unwrap(), "--require-receipts"], directory.path());
     assert!(is_success && summary["outcomes"]["honest"] == json!({ "saved": 6 }), "{summary:#}");
     assert!(summary["finality_ms"]["max"].as_f64().unwrap() >= 7900.0, "{summary:#}");
-    // A new connection needs four round trips.
-    assert!(summary["receipt_ms_by_group"]["processor 0"]["p50"].as_f64().unwrap() >= 390.0);
+    // The processor's first submission needs four round trips. The others may find its connections open.
+    let receipt_ms = &summary["receipt_ms_by_group"]["processor 0"];
+    assert!(receipt_ms["max"].as_f64().unwrap() >= 390.0, "{receipt_ms}");
+    assert!(receipt_ms["p50"].as_f64().unwrap() >= 195.0, "{receipt_ms}");
     let proving = &summary["breakdown"]["phases"][0];
     assert_eq!((&proving["phase"], &proving["count"]), (&json!("proving"), &json!(2)));
     assert_eq!(summary["breakdown"]["causes"]["1"][0]["kind"], "bank", "{summary:#}");

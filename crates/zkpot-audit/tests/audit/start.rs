@@ -144,7 +144,8 @@ async fn starts_from_the_genesis_before_rules_version_3() {
     for audit in [create_audit(&cluster, 55..=56), offline] {
         assert_eq!(run_audit(audit).await.unwrap().trusted.state, None);
     }
-    assert_eq!(list_file_names(directory.path()).len(), 57);
+    // The records, the genesis and the list of contents.
+    assert_eq!(list_file_names(directory.path()).len(), 58);
 }
 
 #[tokio::test]
