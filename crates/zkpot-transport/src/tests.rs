@@ -131,6 +131,16 @@ impl TestNetwork {
         peer_indexes: &[u8],
         stream_decorator: Option<Arc<dyn StreamDecorator>>,
     ) -> TestPeer {
+        let peer = self.start_transport(index, stream_decorator);
+        peer.transport.set_peers(self.list_endpoints(peer_indexes));
+        peer
+    }
+
+    fn start_transport(
+        &self,
+        index: u8,
+        stream_decorator: Option<Arc<dyn StreamDecorator>>,
+    ) -> TestPeer {
         let mut builder = tokio::runtime::Builder::new_multi_thread();
         let runtime = builder.worker_threads(1).enable_all().build().unwrap();
         let listener = runtime.block_on(async { bind_listener(self.get_address(index)).unwrap() });
@@ -156,7 +166,6 @@ impl TestNetwork {
             temporary_directory: std::env::temp_dir(),
         };
         let transport = Transport::start(settings, listener);
-        transport.set_peers(self.list_endpoints(peer_indexes));
         TestPeer { transport, envelopes, piece_groups, runtime }
     }
 
@@ -351,6 +360,18 @@ fn rejects_a_peer_that_claims_to_be_another_peer() {
 #[test]
 fn rejects_a_peer_of_another_chain() {
     assert!(!is_accepted(1, 1, ConfigurationHash([8; 32])));
+}
+
+/// A validator listens before it has set its peers.
+#[test]
+#[should_panic(expected = "refused before set_peers")]
+fn refuses_no_connection_before_it_knows_its_peers() {
+    let network = TestNetwork::new();
+    let (receiver, _sender) = (network.start_transport(1, None), network.start_peer(0, &[1]));
+    for _ in 0..1000 {
+        assert_eq!(receiver.get_metrics().refused_connections.get(), 0, "refused before set_peers");
+        std::thread::sleep(Duration::from_millis(20));
+    }
 }
 
 #[test]
