@@ -1,7 +1,7 @@
 #!/usr/bin/env bash
 # Usage: tests/promises/check_all.sh SEED [LOG_DIRECTORY]
 # Records histories of real processes under load and faults, and checks them against every promise of
-# journal/promise-check-0.5.md. It takes under 12 minutes on six idle cores. It needs a release build, root, and
+# journal/promise-check-0.5.md. It takes about 15 minutes on six idle cores. It needs a release build, root, and
 # what tests/faults/checker/README.md lists. With ZKPOT_OLD_BINARY, it also upgrades that release under faults.
 set -euo pipefail
 cd "$(dirname "$0")/../.."
@@ -29,6 +29,7 @@ run_black_boxes() {
   run_black_box all-faults 0
   run_black_box lying-peers 1 --faulty-peers 2
   run_black_box relaying-processor 2 --latency-ms 60 --processor-mbit-s 8 --hosted-banks 24 --relaying-banks 0 --faulty-peers 1
+  run_black_box distant-banks 2 --latency-ms 60 --faults kill pause wipe
   run_black_box partitions 3 --faults partition cut_inbound cut_outbound isolate
 }
 
@@ -36,9 +37,10 @@ run_black_boxes() {
 run_workloads() {
   run_workload tests/promises/workloads/relays.toml
   run_workload tests/promises/workloads/processors.toml
+  run_workload tests/promises/workloads/changes.toml
   run_workload workloads/membership-small.toml
-  run_part malformed-batches python3 tests/faults/checker/check_malformed_batches.py $zkpot --seed $seed --rounds 5
-  run_part overlapping-processors python3 tests/faults/clients/check_overlapping_processors.py $zkpot --seed $seed --rounds 7
+  run_part malformed-batches python3 tests/faults/checker/check_malformed_batches.py $zkpot --seed $seed
+  run_part overlapping-processors python3 tests/faults/clients/check_overlapping_processors.py $zkpot --seed $seed
   [[ ! ${ZKPOT_OLD_BINARY:-} ]] || run_black_box upgrade 4 --old-binary "$ZKPOT_OLD_BINARY"
 }
 
