@@ -24,6 +24,7 @@ TEMPLATE_PATH = Path(__file__).parent.parent / "deploy/haproxy.cfg"
 VALIDATOR_COUNT = 4
 FIRST_PROXY_PORT = 9000
 ROUND_SECONDS = 4
+PEER_ADDRESS = "127.0.0.1"
 PROXY_ADDRESS = "127.0.0.8"
 NON_MEMBER_ADDRESS = "127.0.0.9"
 REFUSAL_MESSAGE = "refused a peer connection"
@@ -90,10 +91,12 @@ class ProxiedConsortium(Consortium):
             assert [entry["submission_id"] for entry in entries] == [report["submission_id"]]
 
     def list_refusals(self, index: int) -> list[dict[str, str]]:
-        """Omits those of unknown keys: a starting validator listens before it knows its peers."""
+        """Omits those of the peers, which abandon handshakes while the others start."""
         lines = (self.directory / f"validator-{index}.log").read_text().splitlines()
         refusals = [json.loads(line) for line in lines if REFUSAL_MESSAGE in line]
-        return [refusal for refusal in refusals if "is not a peer's" not in refusal["error"]]
+        return [
+            refusal for refusal in refusals if not refusal["address"].startswith(f"{PEER_ADDRESS}:")
+        ]
 
     def check_source_address(self, index: int) -> None:
         """The log must name a non-member's address, not HAProxy's, and no health check."""
