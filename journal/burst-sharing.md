@@ -68,7 +68,7 @@ We also tried a longer time slice for the verifiers, so that any other thread pr
 
 ## On 100 machines
 
-With these changes and the submitter's, the spike's p99 was 1.57 to 1.64 s while no live host was badly starved, against 1.68 to 2.15 s for the earlier code. The changes were not timed separately there, and the wait for verdicts alone
+With these changes and the submitter's, the spike's p99 was 1.57 to 1.64 s while no live host was badly starved. The earlier code took 1.68 s then, and [over 2 s beside a slower host](where-the-time-goes.md#the-spike). The changes were not timed separately there, and the wait for verdicts alone
 shows no gain: its p99 was 0.5 to 0.7 s with either. Where one live host lost 42 to 65% of its time to its hypervisor, its votes made the p99 2.5 to 4.3 s. `SCHED_IDLE` for the verifiers gained nothing.
 
 What stands in the way of 1 s is that host in an exact quorum, and otherwise CPU time: requests and the kernel take two of four cores. No single item of the requests' profile exceeds 1.5% of a host, so we cut none.
@@ -81,7 +81,8 @@ These ran on six shared cores of a host whose load was 130 to 650. Equal builds 
 | --- | --- |
 | 260 µs of requests for each submission, 80% hosted | **Missed:** 334 µs in one run of [the spike at one validator](../experiments/validator-capacity), at a load of 600. The API's threads took 127, signatures 116, consensus 50 and storage 41. The time is [spread thin](batched-admission.md#the-cost-of-requests). |
 | No more than before batches for lone banks | Met: 623 µs in one run, against 698 and 778. |
-| Capacity grows with the cores up to 16 | **Not measured**, for lack of 16 idle cores. The only serial thread, consensus, took 50 and 69 µs, which allows 20,000 and 14,000 submissions a second. |
+| Capacity grows with the cores up to 16 | Met, but less than in proportion. On an idle Zen 3, one validator got 20,000 cheap proofs in 0.1 s, 80% of them hosted. The median p99 of three runs was 4.7, 2.8, 2.0 and 1.4 s on 2, 4, 8 and 16 cores, which is at least 4,100, 6,800, 9,300 and 13,200 a second. |
+| `churn-wan` is no slower | Met. In three alternating runs of its first round on that machine, the p99 was 191 to 195 ms, against 193 to 198 for 0.4.2. The busiest validator took 40 to 42 CPU-s, against 23 to 24. |
 | Over 90% of the capacity in an overload, and at most 1.2 times the bytes | Met, [below](#overload). |
 | A slow validator of an exact quorum loses nothing that fits | Met, [below](#overload). |
 | Beside healthy validators, stalling banks delay a record by at most 15 s | Met while no validator has waits of 100 ms: 10.8 s in one run at 250 ms, and 14.8 s in one with relays. **Missed** beyond that. Ten such waits can precede an honest certificate, so [the cutoff must move](submitter-timeout.md#short-waits) by up to 10 s. |

@@ -85,3 +85,7 @@ and mostly waited for rounds. The workloads held all 32 cores for 200 s, and use
 | One `cargo build --lib --bins --tests` | It does not replace the plain build: the tests' features change half of the crates. So the plain build runs at the same time, in its own directory. |
 
 A replay of the steps' earlier times in the new lanes gives 860 s. The new groups' times in it are estimates.
+
+In a fresh clone, with the previous release and the Python packages cached, a run then took 1,289 s, of which the builds took 383. Provers and the promise check shared its cores for most of that time.
+The run before it failed three tests. One had an outdated count of an export's files. One expected a handshake for each of a processor's submissions, which reuse connections. And the check of HAProxy
+took a starting peer's abandoned handshake for a lost source address.

@@ -27,6 +27,10 @@ All runs had six cores of a shared machine, at load averages of 140 to 650.
 | After the uplink's pings and the new ranks | 8356671d | 71030, 71032: `relayed-pauses`, `hosted-stamps`, and a relaying processor under pauses | No violation |
 | Second | 2bb7cfec | 35520 | No violation, in 11 minutes |
 | Third, with the relay's fallback but before the fix of finding 7 | 1892b950 | 35530, and 55003 for `relay-fallback` | One false report, finding 10 |
+| Fourth, after the last fix, with `changes` and `distant-banks` restored | 6b86ca86 | 35540 | Ten of twelve parts passed. Two missed deadlines while a build and provers took their cores, as described below. |
+
+In the fourth pass, `membership-small` reported round 3 after 4.04 s, in rounds of 4 s, while other processes had 98% of its cores. That is the known issue of shared cores.
+In `overlapping-processors`, 19 and 5 of 80 banks missed two undisturbed rounds, and the agents' errors say that proofs did not end before the deadline. Neither lost a receipt. Each passed once with the same seed on idle cores.
 
 ## Promises and evidence
 

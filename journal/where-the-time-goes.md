@@ -462,7 +462,7 @@ The last certificate can arrive at T + 0.000 s, 1.5 round trips after its reques
   [A flush every 49 ms](relay-service.md), verifiers that pause for waiting pieces, and the other disk brought that to 55% in run 3, and the spike from 3.8 to 2.2 s. They were not measured separately.
 - **Reports after 4 s** in runs 3, 6 and 7: a relayed batch that straddled the deadline counted the paused validators as decoding for 3 s. It is now withdrawn like a direct one, and validators close at T + 0.75 s.
 - **Lone banks** all relayed in runs 1 to 7, although their links had no limit. They now [measure their uplink](relaying-submitter.md#when-to-relay) first.
-- **Run 10.** The largest processor needs 1.7 Gbit/s for direct uploads and has 1. It still relayed almost nothing, queued for up to 37 s, and lost its last submissions. [The cause](relaying-submitter.md#when-to-relay) was a decision without feedback.
+- **Run 10.** The largest processor needs 1.7 Gbit/s for direct uploads and has 1. It still relayed almost nothing, queued for up to 37 s, and lost its last submissions. We blamed a decision without feedback, but [the cause](uplink-queue.md#the-cause-of-the-loss) was a mismeasured round trip.
 
 ### Votes on headers
 
@@ -491,3 +491,195 @@ No run had AVX2 validators, slow start, or large forests on 500,000 rows for all
 Questions, written before the runs: does the whole target settle, with regions, a rolling holdout that every agent downloads, results and an audit, while 33 validators are cut off, crash and return, or lie?
 Do the changes to the ranks of verifiers and to the relay decision bring the spike back to 1 s? And what breaks first with 65,536 banks, 24,000 in 2 s, proofs of 100 KB and 256 validators?
 One machine cannot tell, because 67 live validators need 150 to 270 cores.
+
+**With a region cut off, the receipt's p99 is 0.96 s against a limit of 0.84, and the last report comes after 2.2 s against 1.15. Both are within twice the limit.
+Beside crashes and liars the receipts are too, but the reports take 22 and 14 s. With 250 ms on every link the p99 is 1.06 s, or 2.1 times its limit, and the spike takes 3.2 s. None of these lost an on-time submission.**
+
+Each validator had 4 vCPUs with only AVX2, like those of release 0.4.2's run, and 20 generators had 8 each. No host was replaced. The links had a delay but no slow start.
+Processors ran the product's submitter, but not the agent. All proofs were made beforehand, in 15 to 20 core-hours, so no bank waited for its download. Each row is one run, and 0.4.2 was not run again.
+
+| Workload | Commit | Receipt p50; p99, s | Its limit | Report: half; last, s | Its limit | Result p99, s | On-time missing | Audit, s |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| `target-forests` with 0.4.2: no processors, holdout or large forests | `a6ae45b` | 17.3; 46.2 | 0.5 | 101; 121 | 1.1 | 111 | 0 | |
+| `target`: a region of 33 is cut off | `1892b950` | 0.51; **0.96** | 0.84 | 2.12; **2.20** | 1.15 | 2.54 | 0 | 12.1 |
+| `target-crash`: 33 crash and return, then 33 others crash | `1892b950` | 0.56; **1.01** | 0.84 | 2.31; **22.4** | 1.15 | 3.06 | 0 | 12.9 |
+| `target-liars`: 33 lie | `6b86ca86` | 0.49; **0.69** | 0.84 | 14.2; **14.3** | 1.23 | 14.6 | 0 | 12.1 |
+| `target-hosted`: 250 ms, no holdout, 33 paused | `6b86ca86` | 0.74; **1.06** | 0.5 | 1.99; **6.55** | 0.99 | 2.55 | 0 | 13.6 |
+| `target-hosted-spike` | `6b86ca86` | 0.62; **3.18** | 0.5 | 2.57; **6.12** | 0.75 | 3.45 | 0 | 13.1 |
+
+The receipt's limit here is two round trips to the remaining quorum. The tables below add the relay's hop where an uplink needs it. The liars' run beats it, because most liars still gave usable votes.
+The checker found no violation in any of these histories. A submission is on time four round trips before the deadline, which is 1.7 s with regions. Of the 526 after that, 19 to 37 were refused as late.
+In `target`, all 2,430 agents had the holdout's 30 MB within 41 s of its release, and its table within 52 s. A bank received at most 98 KB in that round besides them.
+`6b86ca86` differs from `1892b950` in the submitter's spacing of batches and a fix of its fallback, and has the released product code.
+
+The regions' round trips to a quorum are mostly below 250 ms, so `target-hosted` is the harder workload for a typical receipt. The tables omit the lists of starved machines.
+
+### `target`
+
+Rounds: 1. Receipts: 11963. Validators: 100, of which at least 67 were live. Hosts: 100, with 400 cores in all. Load generators: 20. T is the deadline.
+**The receipt's p99 is 0.960 s, against a limit of 0.850 s.**
+**The last live validator reports after 2.20 s, against a limit of 1.15 s.**
+
+| Phase, in seconds | Limit | Half | 90% | 99% | Last |
+| --- | --- | --- | --- | --- | --- |
+| The generator starts the request | 0.000 | 0.000 | 0.001 | 0.004 | 0.096 |
+| A quorum of votes | 0.430 | 0.298 | 0.494 | 0.573 | 0.894 |
+| Then 34 verdicts | 0.000 | 0.000 | 0.011 | 0.034 | 0.056 |
+| Then a quorum of acks | 0.420 | 0.233 | 0.357 | 0.466 | 0.728 |
+| **Receipt** | 0.850 | 0.508 | 0.833 | 0.960 | 1.33 |
+| Of a proof that was uploaded directly |  | 0.493 | 0.882 | 0.958 | 1.33 |
+| Of a proof that was relayed |  | 0.541 | 0.816 | 0.971 | 1.19 |
+| A live validator has answered every request, after T | 0.000 | 0.192 | 0.247 | 0.356 | 0.356 |
+| It closes | 0.494 | 0.873 | 0.924 | 0.982 | 0.982 |
+| It seals | 0.604 | 1.10 | 1.20 | 1.20 | 1.20 |
+| It has the notarization | 0.934 | 1.59 | 1.62 | 1.63 | 1.63 |
+| It decides | 1.04 | 1.84 | 1.87 | 1.89 | 1.89 |
+| It has stored the record | 1.04 | 1.86 | 1.90 | 1.93 | 1.93 |
+| It has verified every proof | 0.083 | 0.458 | 0.495 | 0.554 | 0.554 |
+| **It reports, after T** | 1.15 | 2.12 | 2.14 | 2.20 | 2.20 |
+| A bank has its result, after T | 1.23 | 2.45 | 2.52 | 2.54 | 2.85 |
+
+A receipt needs 0.840 s of round trips to its nearest remaining quorum, and the longer of two queues: 0.110 s to send 67 copies of the proof over its uplink, or as many pieces and to relay them if that is faster, and 0.001 s for 34 verifications on all cores of the running validators. Each is the 99th percentile for this run's arrivals. A verification costs 2.88 ms in a full batch on generator 0.
+
+The last certificate can arrive at T + 0.494 s, 1.5 round trips after its request. A report needs 3 further round trips of 0.220 s, and the validator's own verification of every proof, which can end at T + 0.083 s. A result needs half a round trip more. Signatures, connections and disks count as free.
+
+| Median host, percent of its cores | Proofs | Signatures | Connections | Consensus, storage | Sending, receiving | Kernel, other | Stolen | Waiting for the disk | Waiting | Disk busy, % | Mbit/s out | Mbit/s in |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| T − 30 to T − 2.45, when 90% of the burst has a receipt | 38 | 5 | 4 | 5 | 4 | 21 | 2 | 1 | 21 | 11 | 75 | 75 |
+| The same, on the busiest host | 42 | 6 | 4 | 5 | 4 | 23 | 14 | 0 | 2 | 12 | 76 | 75 |
+| T to T + 2.14, when 90% have reported | 4 | 1 | 3 | 3 | 1 | 11 | 0 | 0 | 76 | 2 | 18 | 13 |
+| The same, on the busiest host | 11 | 1 | 3 | 4 | 3 | 6 | 50 | 0 | 23 | 9 | 20 | 14 |
+| T + 2.14 to T + 2.52, when 90% have a result | 0 | 0 | 4 | 3 | 0 | 11 | 0 | 1 | 82 | 1 | 73 | 4 |
+| The same, on the busiest host | 0 | 0 | 7 | 2 | 6 | 1 | 60 | 1 | 24 | 6 | 67 | 4 |
+
+- Before T, idle cores wait for requests. From T to its report, a live validator waited on average for `bank` 0.620 s, `ballots` 0.449 s, `closed` 0.260 s, `stored` 0.252 s, `verifier` 0.235 s, `manifests` 0.205 s, `proposal` 0.052 s, `disk` 0.028 s, `requests` 0.006 s, `fetch` 0.005 s.
+- The timelines of round 5 show that a bank held votes without sending its admission (up to 0.634 s, bank-11116, bank-7031, bank-396); proofs waited for the verifiers (up to 0.485 s, validator-0, validator-1, validator-5, validator-7, validator-8, 28 more).
+- 5124 of 11963 proofs were relayed, and 0 of those were repaired, by 0 uploads. A submitter sent on average 930 KB of proofs and pieces for each, instead of 1613 KB.
+- The 120 slowest receipts took at least 0.960 s. They waited 0.245 s longer than the median for the votes, while the median host was 69% busy. 49% came from the region "asia", against 16% of all. 100% were sent during the fault isolate of 33 validators, against 39% of all.
+- Validator 17 reported round 5 last, after 2.20 s, against 2.12 for the median. The tail from the 90% is 0.065 s. The reason is a slower machine. Its wait `verifier` took 0.340 s, against 0.224. Since the burst began, its CPU time was 71.3 s, against 67.1. The hypervisor took 8% of its host, against 2%.
+
+### `target-crash`
+
+| Phase, in seconds | Limit | Half | 90% | 99% | Last |
+| --- | --- | --- | --- | --- | --- |
+| A quorum of votes | 0.430 | 0.309 | 0.497 | 0.673 | 1.31 |
+| Then 34 verdicts | 0.000 | 0.000 | 0.046 | 0.068 | 0.098 |
+| Then a quorum of acks | 0.420 | 0.243 | 0.359 | 0.463 | 0.725 |
+| **Receipt** | 0.850 | 0.559 | 0.840 | 1.01 | 1.76 |
+| It closes | 0.494 | 1.10 | 1.15 | 1.21 | 1.21 |
+| It seals | 0.604 | 1.33 | 1.42 | 1.45 | 1.45 |
+| It decides | 1.04 | 2.05 | 2.09 | 2.10 | 2.10 |
+| It has verified every proof | 0.080 | 0.491 | 5.74 | 9.17 | 9.17 |
+| **It reports, after T** | 1.15 | 2.31 | 16.9 | 22.4 | 22.4 |
+| A bank has its result, after T | 1.23 | 2.66 | 2.71 | 3.06 | 7.95 |
+
+The validators that had restarted 20 s before the deadline reported last, and waited up to 20.7 s for their verifiers. They must verify the proofs that they missed, and then the rewarded ones again,
+with a key that takes [22 CPU-s after each start](../docs/performance.md#proofs). We did not separate the two. Banks read their results from the others.
+
+### `target-liars`
+
+| Phase, in seconds | Limit | Half | 90% | 99% | Last |
+| --- | --- | --- | --- | --- | --- |
+| A quorum of votes | 0.430 | 0.272 | 0.397 | 0.442 | 0.510 |
+| Then 34 verdicts | 0.000 | 0.004 | 0.030 | 0.050 | 0.171 |
+| Then a quorum of acks | 0.420 | 0.208 | 0.240 | 0.316 | 0.365 |
+| **Receipt** | 0.850 | 0.493 | 0.619 | 0.693 | 0.801 |
+| It closes | 0.567 | 0.562 | 0.612 | 0.796 | 0.796 |
+| It seals | 0.677 | 13.6 | 13.7 | 13.7 | 13.7 |
+| It decides | 1.12 | 14.1 | 14.1 | 14.1 | 14.1 |
+| It has verified every proof | 0.150 | 0.368 | 1.94 | 2.78 | 2.78 |
+| **It reports, after T** | 1.23 | 14.2 | 14.2 | 14.3 | 14.3 |
+| A bank has its result, after T | 1.30 | 14.4 | 14.5 | 14.6 | 15.5 |
+
+The correct validators closed by T + 0.8 s, and then waited 13.1 s for `Closed` from liars, which the timeline names. The wait ended 3 s after the lies did, at T + 10 s, so liars that persist would probably hold the round until T + S.
+Rule S4 needs no liar only if a quorum's announcements are exhaustive. We infer that the 19 submissions which straddled the deadline prevented that. It is the [known issue](../docs/known-issues.md#delayed-rounds) of a bank that reaches no quorum beside a liar,
+and at this size some bank does so in every round.
+
+### `target-hosted`
+
+Rounds: 1. Receipts: 11958. Validators: 100, of which at least 67 were live. Hosts: 100, with 400 cores in all. Load generators: 20. T is the deadline.
+**The receipt's p99 is 1.06 s, against a limit of 0.625 s.**
+**The last live validator reports after 6.55 s, against a limit of 0.988 s.**
+
+| Phase, in seconds | Limit | Half | 90% | 99% | Last |
+| --- | --- | --- | --- | --- | --- |
+| The generator starts the request | 0.000 | 0.000 | 0.001 | 0.006 | 0.021 |
+| A quorum of votes | 0.375 | 0.383 | 0.530 | 0.625 | 0.908 |
+| Then 34 verdicts | 0.000 | 0.012 | 0.051 | 0.062 | 0.103 |
+| Then a quorum of acks | 0.250 | 0.296 | 0.399 | 0.535 | 0.605 |
+| **Receipt** | 0.625 | 0.743 | 0.910 | 1.06 | 1.26 |
+| Of a proof that was uploaded directly |  | 0.631 | 0.798 | 0.951 | 1.07 |
+| Of a proof that was relayed |  | 0.825 | 0.965 | 1.10 | 1.26 |
+| A live validator has answered every request, after T | 0.000 | 0.083 | 0.242 | 0.631 | 0.631 |
+| It closes | 0.238 | 0.772 | 0.788 | 0.799 | 0.799 |
+| It seals | 0.363 | 0.934 | 0.946 | 0.968 | 0.968 |
+| It has the notarization | 0.738 | 1.44 | 1.46 | 1.52 | 1.52 |
+| It decides | 0.863 | 1.67 | 1.69 | 1.70 | 1.70 |
+| It has stored the record | 0.863 | 1.69 | 1.71 | 1.85 | 1.85 |
+| It has verified every proof | 0.000 | 0.229 | 0.517 | 2.97 | 2.97 |
+| **It reports, after T** | 0.988 | 1.99 | 2.01 | 6.55 | 6.55 |
+| A bank has its result, after T | 1.11 | 2.47 | 2.53 | 2.55 | 2.56 |
+
+A receipt needs 0.500 s of round trips to its nearest remaining quorum, and the longer of two queues: 0.125 s to send 67 copies of the proof over its uplink, or as many pieces and to relay them if that is faster, and 0.001 s for 34 verifications on all cores of the running validators. Each is the 99th percentile for this run's arrivals. A verification costs 2.47 ms in a full batch on generator 0.
+
+The last certificate can arrive at T + 0.238 s, 1.5 round trips after its request. A report needs 3 further round trips of 0.250 s, and the validator's own verification of every proof, which can end at T + 0.000 s. A result needs half a round trip more. Signatures, connections and disks count as free.
+
+| Median host, percent of its cores | Proofs | Signatures | Connections | Consensus, storage | Sending, receiving | Kernel, other | Stolen | Waiting for the disk | Waiting | Disk busy, % | Mbit/s out | Mbit/s in |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| T − 30 to T − 2.32, when 90% of the burst has a receipt | 39 | 5 | 4 | 4 | 3 | 22 | 2 | 1 | 21 | 9 | 74 | 74 |
+| The same, on the busiest host | 37 | 7 | 5 | 5 | 4 | 25 | 15 | 0 | 1 | 16 | 74 | 74 |
+| T to T + 2.01, when 90% have reported | 5 | 1 | 2 | 2 | 1 | 10 | 0 | 0 | 77 | 2 | 19 | 15 |
+| The same, on the busiest host | 66 | 2 | 3 | 4 | 2 | 14 | 9 | 0 | 1 | 3 | 19 | 16 |
+| T + 2.01 to T + 2.53, when 90% have a result | 0 | 0 | 2 | 3 | 1 | 7 | 1 | 0 | 86 | 0 | 6 | 4 |
+| The same, on the busiest host | 72 | 0 | 1 | 5 | 2 | 12 | 8 | 0 | 0 | 1 | 4 | 4 |
+
+- Before T, idle cores wait for requests. From T to its report, a live validator waited on average for `bank` 0.564 s, `ballots` 0.392 s, `stored` 0.287 s, `verifier` 0.271 s, `manifests` 0.205 s, `closed` 0.163 s, `proposal` 0.133 s, `disk` 0.030 s, `fetch` 0.006 s, `requests` 0.006 s.
+- The timelines of round 1 show that proofs waited for the verifiers (up to 4.78 s, validator-71); the process was paused, or got no processor (up to 0.390 s, validator-12, validator-17, validator-20, validator-21, validator-22, 28 more).
+- 4783 of 11958 proofs were relayed, and 0 of those were repaired, by 0 uploads. A submitter sent on average 976 KB of proofs and pieces for each, instead of 1613 KB.
+- The 120 slowest receipts took at least 1.06 s. They waited 0.236 s longer than the median for the votes, while the median host was 73% busy. 44% came from generator 18, against 21% of all. 44% shared the uplink of processor 1, against 21% of all. 67% waited last for validator 69, against 22% of all. 98% were relayed, against 40% of all. 99% were sent during the fault pause of 33 validators, against 40% of all.
+- Validator 71 reported round 1 last, after 6.55 s, against 1.99 for the median. The tail from the 90% is 4.54 s. The reason is a slower machine. Its wait `verifier` took 5.42 s, against 0.191. Since the burst began, its CPU time was 92.5 s, against 67.1. The hypervisor took 13% of its host, against 2%.
+
+### The spike
+
+| Phase, in seconds | Limit | Half | 90% | 99% | Last |
+| --- | --- | --- | --- | --- | --- |
+| A quorum of votes | 0.375 | 0.314 | 1.52 | 2.00 | 2.37 |
+| Then 34 verdicts | 0.001 | 0.031 | 1.08 | 1.50 | 1.69 |
+| Then a quorum of acks | 0.250 | 0.281 | 1.07 | 1.68 | 2.40 |
+| **Receipt** | 0.625 | 0.623 | 3.02 | 3.18 | 3.49 |
+| It closes | 0.000 | 0.147 | 0.163 | 0.208 | 0.208 |
+| It seals | 0.125 | 0.374 | 0.391 | 0.405 | 0.405 |
+| It decides | 0.625 | 1.10 | 1.11 | 1.12 | 1.12 |
+| It has verified every proof | 0.000 | 1.47 | 2.30 | 4.44 | 4.44 |
+| **It reports, after T** | 0.750 | 2.57 | 3.61 | 6.12 | 6.12 |
+| A bank has its result, after T | 0.875 | 2.71 | 2.91 | 3.45 | 3.66 |
+
+From T − 5 s until 90% had a receipt, the median host spent 48% on proofs, 21% on its other threads and 18% in the kernel. 8% was stolen, and 3% idle.
+
+On other machines with AVX-512, we tried to protect the votes of starved hosts. Each of the last nine rows is one spike of 4,000 in 1.67 s. Three spikes shared a run, 15 s apart, and the 33 were paused throughout.
+Steal time changed from spike to spike, so replacing hosts did not help: after the first row we replaced 14 starved ones, and the next run had new ones.
+
+| Code | Verifiers' policy | Receipt p50; p99, s | Vote p99 of the median; slowest validator, s |
+| --- | --- | --- | --- |
+| Before `9fe5149a`, the committed spike | default | 1.00; 4.32 | 0.78; 3.58, with 65% stolen |
+| The same | default | 0.64; 3.05 | 0.66; 2.27, with 41% stolen |
+| `9fe5149a` | default | 2.00; 2.52 | 0.60; 1.88, with 58% stolen |
+| | `SCHED_IDLE` | 1.44; 1.81 | 0.61; 0.98 |
+| | `SCHED_IDLE`, and no pinned thread | 1.58; 2.09 | 0.60; 1.23 |
+| `9fe5149a`, a second run | `SCHED_IDLE` | 1.37; 1.63 | 0.59; 1.02 |
+| | default | 1.26; 1.64 | 0.60; 0.88 |
+| | `SCHED_IDLE` | 1.35; 1.57 | 0.59; 0.98 |
+| `e0d9449f`, before the new ranks and pings | default | 1.39; 1.68 | 0.68; 0.99 |
+| | default | 1.72; 2.15 | 0.58; 1.68 |
+| | default | 1.53; 2.04 | 0.57; 1.45 |
+
+The receipt's p99 follows the slowest validator. Where that one took about 1 s, it was 1.6 to 1.8 s with either code and either policy. So these runs show no gain of the new ranks, and none of `SCHED_IDLE`.
+
+### What stands in the way
+
+1. **A receipt at 250 ms** has a median of 0.63 s directly and 0.83 s through a relay, which 40% need. The slowest of 67 hosts adds the rest: one was last for 67% of the slowest receipts.
+2. **The spike** needs more CPU time than four cores have in 2 s: 2,600 verifications each, while requests and the kernel take two cores. The verifier is at [1.8 times its arithmetic limit](verifier-roofline.md).
+3. **The last report** waits for the slowest validator's own verification of every proof. One slow host took 6.5 s where 90% took 2.0, and restarted ones 22 s.
+4. **Liars** delay the report whenever submissions straddle the deadline.
+
+No run had slow start, 12,000 real agents, or production-size forests for more than 1% of the banks. [The next limits](next-limits.md) has the runs beyond the target.
