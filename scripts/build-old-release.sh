@@ -5,8 +5,8 @@
 set -euo pipefail
 cd "$(dirname "$0")/.."
 
-# Release 0.4.2.
-readonly PREVIOUS_RELEASE=a6ae45b7
+# Release 0.5.0.
+readonly PREVIOUS_RELEASE=d7a7fd60
 revision=${1:-$PREVIOUS_RELEASE}
 [[ $(git rev-parse --is-shallow-repository) == false ]] || git fetch --quiet --unshallow || true
 if ! commit=$(git rev-parse --quiet --verify "$revision^{commit}"); then

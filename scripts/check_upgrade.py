@@ -30,7 +30,7 @@ READY_TIMEOUT_SECONDS = 120
 OPERATOR = "--config operator-0.toml"
 # The rounds from a holdout's cut-off to its first use, in which the curator releases it.
 RELEASE_ROUND_COUNT = 3
-NEW_RULES_VERSION = 4
+NEW_RULES_VERSION = 5
 RULES_EDIT = f"[[edits]]\nset_rules_version = {NEW_RULES_VERSION}"
 MODEL_OPTIONS = ["", "--hidden 4", "--trees 3 --leaves 4"]
 ROLLING_MODEL_OPTIONS = ["--trees 3 --leaves 4", "--trees 20 --leaves 16", "--hidden 4"]
@@ -227,7 +227,7 @@ class Upgrade:
                 for entry in entries
             )
             if name == self.bank_names[-1] and record["round"] >= activation_round:
-                # The new rules do not admit the previous release's proof version.
+                # The previous release stops at a rules version that it does not implement.
                 self.check_condition(
                     not entries and bool(errors),
                     f"{prefix}: expected only an error, but got {entries} and the errors {errors}",

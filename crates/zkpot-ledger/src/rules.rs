@@ -8,7 +8,7 @@ use zkpot_model::ProofVersion;
 use crate::{Round, Settings};
 
 /// The newest rules that this release implements. A new genesis starts with them.
-pub const NEWEST_RULES_VERSION: u32 = 4;
+pub const NEWEST_RULES_VERSION: u32 = 5;
 
 /// Marks a structure with the fields of a later version. It precedes an optional field, whose tag is
 /// 0 or 1, so an earlier decoder rejects it.
@@ -52,6 +52,11 @@ impl Settings {
     /// Returns whether `rules_version` is 4 or later.
     pub fn has_version_4_rules(&self) -> bool {
         self.rules_version >= 4
+    }
+
+    /// Returns whether `rules_version` is 5 or later.
+    pub fn has_version_5_rules(&self) -> bool {
+        self.rules_version >= 5
     }
 
     /// Returns the only proof version that these rules admit.

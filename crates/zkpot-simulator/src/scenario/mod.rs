@@ -109,7 +109,7 @@ fn draw_setup(validator_count: usize, random: &mut Random) -> Setup {
     // Each earlier version gets a tenth of the seeds, and the newest the rest.
     setup.genesis_rules_version =
         draw_one(random, &Vec::from_iter(1..=10)).min(NEWEST_RULES_VERSION);
-    if setup.genesis_rules_version == NEWEST_RULES_VERSION {
+    if setup.genesis_rules_version >= 4 {
         setup.settlement_interval_seconds = draw_one(random, &[None, None, None, Some(1), Some(3)]);
     } else {
         // An upgrade is under way.
