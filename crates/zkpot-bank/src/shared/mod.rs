@@ -2,15 +2,17 @@
 
 mod benchmarks;
 mod blocking;
+#[cfg(test)]
+mod send_permit_tests;
 
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use tokio::sync::{Semaphore, SemaphorePermit};
-use tokio::time::{Instant, sleep_until};
-use zkpot_client::ReadError;
+use tokio::time::{Instant, sleep_until, timeout};
 use zkpot_client::tasks::SingleFlight;
+use zkpot_client::{ReadError, get_time_ms};
 use zkpot_ledger::{Configuration, LedgerState, Round};
 
 use self::benchmarks::BenchmarkCache;
@@ -19,6 +21,9 @@ use crate::proof_queue::ProofQueue;
 
 /// A processor's transactions in flight: four full batches.
 const MAX_BATCHED_SEND_COUNT: usize = 256;
+/// That limit ends this long before a round's deadline. Silent validators return no permit, and a
+/// transaction that waits for one has sent no notice.
+const UNLIMITED_SEND_LEAD: Duration = Duration::from_secs(30);
 /// The first rules version that has batches.
 const BATCH_RULES_VERSION: u32 = 4;
 /// Without batches, a processor starts its transactions this far apart. A validator takes 32 vote
@@ -65,17 +70,24 @@ impl SharedState {
         self.bank_count.load(Ordering::Relaxed)
     }
 
-    /// Waits until a hosted bank may send a transaction under `configuration`. It holds the result until
-    /// it has the outcome.
-    pub async fn acquire_send_permit(&self, configuration: &Configuration) -> impl Send + use<> {
+    /// Waits until a hosted bank may send a transaction of `round`, which has `configuration`. It holds the
+    /// result until it has the outcome.
+    pub async fn acquire_send_permit(
+        &self,
+        round: Round,
+        configuration: &Configuration,
+    ) -> impl Send + use<> {
         if !self.is_processor {
             return None;
         }
-        let permit = acquire_expiring_permit(&self.send_permits, MAX_SEND_DURATION).await;
+        let remaining_ms = configuration.timing.get_deadline_ms(round).saturating_sub(get_time_ms());
+        let max_wait = Duration::from_millis(remaining_ms).saturating_sub(UNLIMITED_SEND_LEAD);
+        let permit = acquire_expiring_permit(&self.send_permits, MAX_SEND_DURATION);
+        let permit = timeout(max_wait, permit).await.ok();
         if configuration.rules_version < BATCH_RULES_VERSION {
             sleep_until(self.reserve_send_time()).await;
         }
-        Some(permit)
+        permit
     }
 
     fn reserve_send_time(&self) -> Instant {

@@ -66,7 +66,7 @@ impl StepContext {
             }
         }
         let configuration = self.bank.get_reader().get_configuration(round);
-        let _permit = self.bank.shared.acquire_send_permit(&configuration).await;
+        let _permit = self.bank.shared.acquire_send_permit(round, &configuration).await;
         // Another agent on the same directory may have read a newer model, and registered it.
         if !self.model_path.is_current() {
             return Ok(StepReport::default());

@@ -92,7 +92,7 @@ impl StepContext {
         let configuration = bank.get_reader().get_configuration(header.round);
         let _permit = match bank.session.get_send_log().has_receipt_file(header)? {
             true => None,
-            false => Some(bank.shared.acquire_send_permit(&configuration).await),
+            false => Some(bank.shared.acquire_send_permit(header.round, &configuration).await),
         };
         let (mut report, phases) =
             options.send_timed_transaction(&bank.session, transaction).await?;
