@@ -82,6 +82,13 @@ impl Relays {
         first.filter(|(other_id, ..)| other_id == id).map(|(_, state, _)| *state)
     }
 
+    /// Returns the round for which the plan with `relay_id` is being decoded. The id covers no round.
+    pub fn find_round(&self, relay_id: RelayId) -> Option<Round> {
+        let key = (*self.start_times.get(&relay_id)?, relay_id);
+        self.expected.get(&key).or_else(|| self.overdue.get(&key)).map(|relay| relay.round)
+    }
+
+    /// No relay with the id of `relay` may be open.
     pub fn insert_relay(&mut self, relay: Relay, now: Duration) {
         self.members.extend(relay.iterate_ids().map(|id| (id, DecodingState::Expected, relay.id)));
         self.payload_byte_count += relay.payload_length;
@@ -90,14 +97,20 @@ impl Relays {
     }
 
     pub fn remove_relay(&mut self, relay_id: RelayId) -> Option<Relay> {
-        let key = (self.start_times.remove(&relay_id)?, relay_id);
+        let key = (*self.start_times.get(&relay_id)?, relay_id);
         let relay = self.expected.remove(&key).or_else(|| self.overdue.remove(&key))?;
+        self.release_relay(&relay);
+        Some(relay)
+    }
+
+    /// Removes what refers to `relay`, which has been taken from its queue.
+    fn release_relay(&mut self, relay: &Relay) {
+        self.start_times.remove(&relay.id);
         for id in relay.iterate_ids() {
-            self.members.remove(&(id, DecodingState::Expected, relay_id));
-            self.members.remove(&(id, DecodingState::Overdue, relay_id));
+            self.members.remove(&(id, DecodingState::Expected, relay.id));
+            self.members.remove(&(id, DecodingState::Overdue, relay.id));
         }
         self.payload_byte_count -= relay.payload_length;
-        Some(relay)
     }
 
     pub fn take_retained(&mut self, round: Round, id: TransactionId) -> Option<Transaction> {
@@ -141,11 +154,13 @@ impl Context {
         if *input_wait >= MAX_CLIENT_WAIT {
             relays.last_behind_at = clock.get_time();
         }
-        if let Some(&(started_at, relay_id)) = relays.overdue.keys().next() {
+        if let Some(entry) = relays.overdue.first_entry() {
+            let (started_at, relay_id) = *entry.key();
             let needs_memory = relays.payload_byte_count
                 > parameters.max_pending_proof_bytes / IDLE_MEMORY_DIVISOR;
             if needs_memory || clock.is_past(started_at + MAX_RELAY_DURATION) {
-                let relay = relays.remove_relay(relay_id)?;
+                let relay = entry.remove();
+                relays.release_relay(&relay);
                 effects.emit_effect(Effect::EndRelay(relay.round, relay_id));
                 return Some(RelayTimeout::Abandoned(relay));
             }

@@ -393,8 +393,8 @@ impl Replica {
             }
             Event::HistoryPruned(round) => self.skip_pruned_rounds(round),
             Event::ProofVerified(id, verdict) => self.handle_verdict(id, verdict),
-            Event::RelayEnded { relay_id, proofs, .. } => {
-                self.handle_relay_ended(relay_id, proofs, arrival.monotonic);
+            Event::RelayEnded { round, relay_id, proofs } => {
+                self.handle_relay_ended(round, relay_id, proofs, arrival.monotonic);
             }
             Event::RewardsConfirmed(round) => self.reporter.handle_confirmation(round),
             Event::ProofDisputed(round, id) => {

@@ -12,11 +12,15 @@ impl Replica {
     /// `decoded_at` is the monotonic time at which the host had the `proofs`.
     pub(super) fn handle_relay_ended(
         &mut self,
+        round: Round,
         relay_id: RelayId,
         proofs: Vec<Option<Bytes>>,
         decoded_at: Duration,
     ) {
-        if let Some(relay) = self.context.relays.remove_relay(relay_id) {
+        // The result may be that of an abandoned relay, whose plan has since been sent for another round.
+        if self.context.relays.find_round(relay_id) == Some(round)
+            && let Some(relay) = self.context.relays.remove_relay(relay_id)
+        {
             self.finish_relay(relay, proofs, decoded_at);
         }
     }

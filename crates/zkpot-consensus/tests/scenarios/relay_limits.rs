@@ -162,3 +162,24 @@ fn undecoded_payloads_take_half_of_the_memory_and_lose_it_when_they_are_overdue(
     end_relay(&mut cluster, 0, &batches[2], 1);
     assert_eq!(get_vote(&expect_response(&mut cluster, seconds(1))), (1, 1));
 }
+
+#[test]
+fn one_plan_for_two_rounds_disables_no_timeout() {
+    let mut cluster = Cluster::start(4);
+    let sign = |round| cluster.consortium.sign_submission(0, round, 50, VALID_PROOF);
+    let mut batch = TestBatch::new(&cluster.consortium, 0, [1, 2].map(sign));
+    // The vote keeps round 1 active.
+    cluster.run_to(ROUND_DURATION - milliseconds(700));
+    cluster.request_vote(0, &cluster.sign_submission(2, 1));
+    for round in [1, 2] {
+        batch.round = round;
+        send_plan(&mut cluster, 0, &batch, build_plan(&batch, 0));
+        cluster.run_for(seconds(1));
+    }
+    cluster.run_for(seconds(15));
+    assert_eq!(cluster.nodes[0].ended_relay_count, cluster.nodes[0].relay_jobs.len());
+    let other_batch = build_batch(&cluster, 1, 1..2, 2, 5);
+    send_plan(&mut cluster, 0, &other_batch, build_plan(&other_batch, 0));
+    let response = expect_response(&mut cluster, RELAY_TIMEOUT + milliseconds(20));
+    assert_eq!(list_refusals(&response), [(0, MissingProof)]);
+}

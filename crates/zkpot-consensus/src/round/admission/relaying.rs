@@ -44,6 +44,10 @@ impl Admitter {
         if self.relay_ids.contains(&relay_id) {
             return Ok(());
         }
+        // A batch can have members of two rounds, but the host and the peers know a relay by its id alone.
+        if round.context.relays.find_round(relay_id).is_some() {
+            return Ok(());
+        }
         let find_member = |index| members.iter().find(|member| member.index == index);
         let members: Vec<_> = plan.members.iter().map(find_member).collect();
         let Some(charges) = self.compute_charges(&plan, &members, round) else { return Ok(()) };
