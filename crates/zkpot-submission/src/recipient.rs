@@ -325,8 +325,9 @@ impl Recipient {
         let members =
             members & self.select_members([if is_vote { AwaitingVote } else { AwaitingAck }]);
         let code = error.get_code();
+        // A validator records the arrival before any temporary refusal, so only `late` ends the repetitions.
         if !code.is_some_and(ErrorCode::is_refusal)
-            || (code == Some(ErrorCode::Overloaded) && !context.schedule.deadline.is_zero())
+            || (code.is_some_and(is_transient) && !context.schedule.deadline.is_zero())
         {
             self.arrived |= members;
         }

@@ -80,7 +80,8 @@ impl SharedState {
         if !self.is_processor {
             return None;
         }
-        let remaining_ms = configuration.timing.get_deadline_ms(round).saturating_sub(get_time_ms());
+        let remaining_ms =
+            configuration.timing.get_deadline_ms(round).saturating_sub(get_time_ms());
         let max_wait = Duration::from_millis(remaining_ms).saturating_sub(UNLIMITED_SEND_LEAD);
         let permit = acquire_expiring_permit(&self.send_permits, MAX_SEND_DURATION);
         let permit = timeout(max_wait, permit).await.ok();

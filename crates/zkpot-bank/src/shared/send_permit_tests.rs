@@ -15,6 +15,7 @@ async fn transactions_without_an_outcome_delay_others_only_until_the_deadline_is
     let acquire_permit =
         |_| async { (shared.acquire_send_permit(1, &configuration).await, start_time.elapsed()) };
     let results = join_all((0..5_000).map(acquire_permit)).await;
-    let count_until = |seconds| results.iter().filter(|(_, time)| time.as_secs() <= seconds).count();
+    let count_until =
+        |seconds| results.iter().filter(|(_, time)| time.as_secs() <= seconds).count();
     assert_eq!((count_until(1), count_until(50)), (MAX_BATCHED_SEND_COUNT, 5_000));
 }

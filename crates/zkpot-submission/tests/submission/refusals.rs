@@ -278,3 +278,21 @@ fn a_late_start_stops_renewing_its_votes_for_silent_validators_after_the_request
         );
     }
 }
+
+#[test]
+fn a_temporary_refusal_of_an_on_time_request_is_repeated_after_the_deadline() {
+    use ErrorCode::{BenchmarkUnavailable, NoQuorum, Recovering};
+    let resume_time = Duration::from_secs(5);
+    for (rules_version, code) in
+        [(3, NoQuorum), (4, NoQuorum), (4, Recovering), (4, BenchmarkUnavailable)]
+    {
+        let network = Network { remaining_ms: 4_000, ..Network::new(rules_version) };
+        let run = network.run_submission(|call| match call.index {
+            0..10 => refuse_connection(),
+            10 => delay_events(resume_time.saturating_sub(call.time), call.answer_correctly()),
+            _ if call.time < resume_time => call.return_error(code),
+            _ => call.answer_correctly(),
+        });
+        assert_eq!(run.get_outcome_name(), "saved", "{code:?}");
+    }
+}
