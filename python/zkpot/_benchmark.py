@@ -60,7 +60,7 @@ class Benchmark:
             ]
         template = schema_from._native if schema_from else None
         file = Rows(
-            source=to_file(rows),
+            source=to_file(rows, ignored_names),
             label_column=label_column,
             positive_label=format_label(positive_label),
             ignore_columns=ignored_names,

@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import json
 import re
 from collections.abc import Callable
 from contextlib import suppress
@@ -12,7 +13,7 @@ import numpy as np
 import pandas as pd
 
 from zkpot import _native
-from zkpot._exporters import WIDENED_FLOAT32, is_instance, list_parts
+from zkpot._exporters import WIDENED_FLOAT32, export_catboost, is_instance, list_parts
 
 # Stands for a category whose text a fetched benchmark does not have.
 UNNAMED_CATEGORY = str(1 << 30)
@@ -110,6 +111,10 @@ class EstimatorRows:
                     column = np.where(np.isin(column, known_codes), column, np.nan)
                 column = decode_categories(column, texts, names, missing_text)
             elif texts is None:
+                name = None if index is None else rows.feature_names[index]
+                with suppress(KeyError, ValueError):
+                    fill_value = float(feature_format.missing_categories[name or ""])
+                    column = np.where(np.isnan(column), fill_value, column)
                 if feature_format.float_type == WIDENED_FLOAT32:
                     column = column.astype(np.float32).astype(np.float64)
                 else:
@@ -193,6 +198,13 @@ def get_fitted_names(estimator: Any) -> list[str]:
     """Returns the estimator's names of its features, which may be generated or absent."""
     if is_instance(estimator, "lightgbm", "Booster"):
         return list(estimator.feature_name())
+    if is_instance(estimator, "catboost", "CatBoost") and estimator.get_cat_feature_indices():
+        # After `drop_unused_features`, the other features keep their positions.
+        groups = json.loads(export_catboost(estimator))["features_info"]
+        features = [*groups.get("float_features", []), *groups["categorical_features"]]
+        indexes = sorted(feature["flat_feature_index"] for feature in features)
+        names_by_index = dict(zip(indexes, estimator.feature_names_, strict=False))
+        return [names_by_index.get(index, f"dropped {index}") for index in range(indexes[-1] + 1)]
     for attribute in ["feature_names_in_", "feature_name_", "feature_names_", "feature_names"]:
         if (names := getattr(estimator, attribute, None)) is not None:
             return list(names)

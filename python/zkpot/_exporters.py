@@ -99,8 +99,8 @@ def export_estimator(
             input_columns = input_columns or fitted_names
             plain_columns, column_categories = benchmark.feature_names, benchmark.categories
             categories, numeric_names = {}, set()
-            for name, column in zip(fitted_names, input_columns, strict=False):
-                index = benchmark._native.find_column(column)
+            column_indexes = benchmark._native.find_columns(input_columns)
+            for name, index in zip(fitted_names, column_indexes, strict=False):
                 if index is not None and plain_columns[index] in column_categories:
                     categories[name] = column_categories[plain_columns[index]]
                 elif index is not None:
@@ -114,6 +114,11 @@ def export_estimator(
                 float_type,
                 has_own_threshold,
             )
+            # The importer does not see the dropped features.
+            for index, name in enumerate(input_columns):
+                is_unbound = index not in dropped_indexes and column_indexes[index] is None
+                if is_unbound and benchmark._native.find_column(name) is not None:
+                    raise ValueError(f"feature {name!r} matches only the column of another feature")
         else:
             raise TypeError(
                 "expected a model of scikit-learn, LightGBM, XGBoost, CatBoost or PyTorch"

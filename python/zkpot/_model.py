@@ -50,7 +50,7 @@ class Model:
         threshold: float | None = None,
         weight_bits: Literal[8, 16] | None = None,
         categories: Mapping[str, Iterable[Label] | None] | None = None,
-        missing_categories: Mapping[str, str | None] | None = None,
+        missing_categories: Mapping[str, Label | None] | None = None,
         missing_value: float | None = None,
         float_type: Literal["float16", "float32", "float64"] | None = None,
         validation: RowSource | None = None,
@@ -116,9 +116,10 @@ class Model:
         category_texts: dict[str, list[str] | None] = dict.fromkeys(exported.plain_columns)
         for name, values in stated_categories.items():
             category_texts[name] = None if values is None else list(map(str, values))
-        facts = TrainingFacts(
-            category_texts, dict(missing_categories or {}), missing_value, is_label_stated
-        )
+        missing_texts = {
+            name: format_label(text) for name, text in (missing_categories or {}).items()
+        }
+        facts = TrainingFacts(category_texts, missing_texts, missing_value, is_label_stated)
         native, report_text, validation_rows, texts = _native.Model.create(
             exported, facts, benchmark._native, threshold, rows, metric, weight_bits
         )

@@ -62,8 +62,11 @@ def list_category_columns(source: RowSource) -> list[str]:
     return [str(name) for name, dtype in types.items() if dtype.name == "category"]
 
 
-def to_file(source: RowSource) -> FilePath | MemoryFile:
-    """Returns a path as it is, and a DataFrame as Parquet, without a pandas index."""
+def to_file(source: RowSource, ignored_names: Sequence[str] = ()) -> FilePath | MemoryFile:
+    """Returns a path as it is, and a DataFrame as Parquet, without a pandas index.
+
+    The columns in `ignored_names` keep only their names, so they may have any type.
+    """
     if isinstance(source, str | os.PathLike):
         return source
 
@@ -74,9 +77,20 @@ def to_file(source: RowSource) -> FilePath | MemoryFile:
     file = MemoryFile()
     try:
         if isinstance(source, pd.DataFrame):
+            source = source.copy(deep=False)
+            for name in source.columns:
+                if str(name) in ignored_names:
+                    source[name] = 0
             table = pa.Table.from_pandas(source, preserve_index=False)
         elif hasattr(source, "__arrow_c_stream__"):
             table = pa.table(source)
+            for index, field in enumerate(table.schema):
+                if field.name in ignored_names:
+                    table = table.set_column(index, field.name, pa.repeat(0, len(table)))
+                # PyArrow cannot write Polars' dictionaries of string views.
+                elif pa.types.is_dictionary(field.type) and field.type.value_type == "string_view":
+                    data_type = pa.dictionary(field.type.index_type, pa.large_string())
+                    table = table.set_column(index, field.name, table[index].cast(data_type))
         else:
             raise TypeError(f"expected a path or a DataFrame, found {type(source).__name__}")
         with pa.OSFile(str(file.path), "w") as sink:

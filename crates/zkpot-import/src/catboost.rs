@@ -11,7 +11,7 @@ use zkpot_train::{
     list_spellings,
 };
 
-use crate::columns::ColumnBinding;
+use crate::columns::{ColumnBinding, MAX_MODEL_FEATURE_COUNT};
 use crate::decision::Decision;
 use crate::error::{ImportError, unsupported};
 use crate::imported_model::ImportedModel;
@@ -34,7 +34,7 @@ fn is_irrelevant(parent: &str, key: &str) -> bool {
         "features_info" => {
             "ctrs cat_features_hash text_features embedding_features estimated_features"
         }
-        "float_features" | "categorical_features" => "borders feature_index",
+        "float_features" | "categorical_features" => "borders",
         "class_params" | "multiclass_params" => "class_label_type classes_count",
         "splits" | "split" => "split_index ctr_target_border_idx",
         _ => "",
@@ -67,6 +67,8 @@ struct Features {
 struct Feature {
     #[serde(default)]
     feature_id: String,
+    /// The index among the features of its kind, by which splits name it.
+    feature_index: usize,
     flat_feature_index: usize,
     #[serde(default)]
     has_nans: bool,
@@ -74,6 +76,11 @@ struct Feature {
     /// The hashes of the categories that splits test.
     #[serde(default)]
     values: Vec<i32>,
+}
+
+/// Returns the one of `features`, which are in ascending order, whose `feature_index` is `index`.
+fn find_feature(features: &[Feature], index: usize) -> Option<&Feature> {
+    features.get(features.binary_search_by_key(&index, |feature| feature.feature_index).ok()?)
 }
 
 /// The result of comparing NaN with a border. `AsIs` gives false.
@@ -188,10 +195,15 @@ pub(super) fn import_forest(
     let mut all_features =
         Vec::from_iter(features.float_features.iter().chain(&features.categorical_features));
     all_features.sort_by_key(|feature| feature.flat_feature_index);
-    if !all_features.iter().zip(0..).all(|(feature, index)| feature.flat_feature_index == index) {
-        return Err(ImportError::Malformed { item: "flat_feature_index" });
+    let mut names = Vec::new();
+    for Feature { flat_feature_index: index, feature_id, .. } in all_features {
+        if !(names.len()..MAX_MODEL_FEATURE_COUNT).contains(index) {
+            return Err(ImportError::Malformed { item: "flat_feature_index" });
+        }
+        // `drop_unused_features` leaves gaps.
+        names.resize(*index, String::new());
+        names.push(feature_id.clone());
     }
-    let names = Vec::from_iter(all_features.iter().map(|feature| feature.feature_id.clone()));
     let reader =
         TreeReader { columns: ColumnBinding::new(schema, names.len(), &names, options)?, features };
     let mut builder = ForestBuilder::new(schema, &options.missing_categories);
@@ -310,7 +322,8 @@ impl TreeReader<'_> {
         weights: &SplitWeights,
     ) -> Vec<HashedColumn> {
         let columns = weights.0.iter().filter_map(|(index, sums)| {
-            let feature_index = self.features.categorical_features.get(*index)?.flat_feature_index;
+            let feature_index =
+                find_feature(&self.features.categorical_features, *index)?.flat_feature_index;
             let column_index = self.columns.find_column(feature_index).ok()?;
             // Without weights, any frequency is possible.
             let shares = sums.iter().map(|(hash, (passing, total))| {
@@ -387,7 +400,8 @@ impl TreeReader<'_> {
             "OnlineCtr" => return Err(unsupported::TARGET_STATISTICS),
             _ => return Err(unsupported::ESTIMATED_FEATURES),
         };
-        let feature = index.and_then(|index| features.get(index)).ok_or_else(malformed)?;
+        let feature =
+            index.and_then(|index| find_feature(features, index)).ok_or_else(malformed)?;
         let input_index = builder.find_input((feature.flat_feature_index, 0), |builder| {
             let column_index = self.columns.find_column(feature.flat_feature_index)?;
             Ok::<_, ImportError>(if is_categorical {

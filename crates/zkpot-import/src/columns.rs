@@ -3,7 +3,7 @@
 use std::collections::HashMap;
 
 use zkpot_model::FeatureSchema;
-use zkpot_tables::{check_input_columns, match_names};
+use zkpot_tables::{check_input_columns, match_features};
 
 use crate::error::ImportError;
 use crate::options::ImportOptions;
@@ -11,7 +11,7 @@ use crate::options::ImportOptions;
 /// The prefixes that LightGBM, XGBoost and CatBoost put before the index of an unnamed feature.
 const GENERATED_PREFIXES: [&str; 3] = ["Column_", "f", ""];
 /// A model may have features that the benchmark lacks, if no split tests them.
-const MAX_MODEL_FEATURE_COUNT: usize = 1 << 12;
+pub(super) const MAX_MODEL_FEATURE_COUNT: usize = 1 << 12;
 
 pub(super) struct ColumnBinding<'a> {
     column_names: Vec<&'a str>,
@@ -34,10 +34,7 @@ impl<'a> ColumnBinding<'a> {
         let column_names =
             Vec::from_iter(schema.get_columns().iter().map(|column| column.name.as_str()));
         let bind_names = |names: &[String]| {
-            Vec::from_iter(names.iter().map(|name| match match_names(&column_names, name)[..] {
-                [index] => (name.clone(), Some(index)),
-                _ => (name.clone(), None),
-            }))
+            Vec::from_iter(names.iter().cloned().zip(match_features(&column_names, names)))
         };
         let (mut features, mut is_order_assumed) = (Vec::new(), false);
         if !options.input_columns.is_empty() {

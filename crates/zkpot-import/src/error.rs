@@ -40,8 +40,8 @@ pub enum ImportError {
     )]
     FeatureCount { expected: usize, actual: usize },
     #[error(
-        "feature {name:?} matches no single column of the benchmark, which has {columns:?}; train \
-         without it, or list the model's columns in order with --input-columns"
+        "feature {name:?} matches no single column of the benchmark, which has {columns:?}, or only \
+         that of another feature; train without it, or list the model's columns in order with --input-columns"
     )]
     UnknownColumn { name: String, columns: String },
     #[error(
@@ -157,6 +157,11 @@ pub(super) mod unsupported {
     pub const XGBOOST_SHORT_SETS: ImportError = describe_unsupported(
         "XGBoost before 1.7.3 predicts categories with codes from 32 up differently from how it \
          trained them; load, check and save the model with a later release",
+    );
+    pub const XGBOOST_PARALLEL_TREES: ImportError = describe_unsupported(
+        "XGBoost before 1.6 does not save how many trees an iteration has; call \
+         booster.set_attr(num_parallel_tree=\"1\"), with that parameter's value in training, and save \
+         the model again",
     );
     pub const CATBOOST_BINARY: ImportError = describe_unsupported(
         "this is CatBoost's binary format; save the model with save_model(\"model.json\", \

@@ -107,9 +107,9 @@ fn import_content(
         applied_indexes = apply_missing_categories(&mut forest, schema, options)?;
         model.source = forest.with_float16_columns(schema).into();
     }
+    model.unnamed_codes = model.list_unnamed_codes(schema, options, &applied_indexes);
     model.apply_sentinel_categories(schema, options, &applied_indexes)?;
     model.check_missing_categories(schema, options)?;
-    model.unnamed_codes = model.list_unnamed_codes(schema, options);
     if options.missing_value.is_some() {
         model.missing_value_record = MissingValueRecord::Complete;
     }

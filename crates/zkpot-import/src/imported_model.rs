@@ -4,7 +4,7 @@ use zkpot_train::{CategoryBindings, SourceForest, SourceModel};
 
 use crate::missing_value::MissingValueRecord;
 use crate::unmatched_hash::HashedColumn;
-use crate::unnamed_codes::UnnamedCode;
+use crate::unnamed_codes::UnnamedCodes;
 
 /// A source model, and what its file has left to the importer.
 #[derive(Debug)]
@@ -39,7 +39,7 @@ pub struct ImportedModel {
     /// The index of each column whose stated category only empty cells get, and its text. A cell with
     /// that text is unseen in the source model too, so no comparison would count it.
     pub(crate) empty_cell_categories: Vec<(usize, String)>,
-    pub(crate) unnamed_codes: Vec<UnnamedCode>,
+    pub(crate) unnamed_codes: Vec<UnnamedCodes>,
 }
 
 impl ImportedModel {

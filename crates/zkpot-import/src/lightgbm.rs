@@ -177,15 +177,21 @@ impl TreeReader<'_> {
         {
             return Err(ImportError::Malformed { item: "number of nodes in a tree" });
         }
-        let read_set = |builder: &mut ForestBuilder, index: f64| {
+        // Each split has a set of its own, which bounds the time for their words.
+        let mut unread_word_count = set_words.len();
+        let mut read_set = |builder: &mut ForestBuilder, index: f64| {
             let words = match set_boundaries.get(index as usize..) {
                 Some(&[start, end, ..]) => set_words.get(start..end),
                 _ => None,
             };
-            let words = words.ok_or(ImportError::Malformed { item: "cat_boundaries" })?;
-            builder.add_size(words.len())?;
-            let members =
-                (0..words.len() * 32).filter(|bit| words[bit / 32] >> (bit % 32) & 1 == 1);
+            let words = (words.filter(|words| words.len() <= unread_word_count))
+                .ok_or(ImportError::Malformed { item: "cat_boundaries" })?;
+            unread_word_count -= words.len();
+            builder.check_size(words.iter().map(|word| word.count_ones() as usize).sum())?;
+            let used_words = words.iter().enumerate().filter(|(_, word)| **word != 0);
+            let members = used_words.flat_map(|(index, word)| {
+                (0..32).filter(move |bit| word >> bit & 1 == 1).map(move |bit| 32 * index + bit)
+            });
             Ok::<_, ImportError>(SourceTest::new_set(members.map(|member| member as f64)))
         };
         // A negative child is the complement of a leaf's index.

@@ -3,15 +3,19 @@
 //! The file has the lists in the order of the features, without saying which features those are. An
 //! ordered category is a numeric feature, and a categorical feature may be a plain integer.
 
+use std::cell::OnceCell;
 use std::collections::{BTreeSet, HashMap};
+use std::ops::RangeInclusive;
 
+use zkpot_model::{FeatureColumn, MAX_FEATURE_COUNT};
+use zkpot_tables::{list_observed_values, to_key};
 use zkpot_train::{ForestBuilder, find_text_category};
 
-use crate::columns::ColumnBinding;
+use crate::columns::{ColumnBinding, MAX_MODEL_FEATURE_COUNT};
 use crate::error::{ImportError, unsupported};
 
 /// Bounds the search for an assignment.
-const MAX_PAIR_COUNT: usize = 1 << 18;
+const MAX_PAIR_COUNT: usize = MAX_FEATURE_COUNT * MAX_MODEL_FEATURE_COUNT;
 
 /// The values that a feature had in training.
 enum Domain {
@@ -49,19 +53,55 @@ pub(super) fn assign_lists(
     let domains = descriptions.iter().map(|text| Domain::parse_description(text));
     let domains: Vec<_> =
         domains.collect::<Option<_>>().ok_or(ImportError::Malformed { item: "feature_infos" })?;
+    let categorical_count =
+        domains.iter().filter(|domain| matches!(domain, Domain::Codes(_))).count();
+    let list_ranges = Vec::from_iter(
+        lists
+            .iter()
+            .map(|list| find_range(list.iter().filter_map(|text| to_key(text).parse().ok()))),
+    );
+    let observed_ranges = vec![OnceCell::new(); domains.len()];
+    let fits_list = |index: usize, list_index: usize| {
+        let (domain, list) = (&domains[index], &lists[list_index]);
+        let column_index = columns.find_column(index).ok();
+        let column = column_index.map(|index| builder.get_column(index));
+        let may_have_unused_levels = |column: &FeatureColumn, codes: RangeInclusive<f64>| {
+            let Some(levels) = &list_ranges[list_index] else { return false };
+            let observed =
+                observed_ranges[index].get_or_init(|| find_range(list_observed_values(column)));
+            let is_disjoint = observed.as_ref().is_some_and(|values| {
+                values.end() < levels.start() || levels.end() < values.start()
+            });
+            // The column's mean rules the list out only if each list may be an unordered category's.
+            let is_plain = lists.len() <= categorical_count
+                && codes.contains(&column.centre)
+                && !levels.contains(&column.centre);
+            !is_disjoint && !is_plain
+        };
+        can_be_codes(domain, list, column_index, builder)
+            && match (domain, column.filter(|column| column.get_categories().is_none())) {
+                // The first or last levels of an ordered category may have had no training row.
+                (&Domain::Range(min, max), Some(column)) if max - min + 1.0 < list.len() as f64 => {
+                    may_have_unused_levels(column, min..=max)
+                }
+                _ => true,
+            }
+    };
     // The import names such a column of text when a split reads it as a number.
-    let is_unlisted_text = Vec::from_iter(domains.iter().enumerate().map(|(index, domain)| {
+    let is_unlisted_text = Vec::from_iter((0..domains.len()).map(|index| {
         let column_index = columns.find_column(index).ok();
         column_index.and_then(|index| find_text_category(builder.get_column(index))).is_some()
-            && !lists.iter().any(|list| fits_list(domain, list, column_index, builder))
+            && !(0..lists.len()).any(|list_index| fits_list(index, list_index))
     }));
-    let fits = |index: usize, list: Option<&Vec<String>>| {
+    let fits = |index: usize, list_index: Option<usize>| {
         let column_index = columns.find_column(index).ok();
-        match (columns.get_stated_categories(index), list) {
+        match (columns.get_stated_categories(index), list_index) {
             (Some(None), Some(_)) => false,
-            (Some(Some(stated)), _) => list.is_none_or(|list| list.len() == stated.len()),
+            (Some(Some(stated)), _) => {
+                list_index.is_none_or(|list_index| lists[list_index].len() == stated.len())
+            }
             (Some(None), None) => true,
-            (None, Some(list)) => fits_list(&domains[index], list, column_index, builder),
+            (None, Some(list_index)) => fits_list(index, list_index),
             (None, None) => {
                 is_unlisted_text[index] || fits_plain_values(&domains[index], column_index, builder)
             }
@@ -69,9 +109,9 @@ pub(super) fn assign_lists(
     };
     // The steps from `list_count` lists on the first `index` features: without a list, and with one.
     let list_steps = |index: usize, list_count: usize| {
-        let with_list = lists.get(list_count).filter(|list| fits(index, Some(list)));
+        let fits_list = list_count < lists.len() && fits(index, Some(list_count));
         (fits(index, None).then_some(list_count).into_iter())
-            .chain(with_list.map(|_| list_count + 1))
+            .chain(fits_list.then_some(list_count + 1))
     };
     // For each feature, the numbers of lists before it from which all others can be assigned.
     let mut completable = vec![BTreeSet::new(); domains.len()];
@@ -109,21 +149,27 @@ fn is_identity(list: &[String]) -> bool {
     list.iter().enumerate().all(|(index, text)| text.parse() == Ok(index as f64))
 }
 
+fn find_range(values: impl IntoIterator<Item = f64>) -> Option<RangeInclusive<f64>> {
+    let bounds = values.into_iter().map(|value| (value, value));
+    let (min, max) = bounds.reduce(|(min, max), (value, _)| (min.min(value), max.max(value)))?;
+    Some(min..=max)
+}
+
 /// Returns whether a feature with `domain` can be the codes of `list`.
-fn fits_list(
+fn can_be_codes(
     domain: &Domain,
     list: &[String],
     column_index: Option<usize>,
     builder: &ForestBuilder,
 ) -> bool {
     let column = column_index.map(|index| builder.get_column(index));
-    let is_categorical = column.is_some_and(|column| column.get_categories().is_some());
     let max_code = list.len() as f64 - 1.0;
     let has_codes = match *domain {
         Domain::Unused => return true,
         Domain::Codes(ref codes) => codes.last().is_none_or(|&code| code < list.len()),
-        Domain::Range(min, max) if is_categorical => 0.0 <= min && max <= max_code,
-        Domain::Range(min, max) => (min, max) == (0.0, max_code),
+        Domain::Range(min, max) => {
+            [min, max].iter().all(|code| code.fract() == 0.0 && (0.0..=max_code).contains(code))
+        }
     };
     // A column of text has a list in any case, and the import then names a foreign one.
     has_codes

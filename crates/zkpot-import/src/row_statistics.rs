@@ -2,7 +2,7 @@
 
 use rayon::prelude::*;
 use zkpot_model::{Benchmark, ConfusionMatrix, MISSING_CODE, to_code};
-use zkpot_tables::{OriginalValues, view_features};
+use zkpot_tables::OriginalValues;
 use zkpot_train::{Cell, OriginalRows};
 
 /// The number of rows from which the values of a column are taken.
@@ -35,8 +35,13 @@ pub(crate) fn sample_columns(
 }
 
 pub(crate) fn has_empty_cells(benchmark: &Benchmark, column_index: usize) -> bool {
-    let features = view_features(benchmark);
-    features.column(column_index).iter().any(|&feature| to_code(feature) == MISSING_CODE)
+    iter_codes(benchmark, column_index).any(|code| code == MISSING_CODE)
+}
+
+/// Iterates over the code of each row in the column at `column_index`.
+pub(crate) fn iter_codes(benchmark: &Benchmark, column_index: usize) -> impl Iterator<Item = u16> {
+    let features = benchmark.get_features()[column_index..].iter();
+    features.step_by(benchmark.get_feature_count()).map(|&feature| to_code(feature))
 }
 
 pub(crate) fn count_outcomes(benchmark: &Benchmark, predictions: &[bool]) -> ConfusionMatrix {

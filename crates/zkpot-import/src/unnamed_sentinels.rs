@@ -44,16 +44,22 @@ impl ImportedModel {
         options: &ImportOptions,
         skipped_indexes: &[usize],
     ) -> Result<(), ImportError> {
+        let category_columns = self.list_category_columns();
         for (index, column) in schema.get_columns().iter().enumerate() {
-            if column.get_categories().is_none() || skipped_indexes.contains(&index) {
-                continue;
-            }
-            let texts = self.source.list_unnamed_categories(schema, index);
             let statement = options.find_missing_category(schema, index);
-            self.check_unstated_sentinels(index, column, &texts, statement)?;
             let stated_value = statement.flatten().and_then(|text| text.trim().parse::<f64>().ok());
-            if let Some(value) = stated_value.filter(|value| value.is_finite()) {
-                self.apply_stated_number(index, column, &texts, value, options)?;
+            let stated_value = stated_value.filter(|value| value.is_finite());
+            if column.get_categories().is_none() {
+                // Each number has a code of its own there, so only empty cells need the category.
+                if let Some(value) = stated_value.filter(|_| category_columns.contains(&index)) {
+                    self.source.apply_sentinel(index, column, value, false)?;
+                }
+            } else if !skipped_indexes.contains(&index) {
+                let texts = self.source.list_unnamed_categories(schema, index);
+                self.check_unstated_sentinels(index, column, &texts, statement)?;
+                if let Some(value) = stated_value {
+                    self.apply_stated_number(index, column, &texts, value, options)?;
+                }
             }
         }
         Ok(())

@@ -106,12 +106,18 @@ pub enum UnstatedFact {
     )]
     MissingCategory { name: String, changed_row_count: usize },
     #[error(
-        "the model has the category {code} in column {name:?}, which the schema does not name, and which \
+        "the model has the category {code} in column {name:?}, which the benchmark lacks, and which \
          may stand for a missing value. If one of the model's categories does, state it with \
          --missing-category COLUMN=TEXT. If they are all ordinary, pass --missing-category COLUMN{}",
         if other_names.is_empty() { String::new() } else { format!(". The same holds for {other_names:?}") }
     )]
     UnnamedCode { name: String, code: String, other_names: Vec<String> },
+    #[error(
+        "the model has no category {text:?} in column {name:?}, but has {code}, which may stand for a \
+         missing value; state one of its categories with --missing-category COLUMN=TEXT. If they are \
+         all ordinary, pass --missing-category COLUMN"
+    )]
+    AbsentMissingCategory { name: String, text: String, code: String },
 }
 
 /// Why the assumed order is not accepted.

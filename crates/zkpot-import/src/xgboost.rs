@@ -23,6 +23,8 @@ use crate::xgboost_categories::FeatureCategories;
 const KNOWN_VERSIONS: std::ops::RangeInclusive<[u32; 2]> = [1, 0]..=[3, 5];
 /// Earlier versions read a code beyond the last word of a split's bit set as a missing value.
 const COMPLETE_SETS_VERSION: [u32; 3] = [1, 7, 3];
+/// Earlier versions add the logit of the base score to the margin of `binary:logitraw`.
+const RAW_BASE_SCORE_VERSION: [u32; 3] = [1, 3, 1];
 const SET_WORD_BITS: usize = 32;
 
 /// Returns whether no prediction depends on `key` in the object `parent`.
@@ -83,6 +85,8 @@ struct Attributes {
     best_iteration: Option<String>,
     /// Releases before 1.6 save this instead of `num_parallel_tree`.
     best_ntree_limit: Option<String>,
+    /// The user's statement, if such a release has saved neither.
+    num_parallel_tree: Option<String>,
     /// The JSON of a [`Wrapper`], if a scikit-learn estimator saved the model.
     scikit_learn: Option<String>,
 }
@@ -95,6 +99,7 @@ struct Wrapper {
     missing: Option<Option<f64>>,
     #[serde(rename = "classes_")]
     classes: Option<Vec<Label>>,
+    num_parallel_tree: Option<u32>,
 }
 
 fn deserialize_present<'de, D: serde::Deserializer<'de>>(
@@ -196,16 +201,22 @@ pub(super) fn import_forest(
             expected: "XGBoost 1.0 to 3.5",
         });
     }
-    let (mut decision, class_count) = read_objective(&learner, options)?;
+    let (mut decision, class_count) = read_objective(&learner, version, options)?;
     let is_raw = learner.objective.name == "binary:logitraw";
     let Document { learner, .. } = parse_strictly(text, is_irrelevant)?;
     let wrapper = learner.attributes.scikit_learn.as_ref().map(|json| {
         serde_json::from_slice::<Wrapper>(&replace_non_finite_numbers(json.as_bytes()))
     });
-    let Wrapper { missing, classes } = wrapper.transpose()?.unwrap_or_default();
+    let Wrapper { missing, classes, num_parallel_tree } = wrapper.transpose()?.unwrap_or_default();
     decision.classes = classes.and_then(|labels| super::json::to_texts(labels).try_into().ok());
     let mut ensemble = read_ensemble(learner.gradient_booster)?;
-    let tree_count = count_predicting_trees(&ensemble, &learner.attributes, class_count, options)?;
+    let tree_count = count_predicting_trees(
+        &ensemble,
+        &learner.attributes,
+        num_parallel_tree,
+        class_count,
+        options,
+    )?;
     ensemble.trees.truncate(tree_count);
     if ensemble.tree_info.iter().any(|&class_index| class_index >= class_count) {
         return Err(ImportError::Malformed { item: "tree_info" });
@@ -277,6 +288,7 @@ fn read_ensemble(booster: Booster) -> Result<Ensemble, ImportError> {
 fn count_predicting_trees(
     ensemble: &Ensemble,
     attributes: &Attributes,
+    wrapper_parallel_count: Option<u32>,
     class_count: usize,
     options: &ImportOptions,
 ) -> Result<usize, ImportError> {
@@ -286,18 +298,26 @@ fn count_predicting_trees(
             .transpose()
     };
     let best = parse_count(&attributes.best_iteration, "best_iteration")?.map(|index| index + 1);
+    let tree_limit = parse_count(&attributes.best_ntree_limit, "best_ntree_limit")?;
     let parallel_count =
-        match parse_count(&ensemble.gbtree_model_param.num_parallel_tree, "num_parallel_tree")? {
-            Some(count) => count,
-            None => parse_count(&attributes.best_ntree_limit, "best_ntree_limit")?
-                .zip(best)
-                .map_or(1, |(limit, best)| limit / best),
-        };
-    let iteration_size = parallel_count.max(1) * class_count;
+        parse_count(&ensemble.gbtree_model_param.num_parallel_tree, "num_parallel_tree")?
+            .or(parse_count(&attributes.num_parallel_tree, "num_parallel_tree")?)
+            .or(wrapper_parallel_count.map(|count| count as usize))
+            .or(tree_limit.zip(best).map(|(limit, best)| limit / best))
+            // A classifier that stops early is no random forest, and saves that parameter if it has one.
+            .or((best.is_some() && attributes.scikit_learn.is_some()).then_some(1));
+    let iteration_size = parallel_count.unwrap_or(1).max(1) * class_count;
     let actual = ensemble.trees.len().div_ceil(iteration_size);
     let iteration_count = match (options.iteration_count, best) {
         (Some(expected), _) if expected > actual => {
             return Err(ImportError::IterationCount { expected, actual });
+        }
+        // Whole iterations of several trees would need a divisor of the count.
+        (Some(count), _)
+            if parallel_count.is_none()
+                && (2..=actual / count.max(1)).any(|divisor| actual.is_multiple_of(divisor)) =>
+        {
+            return Err(unsupported::XGBOOST_PARALLEL_TREES);
         }
         (Some(count), _) => count,
         (None, Some(best)) if best < actual && attributes.scikit_learn.is_none() => {
@@ -315,6 +335,7 @@ fn parse_parameter<T: FromStr>(text: &str, item: &'static str) -> Result<T, Impo
 /// Returns the decision rule and the number of margins.
 fn read_objective(
     learner: &LearnerSummary,
+    version: [u32; 3],
     options: &ImportOptions,
 ) -> Result<(Decision, usize), ImportError> {
     let Parameters { base_score, num_class, num_target, .. } = &learner.learner_model_param;
@@ -328,12 +349,14 @@ fn read_objective(
         .split(',')
         .map(|score| parse_parameter::<f32>(score, "base_score").map(f64::from));
     let base_scores: Vec<f64> = base_scores.collect::<Result<_, _>>()?;
+    let to_logit = |score: f64| (score / (1.0 - score)).ln();
     let (offset, boundary, is_logit) =
         match (learner.objective.name.as_str(), class_count, &base_scores[..]) {
-            ("binary:logistic" | "reg:logistic", 1, &[score]) => {
-                ((score / (1.0 - score)).ln(), 0.0, true)
-            }
+            ("binary:logistic" | "reg:logistic", 1, &[score]) => (to_logit(score), 0.0, true),
             // The classifier compares this objective's margin with 0.5, as if it were a probability.
+            ("binary:logitraw", 1, &[score]) if version < RAW_BASE_SCORE_VERSION => {
+                (to_logit(score), 0.5, true)
+            }
             ("binary:logitraw", 1, &[score]) => (score, 0.5, true),
             // A custom objective leaves the default objective's name.
             ("reg:squarederror", 1, &[score]) if options.threshold.is_some() => (score, 0.0, true),

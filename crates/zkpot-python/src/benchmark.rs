@@ -8,7 +8,7 @@ use pyo3::prelude::*;
 use zkpot_bank::creation::{SchemaSource, ScoringRows, create_benchmark};
 use zkpot_client::prepare_output_path;
 use zkpot_files::{FileFormat, IfExists};
-use zkpot_tables::{check_input_columns, match_names};
+use zkpot_tables::{check_input_columns, match_features};
 use zkpot_train::list_original_rows;
 
 use crate::errors::Error;
@@ -90,11 +90,13 @@ impl Benchmark {
     }
 
     /// Returns the index of the column to which an import binds the feature `name`.
-    fn find_column(&self, name: &str) -> Option<usize> {
-        match match_names(&self.get_feature_names(), name)[..] {
-            [index] => Some(index),
-            _ => None,
-        }
+    fn find_column(&self, name: String) -> Option<usize> {
+        self.find_columns(vec![name])[0]
+    }
+
+    /// Equals `find_column` for all features of one model, of which no two share a column.
+    fn find_columns(&self, names: Vec<String>) -> Vec<Option<usize>> {
+        match_features(&self.get_feature_names(), &names)
     }
 
     #[getter]

@@ -21,7 +21,7 @@ pub use cell::{DecimalMark, GROUP_SEPARATORS, is_same_label, parse_binary_label}
 pub use csv::{TextColumns, TextRow};
 pub use dataset::{Dataset, QuantizedDataset, view_features};
 pub use error::{CellError, RowLocation, TableError, TableErrorKind};
-pub use names::{ReboundFeature, check_input_columns, match_names};
+pub use names::{ReboundFeature, check_input_columns, match_features, match_names};
 pub use options::{TableOptions, TableSummary};
 pub use original_values::OriginalValues;
 pub use reading::{read_dataset, read_quantized_dataset, read_schema_dataset};

@@ -14,6 +14,23 @@ pub fn match_names(candidates: &[impl AsRef<str>], name: &str) -> Vec<usize> {
     find_indexes(&|candidate| normalize_name(candidate) == key)
 }
 
+/// Returns the index of the one column that each of `feature_names` matches. Of several features that
+/// match the same column, only those with its exact name get it.
+pub fn match_features(
+    column_names: &[impl AsRef<str>],
+    feature_names: &[String],
+) -> Vec<Option<usize>> {
+    let mut indexes = Vec::from_iter(feature_names.iter().map(|name| {
+        <[usize; 1]>::try_from(match_names(column_names, name)).ok().map(|[index]| index)
+    }));
+    let mut feature_counts = vec![0; column_names.len()];
+    indexes.iter().flatten().for_each(|&index| feature_counts[index] += 1);
+    for (index, name) in indexes.iter_mut().zip(feature_names) {
+        index.take_if(|index| feature_counts[*index] > 1 && column_names[*index].as_ref() != name);
+    }
+    indexes
+}
+
 /// A list of input columns that gives a feature another column than the one of its own name.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 #[error(
@@ -31,9 +48,9 @@ pub fn check_input_columns(
     feature_names: &[String],
     input_columns: &[String],
 ) -> Result<(), ReboundFeature> {
-    for (name, listed_name) in feature_names.iter().zip(input_columns) {
-        let indexes = match_names(column_names, name);
-        if indexes.len() == 1 && indexes != match_names(column_names, listed_name) {
+    let indexes = match_features(column_names, feature_names);
+    for ((name, listed_name), index) in feature_names.iter().zip(input_columns).zip(indexes) {
+        if index.is_some_and(|index| match_names(column_names, listed_name) != [index]) {
             return Err(ReboundFeature { name: name.clone(), listed_name: listed_name.clone() });
         }
     }

@@ -306,7 +306,8 @@ impl<'a> CategoryBinder<'a> {
     }
 }
 
-fn is_placeholder(text: &str) -> bool {
+/// Returns whether `text` is one of the [`PLACEHOLDERS`].
+pub fn is_placeholder(text: &str) -> bool {
     PLACEHOLDERS.iter().any(|placeholder| text.trim().eq_ignore_ascii_case(placeholder))
 }
 

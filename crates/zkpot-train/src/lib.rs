@@ -25,6 +25,7 @@ mod value_ranges;
 
 pub use category_binder::{
     ANY_NUMBER, CategoryBinder, CategoryBindings, CategoryError, MissingSupport, PLACEHOLDERS,
+    is_placeholder,
 };
 pub use fidelity::{
     EstimatorComparison, FidelityError, TOLERATED_CHANGE_COUNT, UncomparedRows, check_fidelity,

@@ -143,10 +143,10 @@ impl ModelInputs {
                     row_sets.map(|rows| (&rows.benchmark, rows.original_values.as_ref())),
                 );
                 model.apply_literal_sentinels(&row_sets)?;
-                for (benchmark, values) in row_sets {
+                for &(benchmark, values) in &row_sets {
                     model.check_assumptions(benchmark, values)?;
                 }
-                model.check_unnamed_codes(&self.benchmark_rows.benchmark)?;
+                model.check_unnamed_codes(&row_sets)?;
                 let candidate = self.choose_precision(model.source)?;
                 self.check_import(&candidate)?;
                 (candidate, model.categories.missing_texts)

@@ -19,8 +19,8 @@ pub enum OnnxError {
     )]
     FeatureCount { names: String, expected: usize, actual: usize },
     #[error(
-        "input {name:?} matches no single column of the benchmark, which has {columns:?}; rename \
-         the input, or list the model's columns in order with --input-columns"
+        "input {name:?} matches no single column of the benchmark, which has {columns:?}, or only \
+         that of another input; rename the input, or list the model's columns in order with --input-columns"
     )]
     UnknownColumn { name: String, columns: String },
     #[error(

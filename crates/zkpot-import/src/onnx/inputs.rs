@@ -3,7 +3,7 @@
 use std::collections::HashSet;
 
 use zkpot_model::FeatureSchema;
-use zkpot_tables::{check_input_columns, match_names};
+use zkpot_tables::{check_input_columns, match_features};
 
 use super::data_type::DataType;
 use super::element::Element;
@@ -43,16 +43,14 @@ pub(super) fn bind_inputs<'a>(
         let others = inputs.iter().map(|input| input.name.clone()).collect();
         return Err(OnnxError::UnboundInputs { name, others });
     }
-    let is_matched_by_name = !is_single && input_columns.is_empty();
-    if is_matched_by_name {
-        inputs.retain(|input| used_names.contains(&input.name));
-    }
-    let columns: Vec<usize> = if is_matched_by_name {
-        inputs.iter().map(|input| find_column(schema, &input.name)).collect::<Result<_, _>>()?
-    } else if input_columns.is_empty() {
+    let columns: Vec<usize> = if !input_columns.is_empty() {
+        find_columns(schema, input_columns, |_| true)?
+    } else if is_single {
         (0..schema.get_feature_count()).collect()
     } else {
-        input_columns.iter().map(|name| find_column(schema, name)).collect::<Result<_, _>>()?
+        let names = Vec::from_iter(inputs.iter().map(|input| input.name.clone()));
+        inputs.retain(|input| used_names.contains(&input.name));
+        find_columns(schema, &names, |name| used_names.contains(name))?
     };
 
     let default_width = if is_single { columns.len() } else { 1 };
@@ -126,10 +124,19 @@ fn get_row_shape(input: &ValueInfoProto, default_width: usize) -> (Vec<usize>, O
     }
 }
 
-fn find_column(schema: &FeatureSchema, name: &str) -> Result<usize, OnnxError> {
+/// Returns the column of each of `input_names` for which `is_used` holds.
+fn find_columns(
+    schema: &FeatureSchema,
+    input_names: &[String],
+    is_used: impl Fn(&String) -> bool,
+) -> Result<Vec<usize>, OnnxError> {
     let names: Vec<&str> = schema.get_columns().iter().map(|column| column.name.as_str()).collect();
-    match match_names(&names, name)[..] {
-        [index] => Ok(index),
-        _ => Err(OnnxError::UnknownColumn { name: name.to_owned(), columns: names.join(", ") }),
-    }
+    let matches = input_names.iter().zip(match_features(&names, input_names));
+    let indexes = matches.filter(|(name, _)| is_used(name)).map(|(name, index)| {
+        index.ok_or_else(|| OnnxError::UnknownColumn {
+            name: name.clone(),
+            columns: names.join(", "),
+        })
+    });
+    indexes.collect()
 }

@@ -157,7 +157,11 @@ impl<'a> Interpreter<'a> {
         if self.total_term_count > MAX_TOTAL_TERM_COUNT {
             return Err(NodeError::TooLarge { max: MAX_TOTAL_TERM_COUNT });
         }
-        if tensor.elements.iter().all(Element::is_finite) {
+        // An encoder before a tree ensemble gives NaN to a missing category.
+        let is_missing_value = |element: &Element| {
+            self.forest.is_some() && matches!(element, Element::Number(value) if value.is_nan())
+        };
+        if tensor.elements.iter().all(|element| element.is_finite() || is_missing_value(element)) {
             Ok(())
         } else {
             Err(NodeError::NonFinite)
@@ -173,6 +177,16 @@ pub(super) struct Node<'a, 'b> {
 }
 
 impl<'a> Node<'a, '_> {
+    /// Returns the code of the type to which a `Cast` or `CastLike` converts.
+    pub fn get_cast_type_code(&mut self) -> Result<i32, NodeError> {
+        // These apply only to 8-bit floats.
+        self.ignore_attributes(&["saturate", "round_mode"]);
+        Ok(match self.load_optional_input(1)? {
+            Some(target) => target.data_type as i32,
+            None => self.get_integer("to", 0) as i32,
+        })
+    }
+
     pub fn load_optional_input(&mut self, index: usize) -> Result<Option<Tensor>, NodeError> {
         let name = self.proto.inputs.get(index).filter(|name| !name.is_empty());
         name.map(|name| self.interpreter.load_tensor(name)).transpose()

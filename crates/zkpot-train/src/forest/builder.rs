@@ -115,8 +115,14 @@ impl<'a> ForestBuilder<'a> {
 
     /// Counts `size` nodes, set members or steps of a search towards the limit.
     pub fn add_size(&mut self, size: usize) -> Result<(), SourceForestError> {
+        self.check_size(size)?;
         self.size += size;
-        if self.size > MAX_SIZE {
+        Ok(())
+    }
+
+    /// Fails as [`Self::add_size`] would, so that a caller need not allocate `size` items first.
+    pub fn check_size(&self, size: usize) -> Result<(), SourceForestError> {
+        if self.size + size > MAX_SIZE {
             return Err(SourceForestError::TooLarge {
                 item: "nodes and categories in splits",
                 max: MAX_SIZE,

@@ -14,9 +14,22 @@ use crate::category_binder::ANY_NUMBER;
 const LOW_NUMBER: f64 = -1e9;
 
 impl SourceForest {
+    /// Returns the indexes of the columns in which the forest tests a cell for equality with a category.
+    pub fn list_category_columns(&self) -> BTreeSet<usize> {
+        let tests_equality = |operation: &Operation| {
+            use Operation::{Equal, Lookup, ReadCategory, ReadHash};
+            matches!(operation, ReadCategory | ReadHash { .. } | Lookup { .. } | Equal)
+        };
+        let set_splits =
+            self.iter_splits().filter(|split| matches!(split.test, SourceTest::InSet(_)));
+        let inputs = self.inputs.iter().filter(|input| input.operations.iter().any(tests_equality));
+        let inputs = inputs.chain(set_splits.map(|split| &self.inputs[split.input_index]));
+        inputs.map(|input| input.column_index).collect()
+    }
+
     /// Returns the categories outside `column` that some split sends to another side than a
-    /// category that the model has never seen.
-    pub(crate) fn list_unnamed_categories(
+    /// category that the model has never seen. A numeric `column` names none.
+    pub fn list_unnamed_categories(
         &self,
         column_index: usize,
         column: &FeatureColumn,

@@ -3,6 +3,7 @@
 //! A forest may read a number such as -999 as missing. A categorical column that does not name it
 //! gives it the one code of all new categories, and no benchmark shows which of them later rows have.
 
+use rayon::prelude::*;
 use zkpot_model::FeatureColumn;
 
 use super::SourceForest;
@@ -75,6 +76,32 @@ impl SourceForest {
     pub fn has_number_split_between(&self, column_index: usize, text: &str) -> bool {
         let mut inputs = self.iter_separating_inputs(column_index, text);
         inputs.any(|input| input.operations.contains(&Operation::ReadNumber))
+    }
+
+    /// Returns for each of `texts` how many splits separate it from a missing cell, among the first
+    /// `max_split_count` on the column at `column_index`.
+    pub fn count_separating_splits(
+        &self,
+        column_index: usize,
+        texts: &[&String],
+        max_split_count: usize,
+    ) -> Vec<usize> {
+        let splits = self.iter_splits();
+        let splits =
+            splits.filter(|split| self.inputs[split.input_index].column_index == column_index);
+        let mut splits = Vec::from_iter(splits.take(max_split_count));
+        splits.sort_by_key(|split| split.input_index);
+        let counts = texts.par_iter().map_init(Vec::new, |stack, text| {
+            let groups = splits.chunk_by(|first, second| first.input_index == second.input_index);
+            let counts = groups.map(|splits| {
+                let input = &self.inputs[splits[0].input_index];
+                let [value, missing] = [Cell::Category(text), Cell::Number(f64::NAN)]
+                    .map(|cell| input.compute_value(cell, &self.category_ids, stack));
+                splits.iter().filter(|split| split.is_left(value) != split.is_left(missing)).count()
+            });
+            counts.sum()
+        });
+        counts.collect()
     }
 
     fn iter_separating_inputs(

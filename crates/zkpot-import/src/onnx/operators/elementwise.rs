@@ -23,13 +23,8 @@ pub(super) fn fold_inputs(
 
 /// Evaluates `Cast` or `CastLike`.
 pub(super) fn cast_input(node: &mut Node) -> Result<Tensor, NodeError> {
-    // These apply only to 8-bit floats.
-    node.ignore_attributes(&["saturate", "round_mode"]);
     let tensor = node.load_input(0)?;
-    let code = match node.load_optional_input(1)? {
-        Some(target) => target.data_type as i32,
-        None => node.get_integer("to", 0) as i32,
-    };
+    let code = node.get_cast_type_code()?;
     let unsupported_type =
         || NodeError::DataType { name: node.proto.inputs[0].clone(), data_type: code };
     let target_type = DataType::from_repr(code).ok_or_else(unsupported_type)?;

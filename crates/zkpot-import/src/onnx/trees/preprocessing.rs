@@ -29,6 +29,8 @@ pub(super) fn evaluate_operator(node: &mut Node) -> Option<Result<Tensor, NodeEr
             encode_labels(node)
         }
         _ if !takes_features => return None,
+        // The second input gives only its type.
+        "CastLike" if !node.interpreter.has_features(&node.proto.inputs[0]) => return None,
         "Identity"
         | "Shape"
         | "Reshape"
@@ -96,7 +98,7 @@ fn transform_features(node: &mut Node, operator: &str) -> Result<Tensor, NodeErr
             let differences = apply_operation(node, Subtract, [&input, &offsets], difference_type)?;
             apply_operation(node, Multiply, [&differences, &scales], DataType::Float32)
         }
-        "Cast" => cast_features(node, input),
+        "Cast" | "CastLike" => cast_features(node, input),
         "Clip" => clip_features(node, input),
         "Imputer" => impute_features(node, &input),
         "OneHotEncoder" => encode_one_hot(node, input),
@@ -161,8 +163,7 @@ fn apply_operation<const COUNT: usize>(
 }
 
 fn cast_features(node: &mut Node, input: Tensor) -> Result<Tensor, NodeError> {
-    node.ignore_attributes(&["saturate", "round_mode"]);
-    let code = node.get_integer("to", 0) as i32;
+    let code = node.get_cast_type_code()?;
     match DataType::from_repr(code).map(|data_type| (data_type, data_type.to_input_type())) {
         Some((data_type, _)) if data_type == input.data_type => Ok(input),
         Some((data_type, Some(input_type))) if input.data_type != DataType::String => {
