@@ -85,7 +85,8 @@ impl Replica {
             ledger, coverage, reporting_state, journal, stored_transactions, ..
         } = state;
         let (final_round, reported_round) = (ledger.get_round(), reporting_state.reported_round);
-        let context = Context::new(identity, parameters, now);
+        let mut context = Context::new(identity, parameters, now);
+        context.verifications.handle_final_round(final_round, &mut context.effects);
         let mut replica = Self {
             rounds: ActiveRounds::new(&ledger, &context),
             closed_round: None,

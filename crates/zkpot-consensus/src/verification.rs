@@ -31,11 +31,17 @@ pub(crate) struct Job {
 impl Job {
     /// Asks the host for a verdict, with every public input taken from the header that the bank
     /// signed (rule A3). A transaction without a proof is valid once the host holds any benchmark
-    /// that it requires.
-    fn request_verdict(&self, transaction_id: TransactionId, effects: &mut EffectQueue) {
+    /// that it requires. That is a condition of the vote, so it ends with `final_round`.
+    fn request_verdict(
+        &self,
+        transaction_id: TransactionId,
+        final_round: Round,
+        effects: &mut EffectQueue,
+    ) {
         let header = self.transaction.get_header();
         let Some(submission) = header.get_submission() else {
-            return match header.body.get_required_benchmark() {
+            return match header.body.get_required_benchmark().filter(|_| header.round > final_round)
+            {
                 Some(digest) => effects.emit_effect(Effect::CheckBenchmark(transaction_id, digest)),
                 None => effects.notify_replica(LocalEvent::Verdict(transaction_id, Verdict::Valid)),
             };
@@ -63,6 +69,7 @@ pub(crate) struct Verifications {
     jobs: BTreeMap<TransactionId, (Job, JobState)>,
     proof_bytes: usize,
     running_backfill_ids: BTreeSet<TransactionId>,
+    final_round: Round,
 }
 
 impl Verifications {
@@ -105,7 +112,7 @@ impl Verifications {
         if !self.is_pending(&id) {
             self.proof_bytes += job.transaction.proof.len();
             self.running_backfill_ids.extend((job.priority == Priority::Backfill).then_some(id));
-            job.request_verdict(id, effects);
+            job.request_verdict(id, self.final_round, effects);
             self.jobs.insert(id, (job, JobState::Running));
         }
     }
@@ -126,7 +133,7 @@ impl Verifications {
         let (job, state) = self.jobs.get_mut(&id)?;
         if *state == JobState::RunningAfterRelease {
             *state = JobState::Running;
-            job.request_verdict(id, effects);
+            job.request_verdict(id, self.final_round, effects);
             return None;
         }
         *state = JobState::AwaitingBenchmark;
@@ -139,12 +146,25 @@ impl Verifications {
         digest: BenchmarkDigest,
         effects: &mut EffectQueue,
     ) {
-        for (id, (job, state)) in
-            self.jobs.iter_mut().filter(|(_, (job, _))| job.uses_benchmark(digest))
-        {
+        self.resume_jobs(|job| job.uses_benchmark(digest), effects);
+    }
+
+    /// Ends the wait of the releases up to `round` for their rows, which may be lost.
+    pub fn handle_final_round(&mut self, round: Round, effects: &mut EffectQueue) {
+        self.final_round = round;
+        let is_recorded_release = |job: &Job| {
+            let header = job.transaction.get_header();
+            header.round <= round && header.get_submission().is_none()
+        };
+        self.resume_jobs(is_recorded_release, effects);
+    }
+
+    /// Asks again for the verdict of each job with `is_selected` that has lacked its benchmark.
+    fn resume_jobs(&mut self, is_selected: impl Fn(&Job) -> bool, effects: &mut EffectQueue) {
+        for (id, (job, state)) in self.jobs.iter_mut().filter(|(_, (job, _))| is_selected(job)) {
             if *state == JobState::AwaitingBenchmark {
                 *state = JobState::Running;
-                job.request_verdict(*id, effects);
+                job.request_verdict(*id, self.final_round, effects);
                 self.running_backfill_ids
                     .extend((job.priority == Priority::Backfill).then_some(*id));
             } else {

@@ -144,6 +144,7 @@ impl Replica {
             job_round > round || self.backfill.is_missing(job_round, id)
         };
         context.verifications.retain_jobs(is_needed, &mut context.effects);
+        context.verifications.handle_final_round(round, &mut context.effects);
         let keys = committee.get_configuration().validators.iter().map(|entry| entry.public_key);
         self.rollback_guard.set_last_validators(round, keys.collect());
         self.reporter.require_confirmation(record);
