@@ -187,6 +187,26 @@ impl ShardAvailability {
         indexes.into_iter().map(|index| ShardId { period, code: self.get_code(), index }).collect()
     }
 
+    /// Returns whether this validator has its part of `period`: its assigned shards, or one of an earlier
+    /// committee's encoding that can still be decoded.
+    pub fn has_own_shard(&self, period: Period, keeps_everything: bool) -> bool {
+        self.list_missing_shards(period, keeps_everything).is_empty()
+            || self.collect_encodings(period).iter().any(|encoding| {
+                let margin = encoding.compute_margin(&self.configuration);
+                margin.spare_count >= 0 && margin.holders.contains(&self.own_key)
+            })
+    }
+
+    /// Returns whether every member has answered that it has pruned `period`, and the shards cannot
+    /// restore it. A member that has not answered may hold the missing ones.
+    pub fn is_lost(&self, period: Period) -> bool {
+        let has_pruned =
+            |key| self.inventories.get(key).is_some_and(|each| each.pruned_period_count > period);
+        self.configuration.validators.iter().all(|member| has_pruned(&member.public_key))
+            && (self.collect_encodings(period).iter())
+                .all(|encoding| encoding.compute_margin(&self.configuration).spare_count < 0)
+    }
+
     /// Returns whether so many members hold their shard of one encoding of `period` that it would
     /// survive f lying validators and half as many lost disks.
     pub fn is_secured(&self, period: Period) -> bool {

@@ -46,6 +46,8 @@ enum Lie {
     Silence,
     /// Claims no shard.
     NoInventory,
+    /// Claims its shards, and sends only records and signatures.
+    NoPieces,
 }
 
 impl ArchiveDecorator for Lie {
@@ -57,6 +59,8 @@ impl ArchiveDecorator for Lie {
         match (self, request) {
             (Self::NoInventory, _) => Some(None),
             (_, ArchiveRequest::Inventory(_)) => Some(value),
+            (Self::NoPieces, ArchiveRequest::Round(_)) => Some(value),
+            (Self::NoPieces, _) => Some(None),
             (Self::Silence, _) => None,
             (Self::WrongBytes, _) => {
                 let mut bytes = value?.to_vec();
@@ -315,6 +319,28 @@ fn a_read_fails_below_k_shards_and_the_status_shows_it() {
     fixture.start_nodes([1]);
     fixture.wait_for_spare_count(0, 0);
     fixture.assert_reads_unchanged(0);
+}
+
+#[test]
+fn a_rebuild_is_incomplete_until_the_shards_of_the_pruned_periods_are_written() {
+    let mut fixture = ArchiveCluster::start_pruned(4);
+    (1..4).for_each(|index| fixture.restart_as_liar(index, Lie::NoPieces));
+    fixture.start_nodes(0..4);
+    fixture.wipe_node(0);
+    fixture.start_nodes([0]);
+    fixture.wait_for_history(0, |history| history.pruned_round >= LAST_OLD_ROUND);
+    // The scan of past benchmarks also limits the round, until its next step.
+    std::thread::sleep(std::time::Duration::from_secs(3));
+    assert!(fixture.fetch_text("/metrics").1.contains("zkpot_backfilled_round 0\n"));
+    fixture.wait_for_history(0, |history| history.missing_round_count > 0);
+
+    for index in 1..3 {
+        fixture.stop_node(index);
+        fixture.start_nodes([index]);
+    }
+    let expected = format!("zkpot_backfilled_round {EXPIRY_ROUND}\n");
+    wait_until(|| fixture.fetch_text("/metrics").1.contains(&expected));
+    assert_eq!(fixture.list_shards(0), ["0-of-4".to_owned()].into());
 }
 
 #[test]

@@ -261,6 +261,14 @@ impl Job {
             !packs.contains(period)
                 || !availability.list_missing_shards(*period, self.keeps_everything).is_empty()
         };
+        // A validator that is no member writes no files.
+        let is_member = availability.find_own_index().is_some();
+        self.update_archived_round(progress.complete_count, |period| {
+            !is_member
+                || packs.contains(&period)
+                    && (availability.has_own_shard(period, self.keeps_everything)
+                        || availability.is_lost(period))
+        });
         let margin = availability.compute_margin(pruned_count);
         let status = HistoryStatus {
             pruned_round: self.store.get_pruned_round(),

@@ -16,7 +16,7 @@ mod status;
 
 use std::num::NonZeroU32;
 use std::sync::Arc;
-use std::sync::atomic::AtomicBool;
+use std::sync::atomic::{AtomicBool, AtomicU64};
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
@@ -70,6 +70,8 @@ struct Archive {
     /// Held while a reader has a holdout in memory, which can take over a gigabyte.
     holdout_lock: Mutex<()>,
     is_scrub_requested: AtomicBool,
+    /// Each period up to this round has a pack and a shard here, or is lost.
+    archived_round: AtomicU64,
     /// The result of the last availability query, and its configuration.
     status: Mutex<Option<(HistoryStatus, Arc<Configuration>)>>,
 }
@@ -90,9 +92,11 @@ pub(crate) fn start_archive(
         cache: ReconstructionCache::default(),
         holdout_lock: Mutex::default(),
         is_scrub_requested: false.into(),
+        archived_round: 0.into(),
         status: Mutex::default(),
         settings,
     });
+    archive.load_archived_round();
     for lane in [Lane::Inventories, Lane::Data] {
         let pacer = Pacer::for_link(config.get_uplink_mbit_s());
         server::start_server(Arc::clone(&archive), lane, pacer, supervisor)?;

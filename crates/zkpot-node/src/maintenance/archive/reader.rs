@@ -102,6 +102,11 @@ impl ArchiveReader {
         self.archive.build_status()
     }
 
+    /// Limits the replica's `backfilled_round` to the rounds for which no file is awaited.
+    pub fn compute_complete_round(&self, backfilled_round: Round) -> Round {
+        self.archive.compute_complete_round(backfilled_round)
+    }
+
     /// Returns whether the period of `round` has a pack, so that shards may restore it.
     pub fn has_pack(&self, round: Round) -> bool {
         self.archive.has_pack(round)
