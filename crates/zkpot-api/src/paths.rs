@@ -76,6 +76,8 @@ pub const BENCHMARK_TABLE: &str = "/v1/benchmarks/{digest}/tables/{kind}";
 /// `GET` returns the [`BenchmarkDigest`](zkpot_ledger::BenchmarkDigest) of a public benchmark that
 /// has the feature schema `digest`.
 pub const SCHEMA_BENCHMARK: &str = "/v1/schemas/{digest}/benchmark";
+/// `GET` returns the digests of all stored public benchmarks.
+pub const PUBLIC_BENCHMARKS: &str = "/v1/public-benchmarks";
 /// `GET` with [`PageQuery`](crate::PageQuery) returns a JSON list of the stored
 /// [`RoundTimeline`](crate::RoundTimeline)s of those rounds.
 pub const TIMELINES: &str = "/v1/timelines";

@@ -37,7 +37,7 @@ use zkpot_tls::Identity;
 use self::responsiveness::ReadHistory;
 pub(crate) use self::responsiveness::Responsiveness;
 use crate::connection::{
-    Channel, Connection, ConnectionPool, STALL_TIMEOUT, Uplink, describe_stall,
+    Channel, Connection, ConnectionPool, STALL_TIMEOUT, Uplink, UploadProgress, describe_stall,
 };
 use crate::read_error::is_absence;
 use crate::read_error::is_network_error;
@@ -467,6 +467,11 @@ impl Endpoint {
         self.fetch_value(request, SMALL_RESPONSE).await
     }
 
+    /// Returns the digests of the public benchmarks that the validator stores.
+    pub async fn list_public_benchmarks(&self) -> Result<Vec<BenchmarkDigest>, RequestError> {
+        self.fetch_value(self.build_get(paths::PUBLIC_BENCHMARKS, &[]), MEDIUM_RESPONSE).await
+    }
+
     /// Returns the manifest of `resource`, which the validator may have to hash first.
     pub(crate) async fn fetch_manifest(
         &self,
@@ -500,7 +505,7 @@ impl Endpoint {
         release: BenchmarkRelease,
         file: Bytes,
     ) -> Result<(), RequestError> {
-        self.upload_file(paths::BENCHMARK, digest, release, file).await
+        self.upload_file(paths::BENCHMARK, digest, release, file, &UploadProgress::default()).await
     }
 
     /// Like [`Endpoint::store_benchmark`], by the route with the path `template`.
@@ -510,9 +515,13 @@ impl Endpoint {
         digest: BenchmarkDigest,
         release: BenchmarkRelease,
         file: Bytes,
+        progress: &UploadProgress,
     ) -> Result<(), RequestError> {
-        let request = self.build_request(Method::PUT, template, &[&digest]);
-        let request = request.query(&release).body(file);
+        let request = self.build_request(Method::PUT, template, &[&digest]).query(&release);
+        if !file.is_empty() {
+            let request = self.pool.build_request(Method::PUT, &request.path, file)?;
+            return self.pool.send_upload(request, progress).await;
+        }
         self.fetch_value(request, Limits { timeout: LARGE_RESPONSE.timeout, ..SMALL_RESPONSE })
             .await
     }
@@ -690,9 +699,5 @@ impl RequestBuilder {
         let query = serde_urlencoded::to_string(query).expect("a query has only scalar fields");
         let separator = if self.path.contains('?') { '&' } else { '?' };
         Self { path: format!("{}{separator}{query}", self.path), ..self }
-    }
-
-    fn body(self, body: Bytes) -> Self {
-        Self { body, ..self }
     }
 }

@@ -12,6 +12,7 @@ mod proxy;
 mod socket;
 mod transport;
 mod uplink;
+mod upload;
 
 use std::error::Error;
 use std::sync::atomic::{AtomicBool, Ordering};
@@ -40,6 +41,7 @@ pub(crate) use self::proxy::ProxyConnector;
 pub use self::proxy::{ProxyUrl, normalize_host};
 pub(crate) use self::transport::post_request;
 pub(crate) use self::uplink::Uplink;
+pub(crate) use self::upload::UploadProgress;
 use crate::RequestError;
 
 /// A firewall or a proxy may silently drop a connection that is idle for 30 s.

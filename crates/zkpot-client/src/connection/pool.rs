@@ -136,7 +136,7 @@ impl ConnectionPool {
     }
 
     /// The name look-up, in which each unresponsive name server takes 5 s, gets as long as a request.
-    async fn limit_connect_time<T>(
+    pub(super) async fn limit_connect_time<T>(
         &self,
         connect: impl Future<Output = Result<T, RequestError>>,
     ) -> Result<T, RequestError> {

@@ -1,7 +1,7 @@
 //! Gets one benchmark file to a quorum with few uploads, because validators fetch it from each other.
 
 use std::io::Cursor;
-use std::sync::atomic::{AtomicU32, AtomicUsize, Ordering};
+use std::sync::atomic::{AtomicUsize, Ordering};
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
 
@@ -13,6 +13,8 @@ use zkpot_api::{BenchmarkRelease, ErrorCode, compress_file, is_compressible, pat
 use zkpot_ledger::{BenchmarkDigest, get_quorum_size};
 
 use super::ReleaseError;
+use super::supervision::{BASE_UPLOAD_TIMEOUT, Slot, Upload, UploadSupervisor};
+use crate::connection::UploadProgress;
 use crate::query::receive_until;
 use crate::tasks::spawn_blocking_task;
 use crate::{Endpoint, RequestError};
@@ -22,17 +24,11 @@ const RETRY_TIMEOUT: Duration = Duration::from_secs(10);
 const RETRY_DELAY: Duration = Duration::from_millis(100);
 /// A file is uploaded to one validator at a time, or to as many as get this many bytes together.
 const MAX_CONCURRENT_LENGTH: usize = 3 << 20;
-/// The most concurrent uploads, which any file gets after this many timeouts.
 const MAX_SLOT_COUNT: usize = 3;
-const MAX_SEQUENTIAL_TIMEOUT_COUNT: u32 = 2;
 /// Validators queue for a slot by rank. Within a rank each waits for a random part of this duration.
 const QUEUE_INTERVAL: Duration = Duration::from_millis(25);
 /// After an upload, peers get this long, plus twice its duration, before the next upload starts.
 const PEER_FETCH_DELAY: Duration = Duration::from_secs(1);
-/// An upload first gets this long, plus the durations of its body and of its import at these rates.
-const BASE_UPLOAD_TIMEOUT: Duration = Duration::from_secs(2);
-const MIN_UPLOAD_BYTES_PER_SECOND: f64 = 5e6;
-const MIN_IMPORT_BYTES_PER_SECOND: f64 = 30e6;
 const MAX_POLL_INTERVAL: Duration = Duration::from_secs(1);
 /// How long uploads continue after a quorum has the rows. The rest fetch them from their peers.
 const STRAGGLER_TIMEOUT: Duration = Duration::from_millis(250);
@@ -50,13 +46,13 @@ pub(super) async fn distribute_file(
         digest,
         release,
         is_compressible: is_compressible(Cursor::new(&file)).unwrap_or(false),
+        supervisor: UploadSupervisor::new(file.len()),
         file: file.into(),
         compressed_file: OnceCell::new(),
-        slots: Semaphore::new(slot_count),
+        slots: Semaphore::new(slot_count).into(),
         slot_count,
         turn_count: AtomicUsize::new(0),
         last_upload: Mutex::new(None),
-        timeout_count: AtomicU32::new(0),
         missing_answer_count: watch::Sender::new(expected),
     };
     let mut uploads: FuturesUnordered<_> =
@@ -85,14 +81,13 @@ struct Distribution {
     is_compressible: bool,
     /// It is made for the first upload, because a repeated release may need none.
     compressed_file: OnceCell<Bytes>,
-    slots: Semaphore,
+    slots: Arc<Semaphore>,
     /// The initial number of `slots`.
     slot_count: usize,
     /// How often a slot was taken. The first upload of each slot does not wait for the peers.
     turn_count: AtomicUsize,
     last_upload: Mutex<Option<FinishedUpload>>,
-    /// The timeout doubles with each, because the sender's own link may be the slow one.
-    timeout_count: AtomicU32,
+    supervisor: UploadSupervisor,
     /// How many more validators must say whether they have the file, until a quorum has.
     missing_answer_count: watch::Sender<usize>,
 }
@@ -132,25 +127,33 @@ impl Distribution {
         };
         sleep(QUEUE_INTERVAL.mul_f64(rank + rand::random::<f64>())).await;
         loop {
-            let _slot = tokio::select! {
+            let (slot, mut request) = tokio::select! {
                 biased;
-                slot = self.wait_for_turn() => slot,
+                slot = self.wait_for_turn() => (slot, None),
+                request = self.supervisor.receive_request() => (Arc::clone(&request.slot), Some(request)),
                 result = self.wait_until_fetched(endpoint) => return result,
             };
             let body = self.load_body(route).await;
-            let timeout_count = self.timeout_count.load(Ordering::Relaxed);
-            let seconds = body.len() as f64 / MIN_UPLOAD_BYTES_PER_SECOND
-                + self.file.len() as f64 / MIN_IMPORT_BYTES_PER_SECOND;
-            let duration = BASE_UPLOAD_TIMEOUT + Duration::from_secs_f64(seconds);
-            let upload = self.upload_body(endpoint, route, body);
-            if let Ok(result) = timeout(duration * (1 << timeout_count.min(16)), upload).await {
-                return result;
+            let upload = Upload { progress: UploadProgress::default(), body_length: body.len() };
+            let supervise_upload = async {
+                if let Some(request) = &mut request
+                    && !request.compare_upload(&upload).await
+                {
+                    return;
+                }
+                self.supervisor.wait_for_replacement(&upload, &slot).await;
+            };
+            let result = tokio::select! {
+                result = self.upload_body(endpoint, route, body, &upload.progress) => result,
+                () = supervise_upload => continue,
+            };
+            // A confirmation without the body may be a lie, and shows nothing about the link.
+            if let Some(request) =
+                request.as_mut().filter(|_| result.is_ok() && upload.is_delivered())
+            {
+                request.cancel_upload();
             }
-            let is_first =
-                self.timeout_count.fetch_max(timeout_count + 1, Ordering::Relaxed) == timeout_count;
-            if is_first && timeout_count + 1 == MAX_SEQUENTIAL_TIMEOUT_COUNT {
-                self.slots.add_permits(MAX_SLOT_COUNT - self.slot_count);
-            }
+            return result;
         }
     }
 
@@ -169,15 +172,15 @@ impl Distribution {
     }
 
     /// Returns a slot, once the last upload has stopped spreading.
-    async fn wait_for_turn(&self) -> impl Sized {
-        let slot = self.slots.acquire().await;
+    async fn wait_for_turn(&self) -> Slot {
+        let slot = Arc::clone(&self.slots).acquire_owned().await.expect("the semaphore stays open");
         if self.turn_count.fetch_add(1, Ordering::Relaxed) >= self.slot_count {
             let get_expiry_time = || self.lock_last_upload().as_ref().map(|u| u.get_expiry_time());
             while let Some(time) = get_expiry_time().filter(|time| *time > Instant::now()) {
                 sleep_until(time).await;
             }
         }
-        slot
+        Arc::new(slot)
     }
 
     async fn load_body(&self, route: &str) -> &Bytes {
@@ -198,11 +201,12 @@ impl Distribution {
         endpoint: &Arc<Endpoint>,
         route: &str,
         body: &Bytes,
+        progress: &UploadProgress,
     ) -> Result<(), RequestError> {
         let start_time = Instant::now();
         if !self.is_stored(endpoint, route).await? {
             endpoint.has_forwarded_upload.store(false, Ordering::Relaxed);
-            self.send_body(endpoint, route, body).await?;
+            self.send_body(endpoint, route, body, progress).await?;
             *self.lock_last_upload() = Some(FinishedUpload {
                 recipient: Arc::clone(endpoint),
                 end_time: Instant::now(),
@@ -226,7 +230,7 @@ impl Distribution {
 
     /// A validator that has the file confirms an upload without reading its body.
     async fn is_stored(&self, endpoint: &Endpoint, route: &str) -> Result<bool, RequestError> {
-        match self.send_body(endpoint, route, &Bytes::new()).await {
+        match self.send_body(endpoint, route, &Bytes::new(), &UploadProgress::default()).await {
             Err(error) if error.get_code() == Some(ErrorCode::MalformedRequest) => Ok(false),
             result => result.map(|()| true),
         }
@@ -237,11 +241,14 @@ impl Distribution {
         endpoint: &Endpoint,
         route: &str,
         body: &Bytes,
+        progress: &UploadProgress,
     ) -> Result<(), RequestError> {
         use ErrorCode::{Overloaded, Recovering, ReleaseTooEarly};
         let mut first_failure_time = None;
         loop {
-            let result = endpoint.upload_file(route, self.digest, self.release, body.clone()).await;
+            let result = endpoint
+                .upload_file(route, self.digest, self.release, body.clone(), progress)
+                .await;
             let is_transient = result.as_ref().is_err_and(|error| {
                 matches!(error.get_code(), None | Some(ReleaseTooEarly | Recovering | Overloaded))
             });

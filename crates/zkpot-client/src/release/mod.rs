@@ -1,6 +1,7 @@
 //! Publishing a scheduled benchmark's rows.
 
 mod distribution;
+mod supervision;
 
 use zkpot_api::BenchmarkRelease;
 use zkpot_files::FileFormat;
