@@ -69,6 +69,12 @@ impl StorageError {
         self.get_io_error().is_some_and(|error| error.kind() == io::ErrorKind::TimedOut)
     }
 
+    /// Returns whether the file system or the user's quota has no space left.
+    pub fn is_disk_full(&self) -> bool {
+        use io::ErrorKind::{QuotaExceeded, StorageFull};
+        self.get_io_error().is_some_and(|error| matches!(error.kind(), StorageFull | QuotaExceeded))
+    }
+
     fn get_io_error(&self) -> Option<&io::Error> {
         match self {
             Self::Io(error) | Self::File(FileError { kind: FileErrorKind::Io(error), .. }) => {

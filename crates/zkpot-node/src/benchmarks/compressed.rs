@@ -139,8 +139,10 @@ impl BenchmarkStore {
         }
         lower_thread_priority(BACKGROUND_NICENESS);
         let (_guard, start_time) = (self.compressed_files.compression_lock.lock(), Instant::now());
+        let length = original.metadata()?.len();
+        self.check_disk_space(digest, length).map_err(io::Error::other)?;
         let (file, path) = NamedTempFile::new_in(self.create_staging_directory()?)?.into_parts();
-        let (length, mut writer) = (original.metadata()?.len(), BufWriter::new(file));
+        let mut writer = BufWriter::new(file);
         let compress = || compress_file(CheckedReader::new(original, length), length, &mut writer);
         let index = run_at_current_priority(THREAD_NAME, compress)?;
         writer.flush()?;

@@ -17,6 +17,17 @@ pub(crate) enum ImportError {
     UnsupportedSize(BenchmarkError),
     #[error("the benchmark is a holdout that is not scheduled or announced")]
     UnscheduledHoldout,
+    #[error("the holdout was withdrawn or overtaken during its upload")]
+    LeftQueue,
+    #[error(
+        "the curator has already stored {count} unscheduled benchmarks of schema {schema_digest}"
+    )]
+    TooManyUnscheduled { count: usize, schema_digest: Digest },
+    #[error(
+        "the validator has {available_length} free bytes and keeps {reserve} for its log, so {length} \
+         more bytes of a benchmark do not fit"
+    )]
+    NoDiskSpace { length: u64, available_length: u64, reserve: u64 },
     #[error("the validator cannot write to its data directory")]
     WriteFailed,
 }

@@ -4,6 +4,7 @@
 //!
 //! A feature schema's digest names a file of one chunk, which holds the digest of its public benchmark.
 //! A peer of an older release ignores that request, as it does for any file that it lacks.
+//! [`PUBLIC_LIST_DIGEST`] likewise names the digests of all public benchmarks.
 
 mod copy;
 mod download;
@@ -29,9 +30,9 @@ use zkpot_transport::{BenchmarkMessage, BlockManifest, PeerMessage, Transport};
 use self::copy::BLOCK_LIMITS;
 use self::download::{Download, Request};
 use self::optional::OptionalDownloads;
-use self::schema_search::SchemaSearch;
+use self::schema_search::{PUBLIC_LIST_DIGEST, SchemaSearch};
 use self::server::{ManifestServer, compute_block_hash, read_blocks, read_chunk};
-use super::{Answers, BenchmarkStore, ImportError};
+use super::{Answers, BenchmarkStore, ImportError, Origin};
 use crate::MessageDecorator;
 use crate::view::ReplicaView;
 
@@ -111,14 +112,19 @@ impl Exchange {
                 self.search = SchemaSearch::new(schemas.clone(), validator_keys.clone());
             }
             let needed = &(&scheduled | &inventory.required) | &self.search.list_confirmed();
-            (scheduled, &needed - &inventory.refused)
+            let mut needed = &needed - &inventory.refused;
+            needed.retain(|digest| !inventory.is_postponed(*digest));
+            (scheduled, needed)
         };
         let look_up_files = |store: &BenchmarkStore| {
             needed.into_iter().partition(|digest| store.contains_benchmark(*digest))
         };
         let (stored, missing): (BTreeSet<_>, _) = self.store.run_blocking(look_up_files).await;
         self.optional.retain_running(|digest| {
-            !missing.contains(digest) && self.store.inventory.borrow().optional.contains(digest)
+            let inventory = self.store.inventory.borrow();
+            !missing.contains(digest)
+                && inventory.optional.contains(digest)
+                && !inventory.is_postponed(*digest)
         });
         self.downloads
             .retain(|digest, _| missing.contains(digest) || self.optional.is_running(*digest));
@@ -145,7 +151,8 @@ impl Exchange {
             return;
         }
         while let Some(digest) = self.optional.start_next() {
-            if self.downloads.contains_key(&digest) || !self.is_optional(digest) {
+            let is_postponed = self.store.inventory.borrow().is_postponed(digest);
+            if self.downloads.contains_key(&digest) || !self.is_optional(digest) || is_postponed {
                 self.optional.retain_running(|other| *other != digest);
             } else {
                 let download = Download::new(self.transport.get_public_key(), self.get_time());
@@ -192,8 +199,26 @@ impl Exchange {
         for schema in missing_schemas {
             self.broadcast_message(BenchmarkMessage::ChunkRequest(BenchmarkDigest(schema.0), 0));
         }
+        self.query_public_benchmarks().await;
         if has_confirmed {
             self.follow_inventory().await;
+        }
+    }
+
+    /// Fetches the public benchmarks that more than f validators hold, because no record need name them.
+    async fn query_public_benchmarks(&mut self) {
+        let own_key = self.transport.get_public_key();
+        for peer in self.search.list_silent_validators().filter(|key| *key != own_key) {
+            self.send_message(peer, BenchmarkMessage::ChunkRequest(PUBLIC_LIST_DIGEST, 0));
+        }
+        let mut digests = self.search.list_confirmed_public();
+        let list_missing = move |store: &BenchmarkStore| {
+            digests.retain(|digest| !store.contains_benchmark(*digest));
+            digests
+        };
+        for digest in self.store.run_blocking(list_missing).await {
+            self.store.mark_optional(digest);
+            self.optional.enqueue_digest(digest);
         }
     }
 
@@ -254,6 +279,10 @@ impl Exchange {
                     .run_blocking(move |store| read_blocks(store, digest, encoding, indexes));
                 reply.await.into_iter().for_each(|reply| self.send_reply(peer, reply));
             }
+            BenchmarkMessage::Chunk(PUBLIC_LIST_DIGEST, _, chunk) => {
+                let digests = chunk[..chunk.len().min(CHUNK_LENGTH)].as_chunks().0.iter();
+                self.search.add_public_list(peer, digests.copied().map(BenchmarkDigest).collect());
+            }
             BenchmarkMessage::Chunk(digest, index, chunk) => {
                 if let Ok(found) = chunk[..].try_into()
                     && self.search.add_answer(peer, Digest(digest.0), BenchmarkDigest(found))
@@ -297,6 +326,8 @@ impl Exchange {
         let store_parts = move |store: &BenchmarkStore| {
             let part_length =
                 if manifest.is_some() { BlockManifest::BLOCK_LENGTH } else { CHUNK_LENGTH };
+            let max_length = (parts.len() * part_length) as u64;
+            store.check_disk_space(digest, max_length).map_err(io::Error::other)?;
             let mut file = file.map_or_else(|| store.create_upload_file(), Ok)?;
             let (mut indexes, mut length) = (Vec::new(), 0);
             for ((index, bytes), is_missing) in parts.drain(..).zip(is_missing) {
@@ -328,12 +359,14 @@ impl Exchange {
             return;
         }
         tracing::info!(%digest, source_count = copy.sources.len(), "downloaded a benchmark");
-        match self.store.import_upload(digest, |_| Ok(None), file).await {
+        match self.store.import_upload(digest, Origin::Other, |_| Ok(None), file).await {
             Ok(()) => drop(self.downloads.remove(&digest)),
             Err(error) => {
                 tracing::warn!(%peer, %digest, %error, "cannot use a peer's benchmark");
                 match error {
-                    ImportError::WriteFailed => download.discard_copy(&peer),
+                    ImportError::WriteFailed | ImportError::NoDiskSpace { .. } => {
+                        download.discard_copy(&peer)
+                    }
                     _ => download.refute_copy(&peer),
                 }
             }

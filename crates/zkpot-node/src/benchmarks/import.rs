@@ -7,14 +7,26 @@ use std::{fs, io};
 
 use zkpot_consensus::Event;
 use zkpot_files::{FileFormat, IfExists, write_atomically_with};
-use zkpot_ledger::{ACTIVATION_DELAY, BenchmarkDigest, Digest};
+use zkpot_ledger::{ACTIVATION_DELAY, BenchmarkDigest, Digest, PublicKey};
 use zkpot_model::Benchmark;
 
 use super::BenchmarkStore;
 use super::error::ImportError;
+use super::inventory::Inventory;
 use super::lookup::FileSummary;
 use super::reading::{compute_file_digest, decode_benchmark, open_received};
 use crate::{NodeError, StorageError};
+
+/// What permits this validator to store a received benchmark.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Origin {
+    /// The queue of rolling holdouts lists it. Curators stop looking for it once that ends.
+    Queue,
+    /// This curator has signed it, and it is not scheduled.
+    Curator(PublicKey),
+    /// A configuration schedules it, or peers have it.
+    Other,
+}
 
 impl BenchmarkStore {
     /// Stores a public benchmark that the operator's configuration names.
@@ -25,7 +37,7 @@ impl BenchmarkStore {
         }
         let digest = BenchmarkDigest(benchmark.get_digest());
         if self.load_verifier(digest).is_none() {
-            self.write_benchmark(&benchmark, |_| Ok(benchmark.encode_file()))?;
+            self.write_benchmark(&benchmark, Origin::Other, |_| Ok(benchmark.encode_file()))?;
         }
         Ok(self.index_by_schema(digest)?)
     }
@@ -42,6 +54,7 @@ impl BenchmarkStore {
     pub async fn import_upload(
         self: &Arc<Self>,
         expected: BenchmarkDigest,
+        origin: Origin,
         select_schema: impl FnOnce(&Benchmark) -> Result<Option<Digest>, ImportError> + Send + 'static,
         file: fs::File,
     ) -> Result<(), ImportError> {
@@ -56,6 +69,7 @@ impl BenchmarkStore {
         let import = tokio::task::spawn_blocking(move || {
             let _guard = guard;
             let (length, _) = open_received(&file).map_err(|_| ImportError::WriteFailed)?;
+            store.check_disk_space(expected, length)?;
             let evicted = store.cache.lock().evict_entries(length, ACTIVATION_DELAY as usize);
             drop(evicted);
             let benchmark = decode_benchmark(&file).map_err(ImportError::Malformed)?;
@@ -63,7 +77,13 @@ impl BenchmarkStore {
                 let mut original = BufReader::with_capacity(1 << 20, open_received(&file)?.1);
                 io::copy(&mut original, &mut target).map(drop)
             };
-            store.import_benchmark(expected, select_schema(&benchmark)?, &benchmark, copy_file)
+            store.import_benchmark(
+                expected,
+                origin,
+                select_schema(&benchmark)?,
+                &benchmark,
+                copy_file,
+            )
         });
         import.await.unwrap_or(Err(ImportError::WriteFailed))
     }
@@ -76,13 +96,16 @@ impl BenchmarkStore {
         bytes: &[u8],
     ) -> Result<(), ImportError> {
         let benchmark = Benchmark::decode_file(bytes).map_err(ImportError::Malformed)?;
-        self.import_benchmark(expected, schema_digest, &benchmark, |mut file| file.write_all(bytes))
+        self.import_benchmark(expected, Origin::Other, schema_digest, &benchmark, |mut file| {
+            file.write_all(bytes)
+        })
     }
 
     /// Stores `benchmark`, whose bytes `write_file` writes, if it has the `expected` digest. It blocks.
     fn import_benchmark(
         &self,
         expected: BenchmarkDigest,
+        origin: Origin,
         schema_digest: Option<Digest>,
         benchmark: &Benchmark,
         write_file: impl Fn(&fs::File) -> io::Result<()>,
@@ -99,25 +122,33 @@ impl BenchmarkStore {
         if self.contains_benchmark(expected) && self.load_verifier(expected).is_some() {
             return Ok(());
         }
+        if let Origin::Curator(curator) = origin {
+            self.count_unscheduled(curator, Digest(benchmark.get_schema().get_digest()), expected)?;
+        }
         let create_content = |file: &fs::File| write_file(file).map(|()| Vec::new());
-        self.write_benchmark(benchmark, create_content).map_err(|error| {
-            match error.is_transient() {
-                true => tracing::warn!(%error, "cannot store a benchmark at present"),
-                false => self.supervisor.report_failure(error.into()),
-            }
-            ImportError::WriteFailed
-        })?;
+        let is_stored =
+            self.write_benchmark(benchmark, origin, create_content).map_err(|error| {
+                // Only the file's own write has failed, and removing it has freed the space again.
+                match error.is_transient() || error.is_disk_full() {
+                    true => tracing::warn!(%error, "cannot store a benchmark at present"),
+                    false => self.supervisor.report_failure(error.into()),
+                }
+                ImportError::WriteFailed
+            })?;
+        is_stored.then_some(()).ok_or(ImportError::LeftQueue)?;
         drop(guard);
         self.repair_schema_index(expected);
         Ok(())
     }
 
     /// Stores the file of `benchmark`: what `create_content` writes, and then what it returns.
+    /// Returns false if `origin` no longer permits that.
     fn write_benchmark(
         &self,
         benchmark: &Benchmark,
+        origin: Origin,
         create_content: impl Fn(&fs::File) -> io::Result<Vec<u8>>,
-    ) -> Result<(), StorageError> {
+    ) -> Result<bool, StorageError> {
         let digest = BenchmarkDigest(benchmark.get_digest());
         // The file's name is visible before it is durable.
         self.inventory.send_if_modified(|inventory| inventory.unavailable.insert(digest));
@@ -125,22 +156,37 @@ impl BenchmarkStore {
             self.create_staging_directory().map_err(StorageError::Io)?.join(digest.to_string());
         write_atomically_with(&staged_path, create_content, Benchmark::ACCESS, IfExists::Replace)
             .map_err(StorageError::File)?;
+        let is_permitted = |inventory: &Inventory| {
+            origin != Origin::Queue || inventory.scheduled.contains_key(&digest)
+        };
+        if !is_permitted(&self.inventory.borrow()) {
+            return fs::remove_file(staged_path).map(|()| false).map_err(StorageError::Io);
+        }
         fs::rename(staged_path, self.get_path(digest))
             .and_then(|()| self.sync_directory())
             .map_err(StorageError::Io)?;
-        tracing::info!(%digest, row_count = benchmark.get_row_count(), "stored a benchmark");
         let schema_digest = Digest(benchmark.get_schema().get_digest());
         let (row_count, feature_count) = (benchmark.get_row_count(), benchmark.get_feature_count());
         let summary = FileSummary { schema_digest, row_count, feature_count };
         self.summaries.lock().insert(digest, summary);
-        self.inventory.send_modify(|inventory| {
+        // Under this lock, the file appears before the report of a round that unlists it, or never.
+        let is_stored = self.inventory.send_if_modified(|inventory| {
+            if !is_permitted(inventory) {
+                return false;
+            }
             inventory.write_count += 1;
             inventory.historical.remove(&digest);
             inventory.unavailable.remove(&digest);
             inventory.required.remove(&digest);
             inventory.optional.remove(&digest);
+            true
         });
+        if !is_stored {
+            fs::remove_file(self.get_path(digest)).and_then(|()| self.sync_directory())?;
+            return Ok(false);
+        }
+        tracing::info!(%digest, row_count, "stored a benchmark");
         self.inbox.send_event(Event::BenchmarkAvailable(digest));
-        Ok(())
+        Ok(true)
     }
 }

@@ -17,13 +17,19 @@ pub(crate) enum Answers {
 /// Which benchmarks are held, and which ones should be.
 #[derive(Debug, Default)]
 pub(super) struct Inventory {
-    /// Has one file per benchmark, named by digest. It can gain one per round, so it is never listed.
+    /// Has one file per benchmark, named by digest. It can gain one per round, so only a scrub lists it.
     pub directory: PathBuf,
     /// Those that count as missing until this process has stored them, even if their file exists.
     pub unavailable: BTreeSet<BenchmarkDigest>,
     /// Those of all later rounds whose rows may have been released, each with the schema that it must
     /// have from a round on.
     pub scheduled: BTreeMap<BenchmarkDigest, BTreeMap<Round, Digest>>,
+    /// The scheduled ones that are announced, and have no recorded release.
+    pub unreleased: BTreeSet<BenchmarkDigest>,
+    /// Those for which the disk has lacked space, each with whether a round needed it then.
+    pub postponed: BTreeMap<BenchmarkDigest, bool>,
+    /// That of the newest configuration.
+    pub bank_count: usize,
     /// The scheduled ones that have turned out to have another schema, and so are not fetched.
     pub refused: BTreeSet<BenchmarkDigest>,
     /// The missing ones that earlier rounds need, whichever schema the next rounds have.
@@ -61,6 +67,17 @@ impl Inventory {
     /// Returns the schema that `digest` must have in `round`, unless its entry has left the schedule.
     pub fn find_expected_schema(&self, digest: BenchmarkDigest, round: Round) -> Option<Digest> {
         self.scheduled.get(&digest)?.range(..=round).next_back().map(|(_, schema)| *schema)
+    }
+
+    /// Returns whether the ledger has fixed `digest` for a round.
+    pub fn is_needed(&self, digest: BenchmarkDigest) -> bool {
+        self.historical.contains(&digest)
+            || self.scheduled.contains_key(&digest) && !self.unreleased.contains(&digest)
+    }
+
+    /// Returns whether the download of `digest` waits for disk space.
+    pub fn is_postponed(&self, digest: BenchmarkDigest) -> bool {
+        self.postponed.get(&digest) == Some(&self.is_needed(digest))
     }
 
     pub fn mark_historical(&mut self, digest: BenchmarkDigest) {

@@ -2,12 +2,14 @@
 
 mod cache;
 mod compressed;
+mod disk_space;
 mod error;
 mod exchange;
 mod import;
 mod inventory;
 mod lookup;
 mod past;
+mod public;
 mod reading;
 mod repair;
 mod schedule;
@@ -32,8 +34,10 @@ use zkpot_storage::is_transient;
 
 use self::cache::VerifierCache;
 use self::compressed::CompressedFiles;
+pub(crate) use self::disk_space::{DiskSpace, SHARD_RESERVE};
 pub(crate) use self::error::ImportError;
 pub(crate) use self::exchange::{BenchmarkDelivery, exchange_benchmarks};
+pub(crate) use self::import::Origin;
 pub(crate) use self::inventory::Answers;
 use self::inventory::Inventory;
 use self::lookup::FileSummary;
@@ -63,6 +67,8 @@ pub(crate) struct BenchmarkStore {
     import_lock: Mutex<()>,
     /// Held while an upload or a download is in memory.
     upload_lock: Arc<tokio::sync::Mutex<()>>,
+    /// Tests replace it.
+    read_disk_space: fn(&Path) -> io::Result<DiskSpace>,
     damage_count: AtomicU64,
     has_transient_failure: AtomicBool,
     inbox: Inbox,
@@ -87,6 +93,7 @@ impl BenchmarkStore {
             open_proof_versions: Mutex::default(),
             import_lock: Mutex::default(),
             upload_lock: Arc::default(),
+            read_disk_space: DiskSpace::read_from,
             damage_count: 0.into(),
             has_transient_failure: false.into(),
             inbox,
@@ -173,6 +180,16 @@ impl BenchmarkStore {
     }
 }
 
+/// Returns the names in `directory` that are digests. A missing directory has none.
+fn list_digests(directory: &Path) -> io::Result<Vec<BenchmarkDigest>> {
+    let entries = match fs::read_dir(directory) {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(Vec::new()),
+        entries => entries?,
+    };
+    let parse_name = |entry: fs::DirEntry| entry.file_name().to_str()?.parse().ok();
+    entries.filter_map(|entry| entry.map(parse_name).transpose()).collect()
+}
+
 #[cfg(test)]
 mod tests {
     use std::io::Write;
@@ -245,7 +262,8 @@ mod tests {
         for (bytes, expected) in [(Vec::new(), "benchmark file"), (other_file, "expected 0101")] {
             let mut file = store.create_upload_file().unwrap();
             file.write_all(&bytes).unwrap();
-            let import = store.import_upload(BenchmarkDigest([1; 32]), |_| Ok(None), file);
+            let import =
+                store.import_upload(BenchmarkDigest([1; 32]), Origin::Other, |_| Ok(None), file);
             let error = tokio::time::timeout(TIMEOUT, import).await.unwrap().unwrap_err();
             assert!(error.to_string().contains(expected), "{error}");
         }

@@ -6,17 +6,42 @@ use std::{fs, io};
 use zkpot_ledger::BenchmarkDigest;
 use zkpot_storage::{StorageError, is_transient};
 
-use super::BenchmarkStore;
 use super::reading::verify_checksum;
+use super::{BenchmarkStore, list_digests};
 
 impl BenchmarkStore {
+    /// Returns the benchmarks that have a file, which may be damaged.
+    pub fn list_stored(&self) -> Result<Vec<BenchmarkDigest>, StorageError> {
+        let directory = self.inventory.borrow().directory.clone();
+        Ok(list_digests(&directory)?)
+    }
+
     /// Reads the file of `digest` even if it is cached, and returns its length if its checksum is right.
     /// Otherwise the benchmark is fetched again. Only a transient failure is an error.
     pub fn verify_file(&self, digest: BenchmarkDigest) -> Result<Option<u64>, StorageError> {
+        self.verify_opened_file(digest, fs::File::open(self.get_path(digest)))
+    }
+
+    /// Like [`Self::verify_file`], but a missing file is no damage, because shards may have replaced it.
+    pub fn verify_file_if_present(
+        &self,
+        digest: BenchmarkDigest,
+    ) -> Result<Option<u64>, StorageError> {
+        match fs::File::open(self.get_path(digest)) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(None),
+            file => self.verify_opened_file(digest, file),
+        }
+    }
+
+    fn verify_opened_file(
+        &self,
+        digest: BenchmarkDigest,
+        file: io::Result<fs::File>,
+    ) -> Result<Option<u64>, StorageError> {
         if self.inventory.borrow().unavailable.contains(&digest) {
             return Ok(None);
         }
-        match fs::File::open(self.get_path(digest)).and_then(|file| verify_checksum(&file)) {
+        match file.and_then(|file| verify_checksum(&file)) {
             Ok(length) => {
                 self.repair_schema_index(digest);
                 Ok(Some(length))
@@ -41,11 +66,11 @@ impl BenchmarkStore {
         self.damage_count.swap(0, Ordering::Relaxed)
     }
 
-    /// Fetches the scheduled benchmarks whose files have been deleted.
+    /// Fetches the scheduled benchmarks whose files have been deleted, or have not fitted the disk.
     pub fn fetch_deleted_files(&self) -> io::Result<()> {
         self.create_staging_directory()?;
         self.update_summaries();
-        self.inventory.send_modify(|_| {});
+        self.inventory.send_modify(|inventory| inventory.postponed.clear());
         Ok(())
     }
 

@@ -25,13 +25,20 @@ impl BenchmarkStore {
             }
         }
         self.summaries.lock().retain(|digest, _| scheduled.contains_key(digest));
+        let queue = ledger.get_holdout_queue().0.iter();
+        let unreleased = queue.filter(|holdout| holdout.first_round.is_none());
+        let unreleased = BTreeSet::from_iter(unreleased.map(|holdout| holdout.digest));
         self.inventory.send_if_modified(|inventory| {
+            inventory.bank_count = newest.get_member_count();
             inventory.refused.retain(|digest| {
                 scheduled
                     .get(digest)
                     .is_some_and(|new| inventory.scheduled.get(digest) == Some(new))
             });
-            std::mem::replace(&mut inventory.scheduled, scheduled.clone()) != scheduled
+            let is_modified =
+                inventory.scheduled != scheduled || inventory.unreleased != unreleased;
+            (inventory.scheduled, inventory.unreleased) = (scheduled, unreleased);
+            is_modified
         });
         let next_schema = newest.get_next_schema(round + 1).map(|next| next.schema_digest);
         let schemas =

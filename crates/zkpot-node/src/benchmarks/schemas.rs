@@ -29,11 +29,16 @@ impl BenchmarkStore {
         let _guard = self.import_lock.lock();
         let Preamble { salt, summary: FileSummary { schema_digest, .. } } =
             read_preamble(&self.get_path(digest))?;
-        if salt != Benchmark::PUBLIC_SALT
-            || self.find_schema_benchmark(schema_digest) == Some(digest)
-        {
+        if salt != Benchmark::PUBLIC_SALT {
             return Ok(());
         }
+        self.mark_public(digest)?;
+        let previous = self.find_schema_benchmark(schema_digest);
+        if previous == Some(digest) {
+            return Ok(());
+        }
+        // An earlier release has not marked it, and no scrub may have read it since.
+        previous.map_or(Ok(()), |previous| self.mark_public(previous))?;
         let directory = self.get_schema_directory();
         create_directory(&directory, Access::OwnerOnly).map_err(StorageError::Io)?;
         let (path, text) = (directory.join(schema_digest.to_string()), digest.to_string());
@@ -44,12 +49,15 @@ impl BenchmarkStore {
         Ok(())
     }
 
-    /// Likewise indexes `digest`, unless its schema has a benchmark already.
+    /// Likewise indexes `digest`, but replaces no benchmark that its schema has already.
     pub(super) fn repair_schema_index(&self, digest: BenchmarkDigest) {
-        let Ok(Preamble { summary, .. }) = read_preamble(&self.get_path(digest)) else { return };
-        if self.find_schema_benchmark(summary.schema_digest).is_none()
-            && let Err(error) = self.index_by_schema(digest)
-        {
+        let Ok(Preamble { salt, summary }) = read_preamble(&self.get_path(digest)) else { return };
+        let result = match self.find_schema_benchmark(summary.schema_digest) {
+            _ if salt != Benchmark::PUBLIC_SALT => Ok(()),
+            Some(_) => self.mark_public(digest),
+            None => self.index_by_schema(digest),
+        };
+        if let Err(error) = result {
             // The next check of the file repeats it.
             tracing::error!(%digest, %error, "cannot index a benchmark by its schema");
         }

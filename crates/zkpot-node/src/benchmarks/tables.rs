@@ -3,7 +3,7 @@
 //! A benchmark's tables are always computed together, so no submission selects work. Their files are a
 //! cache: each load checks them against the rows, and replaces them if one is missing or wrong.
 
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Instant;
 use std::{fs, io};
@@ -13,6 +13,7 @@ use zkpot_files::{Access, IfExists, create_directory, read_bounded, write_atomic
 use zkpot_ledger::BenchmarkDigest;
 use zkpot_model::Benchmark;
 use zkpot_proof::{BenchmarkTable, ProofVersion, TableKind, Verifier};
+use zkpot_storage::is_transient;
 
 use super::BenchmarkStore;
 use crate::process::threads::run_at_current_priority;
@@ -66,16 +67,32 @@ impl BenchmarkStore {
 
     /// Stores the tables of the open rounds' benchmarks from memory, if a file is missing. It blocks.
     pub fn restore_deleted_tables(&self) {
+        self.restore_open_tables(|path, _| !path.exists());
+    }
+
+    /// Like [`Self::restore_deleted_tables`], if a file has other bytes. Returns whether one had.
+    pub fn repair_open_tables(&self) -> bool {
+        self.restore_open_tables(|path, table| match fs::read(path) {
+            Ok(bytes) => bytes != table.encode(),
+            Err(error) => error.kind() != io::ErrorKind::NotFound && !is_transient(&error),
+        })
+    }
+
+    fn restore_open_tables(&self, is_damaged: impl Fn(&Path, &BenchmarkTable) -> bool) -> bool {
+        let mut has_damage = false;
         for digest in self.list_open() {
             let Some(verifier) = self.cache.lock().use_entry(digest) else { continue };
             let kinds = TableKind::list_for_schema(verifier.get_benchmark().get_schema());
             let tables = kinds.iter().map(|&kind| verifier.get_table(kind));
             if let Ok(tables) = tables.collect::<Result<Vec<_>, _>>()
-                && kinds.iter().any(|&kind| !self.get_table_path(digest, kind).exists())
+                && (tables.iter())
+                    .any(|table| is_damaged(&self.get_table_path(digest, table.get_kind()), table))
             {
                 self.store_tables(digest, &tables);
+                has_damage = true;
             }
         }
+        has_damage
     }
 
     /// Returns the path of a table's file, which may be missing or damaged.

@@ -8,7 +8,7 @@ use axum::body::Body;
 use axum::extract::State;
 use axum::http::{HeaderMap, StatusCode, header};
 use axum::response::{IntoResponse, Response};
-use futures::StreamExt;
+use futures::{StreamExt, TryFutureExt};
 use parking_lot::Mutex;
 use tempfile::TempPath;
 use tokio::fs::File;
@@ -35,7 +35,9 @@ use super::response::{ApiResult, Failure, Responder};
 use super::upload::{receive_upload, refuse_write, reserve_file};
 use super::{Api, ApiState, check_recovered};
 use crate::StorageError;
-use crate::benchmarks::{BenchmarkStore, CheckedReader, ImportError, check_schema_benchmark};
+use crate::benchmarks::{
+    BenchmarkStore, CheckedReader, ImportError, Origin, check_schema_benchmark,
+};
 
 /// Each has about 1 KB.
 const CACHED_MANIFEST_COUNT: usize = 256;
@@ -338,8 +340,23 @@ pub(super) async fn get_schema_benchmark(
     .await
 }
 
+/// Returns the digests of all public benchmarks that the validator stores.
+#[utoipa::path(
+    get,
+    path = paths::PUBLIC_BENCHMARKS,
+    responses((status = 200, body = Vec<BenchmarkDigest>), (status = "default", body = ApiError))
+)]
+pub(super) async fn list_public_benchmarks(
+    State(api): ApiState,
+    client: Client,
+    responder: Responder,
+) -> ApiResult<Response> {
+    let list_digests = |api: &Arc<Api>| api.check_read(api.benchmarks.list_public());
+    Ok(responder.build_response(&api.run_read(&client, list_digests).await?))
+}
+
 /// Stores a scheduled benchmark durably, and the other validators fetch it from this one. A curator
-/// can also store an unscheduled public benchmark of the current or the next feature schema.
+/// can also store two unscheduled public benchmarks of the current or the next feature schema.
 #[utoipa::path(
     put,
     path = paths::BENCHMARK,
@@ -354,7 +371,7 @@ pub(super) async fn put_benchmark(
     QueryParameters(release): QueryParameters<BenchmarkRelease>,
     body: Body,
 ) -> ApiResult<StatusCode> {
-    let (configuration, entry) = check_release(&api, digest, release).await?;
+    let (configuration, entry, origin) = check_release(&api, digest, release).await?;
     let is_curator = |key| match entry.map(|entry| entry.evaluation) {
         Some(Evaluation::Holdout { curator, .. }) => curator == key,
         _ => configuration.is_curator(&key),
@@ -367,7 +384,11 @@ pub(super) async fn put_benchmark(
         let _reservation = reserve_file(reserved, &api.open_files, &client.holder);
         let file = api.benchmarks.run_blocking(BenchmarkStore::create_upload_file).await;
         let mut file: File = file.map_err(refuse_write)?.into();
-        let blocks = receive_upload(body, &client.socket, &mut file, &budgets).await?;
+        let check_space = |length| {
+            let check = move |store: &BenchmarkStore| store.check_disk_space(digest, length);
+            api.benchmarks.run_blocking(check).map_err(refuse_import)
+        };
+        let blocks = receive_upload(body, &client.socket, &mut file, &budgets, check_space).await?;
         let round = api.get_reported_round()? + 1;
         let select_schema = move |benchmark: &Benchmark| match entry {
             Some(entry) => Ok(configuration.get_benchmark_schema(&entry)),
@@ -389,20 +410,10 @@ pub(super) async fn put_benchmark(
         let task = tokio::spawn(async move {
             let _resources = (budgets, blocks, guards);
             let select_schema = move |benchmark: &Benchmark| select_schema(benchmark).map(Some);
-            store.import_upload(digest, select_schema, file).await
+            store.import_upload(digest, origin, select_schema, file).await
         });
         let result = task.await.unwrap_or(Err(ImportError::WriteFailed));
-        result.map_err(|error| {
-            let code = match error {
-                ImportError::Malformed(_) => ErrorCode::MalformedRequest,
-                ImportError::UnsupportedSize(_) => ErrorCode::TooLarge,
-                ImportError::WrongDigest { .. }
-                | ImportError::WrongSchema { .. }
-                | ImportError::UnscheduledHoldout => ErrorCode::WrongBenchmark,
-                ImportError::WriteFailed => ErrorCode::Internal,
-            };
-            Failure::new(code, error)
-        })
+        result.map_err(refuse_import)
     };
     // Another upload or a peer may supply the benchmark first, and then this body is not needed.
     if !api.benchmarks.is_stored(digest).await {
@@ -418,6 +429,20 @@ pub(super) async fn put_benchmark(
     }
     api.benchmarks.notify_replica(digest).await;
     Ok(StatusCode::NO_CONTENT)
+}
+
+fn refuse_import(error: ImportError) -> Failure {
+    let code = match error {
+        ImportError::Malformed(_) => ErrorCode::MalformedRequest,
+        ImportError::UnsupportedSize(_) => ErrorCode::TooLarge,
+        ImportError::WrongDigest { .. }
+        | ImportError::WrongSchema { .. }
+        | ImportError::UnscheduledHoldout
+        | ImportError::LeftQueue
+        | ImportError::TooManyUnscheduled { .. } => ErrorCode::WrongBenchmark,
+        ImportError::NoDiskSpace { .. } | ImportError::WriteFailed => ErrorCode::Internal,
+    };
+    Failure::new(code, error)
 }
 
 /// Equals the upload of a benchmark file, with its compressed file as the body. Release 0.4 answers
@@ -446,27 +471,28 @@ async fn check_release(
     api: &Api,
     digest: BenchmarkDigest,
     release: BenchmarkRelease,
-) -> ApiResult<(Arc<Configuration>, Option<ScheduledBenchmark>)> {
+) -> ApiResult<(Arc<Configuration>, Option<ScheduledBenchmark>, Origin)> {
     let view = api.view.get_ledger_view();
     check_recovered(view.reported_round)?;
     let rolling = view.ledger.get_holdout_queue().find_holdout(digest);
     let scheduled = view.get_configurations().into_iter().find_map(|configuration| {
         let entry = configuration.schedule.iter().copied().find(|entry| entry.digest == digest);
-        Some((configuration, entry.or(rolling.map(|holdout| holdout.to_scheduled()))?))
+        let origin = if entry.is_some() { Origin::Other } else { Origin::Queue };
+        Some((configuration, entry.or(rolling.map(|holdout| holdout.to_scheduled()))?, origin))
     });
     let newest = view.ledger.get_newest_configuration();
     let signed_digest = BenchmarkRelease::compute_digest(newest.chain_id, digest);
     let has_signed =
         |key| release.signature.is_some_and(|s| Ed25519.is_valid(&signed_digest, key, &s));
-    let Some((configuration, entry)) = scheduled else {
-        if newest.curators.iter().any(|curator| has_signed(&curator.public_key)) {
-            return Ok((Arc::clone(newest), None));
+    let Some((configuration, entry, origin)) = scheduled else {
+        if let Some(curator) = newest.curators.iter().find(|each| has_signed(&each.public_key)) {
+            return Ok((Arc::clone(newest), None, Origin::Curator(curator.public_key)));
         }
         let message = format!("benchmark {digest} is not scheduled or announced");
         return Err(Failure::new(ErrorCode::WrongBenchmark, message));
     };
     let Evaluation::Holdout { cutoff_round, curator } = entry.evaluation else {
-        return Ok((Arc::clone(configuration), Some(entry)));
+        return Ok((Arc::clone(configuration), Some(entry), origin));
     };
     if !has_signed(&curator) {
         let message = format!("the release lacks a valid signature of curator {curator}");
@@ -476,5 +502,5 @@ async fn check_release(
         let message = format!("cut-off round {cutoff_round} is not final here yet");
         return Err(Failure::new(ErrorCode::ReleaseTooEarly, message));
     }
-    Ok((Arc::clone(configuration), Some(entry)))
+    Ok((Arc::clone(configuration), Some(entry), origin))
 }

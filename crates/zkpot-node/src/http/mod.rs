@@ -205,6 +205,7 @@ fn build_router(api: &Arc<Api>) -> Router {
         .routes(routes!(benchmarks::put_compressed_benchmark))
         .routes(routes!(benchmarks::get_benchmark_table))
         .routes(routes!(benchmarks::get_schema_benchmark))
+        .routes(routes!(benchmarks::list_public_benchmarks))
         .routes(routes!(transactions::get_transaction))
         .routes(routes!(transactions::list_transactions))
         .routes(routes!(ledger::get_balances))

@@ -32,6 +32,7 @@ const SHARED_BLOCK_COUNT: usize = 4 * MAX_BLOCK_COUNT;
 /// The resources that a group of uploads shares.
 pub(super) struct UploadBudget {
     blocks: Arc<Semaphore>,
+    is_shared: bool,
     /// The one open file that no download can evict, if this budget is a reserved one.
     file_slot: Arc<Semaphore>,
     /// Held while one of the received files is checked and stored.
@@ -39,9 +40,10 @@ pub(super) struct UploadBudget {
 }
 
 impl UploadBudget {
-    fn new(block_count: usize) -> Arc<Self> {
+    fn new(block_count: usize, is_shared: bool) -> Arc<Self> {
         Arc::new(Self {
             blocks: Arc::new(Semaphore::new(block_count)),
+            is_shared,
             file_slot: Arc::new(Semaphore::new(1)),
             import_lock: Arc::default(),
         })
@@ -55,7 +57,7 @@ pub(super) struct UploadBudgets {
 
 impl Default for UploadBudgets {
     fn default() -> Self {
-        Self { shared: UploadBudget::new(SHARED_BLOCK_COUNT), by_key: Mutex::default() }
+        Self { shared: UploadBudget::new(SHARED_BLOCK_COUNT, true), by_key: Mutex::default() }
     }
 }
 
@@ -74,7 +76,7 @@ impl UploadBudgets {
         let mut by_key = self.by_key.lock();
         by_key.retain(|_, budget| budget.strong_count() > 0);
         by_key.get(&key).and_then(Weak::upgrade).unwrap_or_else(|| {
-            let budget = UploadBudget::new(MAX_BLOCK_COUNT);
+            let budget = UploadBudget::new(MAX_BLOCK_COUNT, false);
             by_key.insert(key, Arc::downgrade(&budget));
             budget
         })
@@ -92,11 +94,13 @@ pub(super) fn reserve_file(
 }
 
 /// Writes `body` to `file`, and returns the blocks that it occupies in each of the `budgets`.
-pub(super) async fn receive_upload(
+/// `check_space` gets the length of each further block.
+pub(super) async fn receive_upload<F: Future<Output = ApiResult<()>>>(
     body: Body,
     socket: &ClientSocket,
     file: &mut tokio::fs::File,
     budgets: &[Arc<UploadBudget>],
+    check_space: impl Fn(u64) -> F,
 ) -> ApiResult<Vec<Vec<OwnedSemaphorePermit>>> {
     if body.size_hint().lower() > Benchmark::MAX_LENGTH {
         return Err(refuse_length(MAX_LENGTH).into());
@@ -110,11 +114,19 @@ pub(super) async fn receive_upload(
     let (mut blocks, mut chunks) = (vec![acquire_block()?], body.into_data_stream());
     let (initial_delay, mut length) = (socket.get_client_delay(), 0);
     loop {
-        let max_delay =
-            (initial_delay + get_body_timeout(length)).saturating_sub(socket.get_client_delay());
+        // A slow upload with its own budget delays no other, and the link may permit no more.
+        let max_delay = match budgets.iter().any(|budget| budget.is_shared) {
+            true => {
+                (initial_delay + get_body_timeout(length)).saturating_sub(socket.get_client_delay())
+            }
+            false => STEP_TIMEOUT,
+        };
         let chunk = socket.limit_client_delay(max_delay.min(STEP_TIMEOUT), chunks.next()).await;
         let chunk = chunk.map_err(|_| refuse_malformed("the body arrives too slowly"))?;
         let Some(chunk) = chunk.transpose().map_err(refuse_malformed)? else { break };
+        if (length + chunk.len()).div_ceil(BLOCK_LENGTH) > length.div_ceil(BLOCK_LENGTH) {
+            check_space(BLOCK_LENGTH as u64).await?;
+        }
         length += chunk.len();
         if length > MAX_LENGTH {
             return Err(refuse_length(MAX_LENGTH).into());
@@ -143,7 +155,7 @@ mod tests {
 
     #[test]
     fn downloads_evict_all_but_the_first_upload_of_a_reserved_budget() {
-        let (budget, open_files) = (UploadBudget::new(1), EvictingBudget::new(1));
+        let (budget, open_files) = (UploadBudget::new(1, false), EvictingBudget::new(1));
         let holders = [9, 9, 1].map(|byte| Holder::new([192, 0, 2, byte].into()));
         let _uploads =
             [0, 1].map(|index| reserve_file(Some(&budget), &open_files, &holders[index]));
@@ -163,9 +175,14 @@ mod tests {
         let upload_two_blocks = async |key: Option<PublicKey>| {
             let mut file = tokio::fs::File::from_std(tempfile::tempfile().unwrap());
             let body = Body::from(vec![0; BLOCK_LENGTH + 1]);
-            let result =
-                receive_upload(body, &socket, &mut file, &budgets.get_budgets(key, key.is_some()))
-                    .await;
+            let result = receive_upload(
+                body,
+                &socket,
+                &mut file,
+                &budgets.get_budgets(key, key.is_some()),
+                |_| async { Ok(()) },
+            )
+            .await;
             result.map(|blocks| blocks.len()).map_err(|failure| failure.0.code)
         };
         assert_eq!(upload_two_blocks(None).await, Err(ErrorCode::Overloaded));

@@ -2,6 +2,7 @@
 
 mod compression;
 mod fetch_rate;
+mod retention;
 
 use std::io::{Read, Write};
 use std::sync::Arc;

@@ -123,6 +123,10 @@ pub(super) fn read_chunk(
     digest: BenchmarkDigest,
     index: u32,
 ) -> Option<BenchmarkMessage> {
+    if digest == super::PUBLIC_LIST_DIGEST {
+        let bytes = store.list_public().ok()?.into_iter().flat_map(|digest| digest.0);
+        return Some(BenchmarkMessage::Chunk(digest, index, bytes.take(CHUNK_LENGTH).collect()));
+    }
     let find_schema_chunk = || Some(store.find_schema_benchmark(Digest(digest.0))?.0.into());
     let chunk = read_file(store, digest, FileEncoding::Original, |file| {
         read_part(file, index, CHUNK_LENGTH)

@@ -17,9 +17,8 @@ use zkpot_transport::ArchiveRequest;
 use super::Archive;
 use super::job::{Job, POLL_INTERVAL, StepError};
 use crate::StorageError;
+use crate::benchmarks::{DiskSpace, SHARD_RESERVE};
 
-/// The free space that packs and shards leave to the log.
-const MIN_FREE_LENGTH: u64 = 256 << 20;
 /// The download continues after this time, while the job tries other periods.
 const BENCHMARK_TIMEOUT: Duration = Duration::from_secs(5);
 
@@ -86,8 +85,8 @@ impl Job {
 
 impl Archive {
     fn check_free_space(&self) -> Result<(), StorageError> {
-        let disk = rustix::fs::statvfs(self.benchmarks.create_staging_directory()?);
-        if disk.is_ok_and(|disk| disk.f_bavail.saturating_mul(disk.f_frsize) < MIN_FREE_LENGTH) {
+        let disk = DiskSpace::read_from(self.benchmarks.create_staging_directory()?);
+        if disk.is_ok_and(|disk| disk.available_length < SHARD_RESERVE) {
             return Err(io::Error::from(io::ErrorKind::StorageFull).into());
         }
         Ok(())

@@ -113,8 +113,12 @@ impl BenchmarkScan {
         let digests = header.map(|header| list_digests(header, schedule)).unwrap_or_default();
         // A validator that follows the ledger has missed no upload, so only an offer or a release counts.
         let is_catching_up = self.is_catching_up && round > self.scanned_round;
-        for (&digest, &is_released) in &digests {
-            if self.last_digests.get(&digest) == Some(&is_released) || !is_missing(digest) {
+        let is_new =
+            |(digest, is_released): &(&_, &_)| self.last_digests.get(digest) != Some(is_released);
+        // Leaving the queue cancels a download, and the upload may have reached only one validator.
+        let unlisted = self.last_digests.iter().filter(|(digest, _)| !digests.contains_key(digest));
+        for (&digest, &is_released) in digests.iter().filter(is_new).chain(unlisted) {
+            if !is_missing(digest) {
                 continue;
             }
             let entry = self.missing.entry(digest).or_insert(MissingBenchmark {

@@ -5,6 +5,7 @@
 //! round. See `journal/self-repair.md`.
 
 mod benchmark_scan;
+mod benchmark_scrub;
 mod history;
 mod past_benchmarks;
 
@@ -72,8 +73,10 @@ struct Repairer {
     last_scrub_round: Round,
     /// The rounds that the current scrub has left.
     remaining_round_count: Round,
-    /// The last benchmark that the current scrub has found intact.
-    scrubbed_benchmark: Option<BenchmarkDigest>,
+    /// The stored benchmarks that the current scrub has left, or `None` until it has listed them.
+    unscrubbed_benchmarks: Option<Vec<BenchmarkDigest>>,
+    /// Those that it has found intact.
+    scrubbed_benchmarks: BTreeSet<BenchmarkDigest>,
     benchmark_scan: BenchmarkScan,
     /// The configuration of that scan's last round.
     scanned_configuration: Option<Arc<Configuration>>,
@@ -111,7 +114,8 @@ pub(crate) fn start_repairer(
         scrubbed_round: rand::random_range(0..=settings.store.get_last_record().0),
         last_scrub_round: 0,
         remaining_round_count: 0,
-        scrubbed_benchmark: None,
+        unscrubbed_benchmarks: Some(Vec::new()),
+        scrubbed_benchmarks: BTreeSet::new(),
         benchmark_scan: BenchmarkScan::new(complete_round),
         scanned_configuration: None,
         stored_complete_round: complete_round,
@@ -166,7 +170,7 @@ impl Repairer {
             .inc_by(file_damage_count + self.store.take_replay_damage_count());
         // Each read of a missing file counts, so restarting a scrub could keep it from ending.
         self.has_file_damage |= file_damage_count > 0;
-        if self.remaining_round_count == 0 && std::mem::take(&mut self.has_file_damage) {
+        if !self.is_scrubbing() && std::mem::take(&mut self.has_file_damage) {
             self.next_head_time = Instant::now();
             self.archive.request_scrub();
             self.start_scrub();
@@ -196,21 +200,32 @@ impl Repairer {
             self.next_benchmark_scan_time = Instant::now() + POLL_INTERVAL;
             self.query_past_benchmarks();
         }
-        if self.remaining_round_count == 0 && Instant::now() >= self.next_scrub_time {
+        if !self.is_scrubbing() && Instant::now() >= self.next_scrub_time {
             self.start_scrub();
         }
-        if self.remaining_round_count == 0 {
+        if !self.is_scrubbing() {
             return Ok(POLL_INTERVAL);
         }
-        let Some(length) = self.scrub_next_round() else { return Ok(POLL_INTERVAL) };
-        Ok(Duration::from_secs_f64(length as f64 / SCRUB_BYTES_PER_SECOND))
+        let lengths = [self.scrub_next_benchmark(), self.scrub_next_round()];
+        if !self.is_scrubbing() {
+            self.metrics.scrubs.inc();
+        }
+        let pause = lengths.iter().flatten().sum::<u64>() as f64 / SCRUB_BYTES_PER_SECOND;
+        let min_pause = if lengths.contains(&None) { POLL_INTERVAL } else { Duration::ZERO };
+        Ok(Duration::from_secs_f64(pause).max(min_pause))
+    }
+
+    fn is_scrubbing(&self) -> bool {
+        self.remaining_round_count > 0
+            || self.unscrubbed_benchmarks.as_ref().is_none_or(|digests| !digests.is_empty())
     }
 
     fn start_scrub(&mut self) {
         self.next_scrub_time = Instant::now() + self.scrub_interval;
         self.benchmark_scan.is_restart_due = true;
         self.last_scrub_round = self.store.get_last_record().0;
-        (self.remaining_round_count, self.scrubbed_benchmark) = (self.last_scrub_round, None);
+        (self.remaining_round_count, self.unscrubbed_benchmarks) = (self.last_scrub_round, None);
+        self.scrubbed_benchmarks.clear();
     }
 
     fn report_failure(&mut self, error: &StorageError) {
@@ -221,6 +236,9 @@ impl Repairer {
 
     /// Returns the number of bytes that were read, or `None` if the round must be read again.
     fn scrub_next_round(&mut self) -> Option<u64> {
+        if self.remaining_round_count == 0 {
+            return Some(0);
+        }
         let round = self.scrubbed_round % self.last_scrub_round + 1;
         self.has_transient_failure = false;
         let length = self.check_round(round);
@@ -232,9 +250,6 @@ impl Repairer {
             self.metrics.damaged_rounds.inc();
         }
         self.remaining_round_count -= 1;
-        if self.remaining_round_count == 0 {
-            self.metrics.scrubs.inc();
-        }
         Some(length.unwrap_or(0))
     }
 
@@ -283,7 +298,7 @@ impl Repairer {
                 true => round <= self.store.get_backfilled_round(),
                 false => self.store.is_backfilled(round) && !self.store.is_packed(round),
             };
-        let Some(digest) = digest.filter(|d| is_stored && Some(*d) != self.scrubbed_benchmark)
+        let Some(digest) = digest.filter(|d| is_stored && !self.scrubbed_benchmarks.contains(d))
         else {
             return Some(length);
         };
@@ -300,12 +315,12 @@ impl Repairer {
             self.metrics.repairs.inc();
             Some(0)
         })?;
-        self.scrubbed_benchmark = Some(digest);
+        self.scrubbed_benchmarks.insert(digest);
         Some(length + benchmark_length)
     }
 
     /// Checks what a start reads: the identity, the journal, the log after the index's snapshot, and
-    /// the next benchmarks.
+    /// the next benchmarks with their tables.
     fn repair_head(&mut self) -> Result<(), StorageError> {
         self.next_head_time = Instant::now() + self.scrub_interval.min(HEAD_INTERVAL);
         self.has_checkpoint = false;
@@ -319,6 +334,10 @@ impl Repairer {
         self.later_benchmark_index = (self.later_benchmark_index + 1) % later.len().max(1);
         for digest in next.iter().chain(later.get(self.later_benchmark_index)) {
             self.skip_timeout(self.benchmarks.verify_file(*digest))?;
+        }
+        if self.benchmarks.repair_open_tables() {
+            self.metrics.storage_read_errors.inc();
+            self.metrics.repairs.inc();
         }
         match self.store.is_head_intact() {
             Ok(true) => {}

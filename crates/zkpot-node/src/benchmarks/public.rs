@@ -1,0 +1,71 @@
+//! Lists the stored public benchmarks, and limits those that a curator stores without a schedule.
+//!
+//! No record need name a public benchmark, but banks can download it, so curators must know its rows.
+
+use std::path::{Path, PathBuf};
+
+use zkpot_files::{Access, IfExists, create_directory, write_atomically};
+use zkpot_ledger::{BenchmarkDigest, Digest, PublicKey};
+
+use super::{BenchmarkStore, ImportError, list_digests};
+use crate::StorageError;
+
+/// Has an empty file for each public benchmark, named by its digest.
+const PUBLIC_DIRECTORY: &str = "public";
+/// Has such a directory for each schema and curator.
+const UNSCHEDULED_DIRECTORY: &str = "unscheduled";
+/// A curator publishes one benchmark of a schema, and may correct it once.
+const MAX_UNSCHEDULED_COUNT: usize = 2;
+
+impl BenchmarkStore {
+    /// Returns the stored public benchmarks of all schemas, in ascending order. It blocks.
+    pub fn list_public(&self) -> Result<Vec<BenchmarkDigest>, StorageError> {
+        self.list_marked(&self.get_subdirectory(PUBLIC_DIRECTORY))
+    }
+
+    /// It blocks.
+    pub(super) fn mark_public(&self, digest: BenchmarkDigest) -> Result<(), StorageError> {
+        create_marker(&self.get_subdirectory(PUBLIC_DIRECTORY), digest)
+    }
+
+    /// Counts `digest` towards the limit of `curator`. The caller holds `import_lock`.
+    pub(super) fn count_unscheduled(
+        &self,
+        curator: PublicKey,
+        schema_digest: Digest,
+        digest: BenchmarkDigest,
+    ) -> Result<(), ImportError> {
+        let directory =
+            self.get_subdirectory(UNSCHEDULED_DIRECTORY).join(format!("{schema_digest}-{curator}"));
+        let report_failure = |error: StorageError| {
+            tracing::warn!(%digest, %error, "cannot count an unscheduled benchmark");
+            ImportError::WriteFailed
+        };
+        let stored = self.list_marked(&directory).map_err(report_failure)?;
+        let count = stored.iter().filter(|other| **other != digest).count();
+        if count >= MAX_UNSCHEDULED_COUNT {
+            return Err(ImportError::TooManyUnscheduled { count, schema_digest });
+        }
+        create_marker(&directory, digest).map_err(report_failure)
+    }
+
+    fn list_marked(&self, directory: &Path) -> Result<Vec<BenchmarkDigest>, StorageError> {
+        let mut digests = list_digests(directory)?;
+        digests.retain(|digest| self.contains_benchmark(*digest));
+        digests.sort();
+        Ok(digests)
+    }
+
+    fn get_subdirectory(&self, name: &str) -> PathBuf {
+        self.inventory.borrow().directory.join(name)
+    }
+}
+
+fn create_marker(directory: &Path, digest: BenchmarkDigest) -> Result<(), StorageError> {
+    let path = directory.join(digest.to_string());
+    if path.exists() {
+        return Ok(());
+    }
+    create_directory(directory, Access::OwnerOnly)?;
+    write_atomically(&path, &[], Access::OwnerOnly, IfExists::Replace).map_err(StorageError::File)
+}
