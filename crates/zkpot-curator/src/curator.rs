@@ -23,11 +23,14 @@ use crate::previous_chain::{PreviousExport, check_previous_chain};
 use crate::publication::Publisher;
 use crate::sending::submit_body;
 use crate::store::{Holdout, Store};
+use crate::withdraw::find_queued;
 use crate::withdrawal_sync::WithdrawalSync;
-use crate::{CuratorError, Event, Intake};
+use crate::{CuratorError, Event, History, Intake};
 
 /// How often the input directory is read, and failed steps are repeated.
 const STEP_INTERVAL: Duration = Duration::from_millis(250);
+/// How often an upload checks whether its holdout was withdrawn.
+const WITHDRAWAL_POLL_INTERVAL: Duration = Duration::from_millis(50);
 /// A verification reads the whole history, so the next one follows after this multiple of its duration.
 const VERIFICATION_INTERVAL_FACTOR: u32 = 100;
 
@@ -431,8 +434,8 @@ impl Curator {
             let Some(holdout) = holdouts.iter().find(|holdout| holdout.digest == digest) else {
                 continue;
             };
-            // Once a later holdout has overtaken this one, it is announced again.
-            if cutoff_round < min_cutoff_round {
+            // Once a later holdout has overtaken this one, it is announced again, unless it was uploaded.
+            if cutoff_round < min_cutoff_round && !holdout.is_exposed {
                 continue;
             }
             if holdout.announcement_round > self.final_round || has_predecessor && !is_continuous {
@@ -463,13 +466,12 @@ impl Curator {
                 let (key, benchmark) =
                     (self.session.get_key()?, self.store.expose_holdout(&history, holdout)?);
                 drop(history);
-                upload_benchmark(
-                    self.session.get_reader(),
-                    key,
-                    &benchmark,
-                    announced.to_scheduled(),
-                )
-                .await?;
+                let (reader, entry) = (self.session.get_reader(), announced.to_scheduled());
+                tokio::select! {
+                    result = upload_benchmark(reader, key, &benchmark, entry) => result?,
+                    () = self.wait_until_withdrawn(digest) => return Ok(()),
+                    () = self.wait_until_unlisted(digest) => return Ok(()),
+                };
                 self.uploaded_digests.insert(digest);
             }
             if round >= cutoff_round + ACTIVATION_DELAY
@@ -482,6 +484,24 @@ impl Curator {
             }
         }
         Ok(())
+    }
+
+    async fn wait_until_withdrawn(&self, digest: BenchmarkDigest) {
+        while !History::has_withdrawal(self.store.get_state_directory(), digest) {
+            tokio::time::sleep(WITHDRAWAL_POLL_INTERVAL).await;
+        }
+    }
+
+    /// Returns once a record shows that the holdout `digest` was withdrawn or overtaken, or has expired.
+    async fn wait_until_unlisted(&self, digest: BenchmarkDigest) {
+        let mut round = self.final_round + 1;
+        loop {
+            match self.session.get_reader().wait_for_round(round).await {
+                Ok(final_header) if find_queued(&final_header.header, digest).is_none() => return,
+                Ok(_) => round += 1,
+                Err(_) => tokio::time::sleep(STEP_INTERVAL).await,
+            }
+        }
     }
 
     /// Processes files while the ledger would record another announcement, and `round` is open.
@@ -529,7 +549,9 @@ impl Curator {
         let holdouts = self.store.list_holdouts()?;
         let is_unusable = |holdout: &Holdout| {
             let announced = self.queue.find_holdout(holdout.digest);
-            announced.is_some_and(|announced| announced.cutoff_round < demand.min_cutoff_round)
+            !holdout.is_exposed
+                && announced
+                    .is_some_and(|announced| announced.cutoff_round < demand.min_cutoff_round)
                 || self.foreign_queue.find_holdout(holdout.digest).is_some()
         };
         if !holdouts.is_empty()

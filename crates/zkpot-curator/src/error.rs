@@ -52,6 +52,11 @@ pub enum CuratorError {
     #[error("{0:?} cannot be withdrawn, because its release may have been sent")]
     AlreadyReleased(String),
     #[error(
+        "{0:?} cannot be withdrawn, because its rows were uploaded after the backup from which this \
+         state directory is, and their release may have been sent"
+    )]
+    UploadedAgain(String),
+    #[error(
         "this state directory will never release holdout {digest}, but the withdrawal is not \
          confirmed: {cause}. If the directory is from a backup, the holdout may have been released \
          since. Under rules version 4, the running curator sends the withdrawal to the ledger"

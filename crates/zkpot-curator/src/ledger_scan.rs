@@ -4,6 +4,7 @@
 //! shows which rows are known.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use zkpot_client::{LedgerReader, ReadError, RecordReference, Session};
@@ -15,6 +16,11 @@ use zkpot_model::{Benchmark, FeatureSchema};
 
 use crate::history::project_schema;
 use crate::{CuratorError, History};
+
+/// The time for the download of a benchmark that at most f validators claim, who may be faulty.
+const MINORITY_TIMEOUT: Duration = Duration::from_secs(300);
+/// The same while the ledger lists it. Their peers then fetch it, and the next round asks again.
+const LISTED_MINORITY_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// How far the history covers the ledger.
 #[derive(Clone, Default, PartialEq, BorshSerialize, BorshDeserialize)]
@@ -82,7 +88,8 @@ impl LedgerScan<'_> {
                 } else if is_secret {
                     continue;
                 } else {
-                    self.read_benchmark(digest, has_paid).await?
+                    let unlisted_round = (!listed.contains_key(&digest)).then_some(final_round);
+                    self.read_benchmark(digest, has_paid, unlisted_round).await?
                 };
                 if is_read && listed.contains_key(&digest) {
                     progress.read_digests.insert(digest);
@@ -109,8 +116,10 @@ impl LedgerScan<'_> {
         &self,
         digest: BenchmarkDigest,
         has_paid: bool,
+        unlisted_round: Option<Round>,
     ) -> Result<bool, CuratorError> {
-        match fetch_stored_benchmark(self.session.get_reader(), digest, has_paid).await? {
+        let reader = self.session.get_reader();
+        match fetch_stored_benchmark(reader, digest, has_paid, unlisted_round).await? {
             Some(benchmark) => self.lock_history()?.exclude_benchmarks(&[benchmark])?,
             None => return Ok(false),
         }
@@ -130,6 +139,11 @@ impl ScanProgress {
     /// Returns whether the ledger names the benchmark `digest`, whose rows the history lacks.
     pub fn is_unread(&self, digest: BenchmarkDigest) -> bool {
         self.unread_digests.contains_key(&digest)
+    }
+
+    /// Returns whether the history has the rows of `digest`, which the last scanned record lists.
+    pub fn is_read(&self, digest: BenchmarkDigest) -> bool {
+        self.read_digests.contains(&digest)
     }
 
     /// Returns whether one of the newer `schemas` lacks a column of rows that were read before it.
@@ -223,6 +237,10 @@ async fn fetch_listed_benchmarks(
     let mut listed = BTreeMap::from_iter(entries.map(|e| (e.digest, e.get_cutoff_round())));
     let schema_benchmarks = fetch_schema_benchmarks(reader, &newest).await?;
     listed.extend(schema_benchmarks.into_iter().map(|digest| (digest, None)));
+    // Banks can still download a benchmark that another one has replaced as its schema's.
+    for digest in reader.list_public_benchmarks().await? {
+        listed.entry(digest).or_insert(None);
+    }
     Ok(listed)
 }
 
@@ -239,11 +257,12 @@ async fn fetch_schema_benchmarks(
     Ok(digests)
 }
 
-/// Returns each benchmark that the ledger names from `first_round` on, and whether it has paid a reward.
+/// Returns each benchmark that the ledger names from `first_round` on, whether it has paid a reward, and
+/// the latest round unless that lists it.
 pub(crate) async fn list_ledger_benchmarks(
     reader: &LedgerReader,
     first_round: Round,
-) -> Result<BTreeMap<BenchmarkDigest, bool>, ReadError> {
+) -> Result<Vec<(BenchmarkDigest, bool, Option<Round>)>, ReadError> {
     let latest = reader.fetch_latest_header().await?.require_quorum()?.value;
     let latest = latest.as_ref().map(|latest| &latest.header);
     let mut progress = ScanProgress { first_round, ..Default::default() };
@@ -251,21 +270,27 @@ pub(crate) async fn list_ledger_benchmarks(
         progress.add_records(reader, latest).await?;
     }
     let listed = fetch_listed_benchmarks(reader, latest).await?;
-    listed.into_keys().for_each(|digest| progress.add_digest(digest, false));
-    Ok(progress.unread_digests)
+    listed.keys().for_each(|digest| progress.add_digest(*digest, false));
+    let round = latest.map(|header| header.round);
+    let add_round =
+        |(digest, has_paid)| (digest, has_paid, round.filter(|_| !listed.contains_key(&digest)));
+    Ok(progress.unread_digests.into_iter().map(add_round).collect())
 }
 
 /// Returns `None` if the validators lack the benchmark, which is an error if it `has_paid` a reward.
+/// Banks need only one holder, so this does too. No validator accepts an upload after `unlisted_round`.
 pub(crate) async fn fetch_stored_benchmark(
     reader: &LedgerReader,
     digest: BenchmarkDigest,
     has_paid: bool,
+    unlisted_round: Option<Round>,
 ) -> Result<Option<Benchmark>, CuratorError> {
     let fetch = async {
         if has_paid || reader.is_benchmark_stored(digest).await? {
             return reader.fetch_whole_benchmark(digest).await.map(Some);
         }
-        Ok(None)
+        let timeout = unlisted_round.map_or(LISTED_MINORITY_TIMEOUT, |_| MINORITY_TIMEOUT);
+        Ok(reader.fetch_from_any_holder(digest, unlisted_round.unwrap_or(0), timeout).await)
     };
     fetch.await.map_err(|cause| CuratorError::UnreadableBenchmark(cause.into()))
 }

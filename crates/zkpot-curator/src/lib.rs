@@ -17,6 +17,7 @@ mod intake;
 mod known_rows;
 mod ledger_scan;
 mod markers;
+mod other_digests;
 mod previous_chain;
 mod publication;
 mod row_matching;

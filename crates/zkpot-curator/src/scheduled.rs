@@ -76,10 +76,13 @@ impl<'a> ReleaseCheck<'a> {
                 self.compared_digests.insert(digest);
             }
         }
-        for (digest, has_paid) in list_ledger_benchmarks(reader, self.first_compared_round).await? {
+        for (digest, has_paid, unlisted_round) in
+            list_ledger_benchmarks(reader, self.first_compared_round).await?
+        {
             if digest.0 != self.holdout.get_digest()
                 && !self.compared_digests.contains(&digest)
-                && let Some(benchmark) = fetch_stored_benchmark(reader, digest, has_paid).await?
+                && let Some(benchmark) =
+                    fetch_stored_benchmark(reader, digest, has_paid, unlisted_round).await?
             {
                 self.known_rows.add_benchmark(&benchmark)?;
                 self.compared_digests.insert(digest);

@@ -19,6 +19,7 @@ use crate::event::Event;
 use crate::history::History;
 use crate::input_files::{iterate_earlier_names, list_names};
 use crate::markers::Marker;
+use crate::other_digests::OtherDigestCheck;
 use crate::sending::submit_body;
 use crate::source_id::{derive_source_id, hash_source};
 use crate::store::{SOURCES_DIRECTORY, open_history};
@@ -46,6 +47,10 @@ pub async fn withdraw_holdout(
     let is_exposed = history.is_exposed(digest).unwrap_or(true);
     let source_path = state_directory.join(SOURCES_DIRECTORY).join(&file_name);
     let source_hash = hash_source(&source_path, &file_name);
+    let input_directory = history.read_input_directory().ok().flatten();
+    let has_upload_marker =
+        input_directory.is_some_and(|directory| Marker::Uploaded.has_file(&directory, &file_name));
+    let other_digests = OtherDigestCheck::new(&history, digest);
     drop(history);
 
     let request = Request { session, name, digest };
@@ -81,6 +86,15 @@ pub async fn withdraw_holdout(
     }
     if last_round > 0 {
         request.confirm_unreleased(last_round).await?;
+    }
+    let check_other_digests = async {
+        let reader = session.get_reader();
+        let is_uploaded =
+            has_upload_marker && !is_exposed && !reader.is_benchmark_stored(digest).await?;
+        Ok::<_, CuratorError>(is_uploaded || other_digests.has_uploaded_copy(session).await?)
+    };
+    if Box::pin(check_other_digests).await.map_err(|error| request.describe_failure(error))? {
+        return Err(CuratorError::UploadedAgain(name.to_owned()));
     }
     Ok(Event::Withdrawn { file_name, digest })
 }
@@ -239,7 +253,10 @@ impl Request<'_> {
     }
 }
 
-fn find_queued(header: &RecordHeader, digest: BenchmarkDigest) -> Option<AnnouncedHoldout> {
+pub(crate) fn find_queued(
+    header: &RecordHeader,
+    digest: BenchmarkDigest,
+) -> Option<AnnouncedHoldout> {
     header.upcoming.as_ref()?.holdouts.find_holdout(digest)
 }
 

@@ -33,6 +33,7 @@ pub(crate) use self::withdrawals::UnrecordedWithdrawal;
 use crate::error::CuratorError;
 use crate::input_files::{create_private_directory, list_names, move_file};
 
+const HISTORY_DIRECTORY: &str = "history";
 /// The holdouts of the database, by digest. Their rows are forgotten unless they get exposed.
 const PENDING_DIRECTORY: &str = "pending";
 /// The absolute path of the input directory at the last start.
@@ -56,7 +57,7 @@ impl<T: BorshSerialize + BorshDeserialize> FileFormat for HistoryFile<T> {
 
 /// What is kept of one benchmark.
 #[derive(BorshSerialize, BorshDeserialize)]
-struct Fingerprint {
+pub(crate) struct Fingerprint {
     sample: Sample,
     sorted_hashes: Vec<u64>,
 }
@@ -67,6 +68,22 @@ impl Fingerprint {
             sample: Sample::new(name, benchmark),
             sorted_hashes: sort_hashes(hash_rows(benchmark)),
         }
+    }
+
+    /// Returns whether `benchmark` has most of its rows. `schema` is its own, which may be another one.
+    pub fn matches_benchmark(&self, schema: Option<&FeatureSchema>, benchmark: &Benchmark) -> bool {
+        if benchmark.get_schema().get_digest() != self.sample.schema_digest {
+            let match_sample =
+                |schema| SampleMatcher::new(schema, benchmark).match_sample(&self.sample);
+            return schema.and_then(match_sample).is_some();
+        }
+        self.has_most_hashes(&sort_hashes(hash_rows(benchmark)))
+    }
+
+    fn has_most_hashes(&self, sorted_hashes: &[u64]) -> bool {
+        let hashes = self.sorted_hashes.iter();
+        2 * hashes.filter(|hash| sorted_hashes.binary_search(hash).is_ok()).count()
+            > self.sorted_hashes.len()
     }
 }
 
@@ -80,7 +97,7 @@ pub struct History {
 impl History {
     /// Waits for the lock of the history in `state_directory`, which need not be complete.
     pub(crate) fn lock(state_directory: &Path) -> Result<Self, FileError> {
-        let directory = state_directory.join("history");
+        let directory = state_directory.join(HISTORY_DIRECTORY);
         create_private_directory(&directory)?;
         let path = state_directory.join("history.lock");
         let lock = attach_path(&path, || {
@@ -274,8 +291,26 @@ impl History {
 
     /// Returns whether this state directory knows that the rows of the pending `digest` were uploaded.
     pub(crate) fn is_exposed(&self, digest: BenchmarkDigest) -> Result<bool, FileError> {
-        let entry: Fingerprint = read_value(&self.get_path(PENDING_DIRECTORY, digest))?;
+        let entry = self.read_fingerprint(digest)?;
         Ok(!self.find_hashes(&entry.sorted_hashes, Vec::new())?.contains(&false))
+    }
+
+    pub(crate) fn read_fingerprint(
+        &self,
+        digest: BenchmarkDigest,
+    ) -> Result<Fingerprint, FileError> {
+        read_value(&self.get_path(PENDING_DIRECTORY, digest))
+    }
+
+    pub(crate) fn find_fingerprint_schema(&self, entry: &Fingerprint) -> Option<FeatureSchema> {
+        let mut schemas = self.list_schemas().ok()?.into_iter();
+        schemas.find(|schema| schema.get_digest() == entry.sample.schema_digest)
+    }
+
+    /// Returns whether most rows of `entry` are known, or damage hides that.
+    pub(crate) fn has_most_rows(&self, entry: &Fingerprint) -> bool {
+        let known_hashes = self.row_hashes.find_hashes(&entry.sorted_hashes);
+        known_hashes.ok().is_none_or(|hashes| entry.has_most_hashes(&hashes))
     }
 
     /// Keeps the rows of `benchmark` for ever.

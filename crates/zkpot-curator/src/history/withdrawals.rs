@@ -9,7 +9,7 @@ use std::path::{Path, PathBuf};
 use zkpot_files::{Access, FileError, IfExists, list_directory, write_atomically};
 use zkpot_ledger::{BenchmarkDigest, Digest, Withdrawal};
 
-use super::{Fingerprint, History, PENDING_DIRECTORY, read_value};
+use super::{Fingerprint, HISTORY_DIRECTORY, History, PENDING_DIRECTORY, read_value};
 use crate::input_files::{create_private_directory, list_names, remove_input};
 
 /// `DIGEST/FILE_NAME` for each pending holdout. Release 0.4 has the name only in the fingerprint.
@@ -102,6 +102,11 @@ impl History {
 
     pub(crate) fn is_withdrawn(&self, digest: BenchmarkDigest) -> bool {
         self.get_path(WITHDRAWN_DIRECTORY, digest).exists()
+    }
+
+    /// Like [`Self::is_withdrawn`], without waiting for the lock.
+    pub(crate) fn has_withdrawal(state_directory: &Path, digest: BenchmarkDigest) -> bool {
+        state_directory.join(format!("{HISTORY_DIRECTORY}/{WITHDRAWN_DIRECTORY}/{digest}")).exists()
     }
 
     /// Returns the file name of each withdrawn holdout whose withdrawal is not completed.

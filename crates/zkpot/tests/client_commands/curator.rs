@@ -1,8 +1,10 @@
 //! What keeps a curator's files from scoring the wrong rounds.
 
 mod backups;
+mod demand;
 mod publication;
 mod released_rows;
+mod uploads;
 mod withdrawals;
 
 use std::fs;

@@ -4,7 +4,7 @@ use std::fs;
 use std::process::Command;
 
 use serde_json::Value;
-use zkpot_ledger::Participant;
+use zkpot_ledger::{BenchmarkDigest, Participant, ScheduledBenchmark};
 
 use super::{spawn_agent, start_cluster_with_rules, wait_for_event};
 use crate::cluster::{AUDITOR, Cluster, PROGRAM, Process, Workspace, wait_until};
@@ -280,4 +280,45 @@ fn withdraw_during_later_release(round_duration_ms: u64) -> bool {
     assert_eq!(list_events(&curator, "released").len(), 1);
     // A release takes effect two rounds after its own, and removes the earlier announcements.
     is_on_time && released["first_round"] == round + 2
+}
+
+/// Asserts that a new curator refuses the rows of the benchmark `holdout`.
+fn assert_holdout_rows_are_known(cluster: &Cluster) {
+    fs::create_dir(cluster.get_path("incoming")).unwrap();
+    fs::rename(cluster.get_path("holdout.csv"), cluster.get_path("incoming/old.csv")).unwrap();
+    let _agent = spawn_agent(cluster);
+    assert_refusal(&spawn_curator(cluster, ""), "old.csv");
+}
+
+#[test]
+fn a_curator_reads_a_holdout_that_only_one_validator_stores() {
+    let workspace = Workspace::with_generated_data();
+    let holdout = workspace.read_benchmark("holdout");
+    let cluster = Cluster::start_with(workspace, 4, |consortium| {
+        consortium.appoint_curator();
+        consortium.schedule_holdout(&holdout, 3, 1);
+        let schedule = &mut consortium.settings.schedule;
+        schedule.push(ScheduledBenchmark { first_round: 4, ..schedule[0] });
+        consortium.settings.timing.round_duration_ms = 1500;
+    });
+    // The peers have stopped asking for it by then.
+    cluster.read_record(9);
+    let directory = cluster.devnet.get_layout().get_data_directory(0).join("benchmarks");
+    let name = BenchmarkDigest(holdout.get_digest()).to_string();
+    fs::copy(cluster.get_path("holdout"), directory.join(name)).unwrap();
+    assert_holdout_rows_are_known(&cluster);
+}
+
+#[test]
+fn a_new_curator_reads_a_public_benchmark_that_another_one_has_replaced() {
+    let workspace = Workspace::with_generated_data();
+    workspace
+        .run_command("benchmark create holdout.csv --schema-from public --output old")
+        .unwrap();
+    let mut cluster = Cluster::create_with(workspace, 1, |consortium| consortium.appoint_curator());
+    let path = cluster.devnet.get_layout().get_validator_config_path(0);
+    let text = fs::read_to_string(&path).unwrap();
+    fs::write(&path, text.replace("benchmarks = [", "benchmarks = ['../old', ")).unwrap();
+    cluster.start_validators();
+    assert_holdout_rows_are_known(&cluster);
 }

@@ -179,3 +179,18 @@ fn a_withdrawal_holds_although_the_command_cannot_find_the_digest() {
     let _curator = spawn_curator(&cluster, "");
     wait_for_recorded_withdrawal(&cluster);
 }
+
+#[test]
+fn a_backup_cannot_withdraw_a_file_that_was_released_under_another_digest() {
+    let cluster = start_cluster_with_backup();
+    fs::remove_file(cluster.get_path("curator/state/curator.redb")).unwrap();
+    let _agent = spawn_agent(&cluster);
+    wait_for_event(&spawn_curator(&cluster, ""), "released", "rows-0000.csv");
+    replace_with_copy(&cluster, "old-state", "curator/state");
+    // The input directory's marker shows the upload at first, and then only the ledger.
+    for _ in 0..2 {
+        let failure = cluster.get_failure(format_withdraw_command("rows-0000.csv"));
+        assert!(failure.contains("cannot be withdrawn"), "{failure}");
+        restore_backup(&cluster);
+    }
+}
