@@ -153,8 +153,17 @@ pub fn derive_server_name(host: &str) -> ServerName<'static> {
 /// Parses what follows `prefix` in the first ALPN entry that begins with it. No server selects such
 /// an entry; it carries a value before the handshake.
 pub fn parse_alpn_value<T: FromStr>(client_hello: &ClientHello, prefix: &str) -> Option<T> {
-    let value = client_hello.alpn()?.find_map(|entry| entry.strip_prefix(prefix.as_bytes()))?;
-    str::from_utf8(value).ok()?.parse().ok()
+    parse_alpn_values(client_hello, prefix).next()
+}
+
+/// Like [`parse_alpn_value`], for all entries up to the first malformed one.
+pub fn parse_alpn_values<T: FromStr>(
+    client_hello: &ClientHello,
+    prefix: &str,
+) -> impl Iterator<Item = T> {
+    let entries = client_hello.alpn().into_iter().flatten();
+    let values = entries.filter_map(|entry| entry.strip_prefix(prefix.as_bytes()));
+    values.map_while(|value| str::from_utf8(value).ok()?.parse().ok())
 }
 
 /// Returns the key that the other party proved to hold, or `None` for an anonymous client or an

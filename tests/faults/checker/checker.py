@@ -426,11 +426,11 @@ class HistoryCheck(LedgerCheck):
                 if self.list_healthy_validators(number, deadline - 1, event["time"]) == keys:
                     is_accepted = content.get("code") in (None, "submission_limit")
                     self.require("AD-1 witnesses_count", is_accepted or errors, case)
-            if event["label"] == "notice" and "request_time" in event:
+            if event["label"] in ("notice", "slow_notice") and "request_time" in event:
                 margin = 0.2 + self.clock_error + self.latency_seconds
                 if (
                     event["notice_time"] + margin < deadline
-                    and event["request_time"] - event["notice_time"] < 1.6
+                    and event["request_time"] - event["notice_time"] < 4.6
                     and self.list_healthy_validators(number, event["start"], event["time"]) == keys
                 ):
                     self.require("AD-7 notice_counts", content.get("code") != "late", case)

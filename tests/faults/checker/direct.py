@@ -18,7 +18,6 @@ from formats import (
 )
 
 ANSWER_TIMEOUT_SECONDS = 12
-NOTICE_TIMEOUT_SECONDS = 2
 MAX_FRAME_COUNT = 16
 
 
@@ -57,8 +56,6 @@ class Attempt:
                     times["notice_time"] = time.time()
                     await asyncio.sleep(self.notice_delay)
                     times["request_time"] = time.time()
-                    if self.notice_delay > NOTICE_TIMEOUT_SECONDS:
-                        times["start"] = time.time()
                 writer.write(struct.pack("<IBI", len(body) + 5, 1, 7) + body)
                 for _ in range(MAX_FRAME_COUNT):
                     (length,) = struct.unpack("<I", await reader.readexactly(4))

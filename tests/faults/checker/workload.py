@@ -67,7 +67,7 @@ DIRECT_KINDS = [
     "invalid",
     "notice",
     "notice",
-    "lapsed_notice",
+    "slow_notice",
 ]
 BATCH_KINDS = ["plain", "plain", "plain", "headers_first", "straddle", "straddle", "partial", "withhold", "late"]
 BATCH_KINDS += ["invalid_pieces", "invalid_pieces", "inconsistent_pieces"]
@@ -381,7 +381,7 @@ retry_interval = "{choose([20, 200, 500])}ms"
         if kind == "invalid":
             key, transaction = self.forge_transaction(bank, transaction) or (key, transaction)
         send_times = {"straddle": deadline - 0.5, "late": deadline + draw.uniform(0.01, 4)}
-        send_times |= {"notice": deadline - 0.8, "lapsed_notice": deadline - 2.5}
+        send_times |= {"notice": deadline - 0.8, "slow_notice": deadline - 2.5}
         await sleep_until(send_times.get(kind) or self.draw_send_time(round_number))
 
         def create_attempt(transaction=transaction, label=kind):
@@ -391,7 +391,7 @@ retry_interval = "{choose([20, 200, 500])}ms"
         subset = draw.sample(attempt.committee, draw.randrange(1, len(attempt.committee)))
         if kind == "straddle":
             await attempt.submit_transaction(None, lambda: deadline + draw.uniform(-0.3, 0.25))
-        elif kind in ("notice", "lapsed_notice"):
+        elif kind in ("notice", "slow_notice"):
             attempt.is_stream, attempt.notice_delay = True, 1.2 if kind == "notice" else 2.8
             await attempt.submit_transaction()
         elif kind == "withhold":

@@ -40,10 +40,10 @@ pub(super) enum Socket {
 }
 
 /// What the ClientHello says, if the connection has one.
-#[derive(Clone, Copy, Default)]
+#[derive(Default)]
 pub(super) struct Hello {
     pub offers_stream: bool,
-    pub notice: Option<Notice>,
+    pub notices: Vec<Notice>,
     pub is_spare: bool,
 }
 
@@ -149,7 +149,7 @@ impl ConnectionPool {
     /// Connects without a timeout.
     pub(super) async fn open_socket(
         &self,
-        Hello { offers_stream, notice, is_spare }: Hello,
+        Hello { offers_stream, notices, is_spare }: Hello,
     ) -> Result<Socket, RequestError> {
         let url = self.get_url()?;
         let connect = async {
@@ -161,7 +161,11 @@ impl ConnectionPool {
             let protocols = (offers_stream.then(|| STREAM_PROTOCOL.to_vec()).into_iter())
                 .chain([b"http/1.1".to_vec()])
                 .chain(is_spare.then(|| SPARE_ALPN_ENTRY.to_vec()))
-                .chain(notice.map(|notice| format!("{NOTICE_ALPN_PREFIX}{notice}").into_bytes()));
+                .chain(
+                    notices
+                        .iter()
+                        .map(|notice| format!("{NOTICE_ALPN_PREFIX}{notice}").into_bytes()),
+                );
             self.connect_tls(url, &address, &Vec::from_iter(protocols)).await
         };
         // The TLS state would otherwise enlarge the future of every request.

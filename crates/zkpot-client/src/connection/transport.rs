@@ -126,6 +126,23 @@ impl Answer {
         self.result.as_ref().map_or(true, DirectResponse::is_final)
     }
 
+    /// Returns the refusal of the request, or of a member if the answer has nothing but refusals.
+    pub fn find_sole_refusal(&self) -> Option<&ApiError> {
+        match &self.result {
+            Err(error) => Some(error),
+            Ok(DirectResponse::Batch(batch))
+                if batch.is_final()
+                    && batch.vote.is_none()
+                    && batch.ack.is_none()
+                    && batch.certificates.is_empty()
+                    && batch.inclusion.is_none() =>
+            {
+                batch.refusals.first().map(|refusal| &refusal.error)
+            }
+            Ok(_) => None,
+        }
+    }
+
     /// Returns whether the validator has sent its newest configuration with it.
     fn has_refusal(&self) -> bool {
         self.result.as_ref().map_or(true, |response| {
@@ -191,13 +208,14 @@ impl Transport {
     /// Returns a connection on which the validator's process has answered, without a timeout. A TLS
     /// handshake is an answer. A TCP handshake is not, because the kernel completes it for a paused process.
     ///
-    /// With a `notice`, the end of the TLS handshake leaves with the first request, unless `is_spare`.
+    /// With `notices`, the end of the TLS handshake leaves with the first request, unless `is_spare`.
     pub async fn connect(
         pool: Arc<ConnectionPool>,
-        notice: Option<Notice>,
+        notices: Vec<Notice>,
         is_spare: bool,
     ) -> Result<Self, RequestError> {
-        let hello = Hello { offers_stream: true, notice, is_spare };
+        let notice = notices.first().copied();
+        let hello = Hello { offers_stream: true, notices, is_spare };
         let protocol = match pool.open_socket(hello).await? {
             Socket::Stream(mut socket) => {
                 if notice.is_none() || is_spare {
@@ -382,7 +400,7 @@ impl FrameStream {
                 None
             }
             ServerFrame::Response(number, result) => {
-                let result = result
+                let result = (result.map(sanitize_refusals))
                     .map_err(|error| ApiError { message: sanitize_text(&error.message), ..error });
                 Some(Answer { number, result })
             }
@@ -441,7 +459,16 @@ pub(crate) async fn post_request(
         compute_notice(request),
     );
     let body = connection.send_request(request, MAX_RESPONSE_LENGTH, None).await?;
-    borsh::from_slice(&body).map_err(RequestError::from_invalid)
+    borsh::from_slice(&body).map(sanitize_refusals).map_err(RequestError::from_invalid)
+}
+
+fn sanitize_refusals(mut response: DirectResponse) -> DirectResponse {
+    if let DirectResponse::Batch(batch) = &mut response {
+        for refusal in &mut batch.refusals {
+            refusal.error.message = sanitize_text(&refusal.error.message);
+        }
+    }
+    response
 }
 
 async fn check_health(

@@ -28,6 +28,9 @@ const SPIKE_BATCH_WINDOW: Duration = Duration::from_millis(50);
 const MIN_SPIKE_MEMBER_COUNT: usize = 10;
 /// The upper limit on the interval between two batches that the uplink requires.
 const MAX_BATCH_INTERVAL: Duration = Duration::from_millis(500);
+/// With this many batches that lack an outcome, further ones are [`MAX_BATCH_INTERVAL`] apart. A silent
+/// validator then has no more notices to keep than it can.
+const MAX_UNFINISHED_BATCH_COUNT: usize = 256;
 /// Within [`ON_TIME_MARGIN`], the interval between two batches is the remaining time divided by this.
 const LATE_WINDOW_DIVISOR: u32 = 8;
 /// The lower limit on that interval. A submitter cannot keep up with a batch in each millisecond.
@@ -67,12 +70,15 @@ pub(super) struct Batcher {
     key: Arc<SecretKey>,
     reader: LedgerReader,
     deliveries: watch::Sender<()>,
+    /// Each batch holds a reference until all its members have an outcome.
+    batch_counter: Arc<()>,
     state: Mutex<State>,
 }
 
 impl Batcher {
     pub fn new(reader: LedgerReader, deliveries: watch::Sender<()>) -> Self {
-        Self { key: SecretKey::generate().into(), reader, deliveries, state: Mutex::default() }
+        let (batch_counter, state) = Default::default();
+        Self { key: SecretKey::generate().into(), reader, deliveries, batch_counter, state }
     }
 
     /// Returns whether `transaction` can be a member. One that validators cannot decode would fail the
@@ -123,7 +129,11 @@ impl Batcher {
                 let remaining = deadline_ms.checked_sub(get_time_ms()).map(Duration::from_millis);
                 let conditions =
                     UploadConditions::measure(self.reader.get_connections(), &committee);
-                let interval = conditions.compute_batch_interval().min(MAX_BATCH_INTERVAL);
+                let interval =
+                    match Arc::strong_count(&self.batch_counter) > MAX_UNFINISHED_BATCH_COUNT {
+                        true => MAX_BATCH_INTERVAL,
+                        false => conditions.compute_batch_interval().min(MAX_BATCH_INTERVAL),
+                    };
                 let elapsed = state.last_end_time.map_or(interval, |time| now.duration_since(time));
                 let min_window = interval.saturating_sub(elapsed);
                 let end_times = [BATCH_WINDOW, SPIKE_BATCH_WINDOW].map(|window| {
@@ -165,6 +175,7 @@ impl Batcher {
             key: Arc::clone(&self.key),
             reader: self.reader.clone(),
             deliveries: self.deliveries.clone(),
+            batch_counter: Arc::clone(&self.batch_counter),
             committee,
             options: options.clone(),
         };
@@ -222,6 +233,7 @@ struct BatchTask {
     key: Arc<SecretKey>,
     reader: LedgerReader,
     deliveries: watch::Sender<()>,
+    batch_counter: Arc<()>,
     committee: Committee,
     options: SubmitOptions,
 }
@@ -251,7 +263,7 @@ impl BatchTask {
         if calls.is_empty() {
             return;
         }
-        let Self { key, reader, deliveries, committee, options } = self;
+        let Self { key, reader, deliveries, batch_counter, committee, options } = self;
         let split_call = |call: Call| ((call.transaction, call.authorization), Some(call.report));
         let (members, mut reports): (_, Vec<_>) = calls.into_iter().map(split_call).unzip();
         let (submitter, time_ms, seed) =
@@ -271,6 +283,7 @@ impl BatchTask {
                 index = wait_for_dropped_call(&mut reports) => driver.abandon_member(index),
             }
         }
+        drop(batch_counter);
         driver.finish_deliveries().await;
         drop(delivery);
     }

@@ -65,6 +65,7 @@ struct Network {
     late_validator_count: AtomicUsize,
     /// Whether each of the first connections falls silent after an unverified vote.
     drops_verdicts: Arc<AtomicBool>,
+    ignores_requests: Arc<AtomicBool>,
 }
 
 /// The bank's link, which serves its connections in turn, behind a buffer that hides the progress.
@@ -130,19 +131,23 @@ impl Connector for Network {
             if index < VALIDATOR_COUNT { Arc::clone(&self.drops_verdicts) } else { Arc::default() };
         let mut server = StreamServer::new(&self.committee, key);
         server.omits_verdict = Arc::clone(&drops_verdict);
+        let ignores_requests = Arc::clone(&self.ignores_requests);
         let record_frame = move |frame: &ClientFrame| {
             let connection = &mut shared.lock().unwrap()[index];
             if index >= VALIDATOR_COUNT && matches!(frame, ClientFrame::Request(..)) {
                 connection.is_silent |= ignores_repetition.swap(false, Relaxed);
             }
             connection.frames.push(frame.clone());
-            let answer_count = if connection.is_silent { 0 } else { connection.answer_count };
+            let is_ignored =
+                ignores_requests.load(Relaxed) && matches!(frame, ClientFrame::Request(..));
+            let answer_count =
+                if connection.is_silent || is_ignored { 0 } else { connection.answer_count };
             connection.is_silent |=
                 drops_verdict.load(Relaxed) && matches!(frame, ClientFrame::Request(..));
             answer_count
         };
         server.refusal = (usize::from(validator_index) < self.late_validator_count.load(Relaxed))
-            .then(|| ApiError::new(ErrorCode::Late, "the round has closed"));
+            .then(|| ApiError::new(ErrorCode::Late, "the round has closed\r\x1b[8m"));
         let task = tokio::spawn(server.serve_connection(server_end, record_frame)).abort_handle();
         let (start_time, frames) = (Instant::now(), Vec::new());
         connections.push(ServerConnection {
@@ -184,6 +189,7 @@ impl Network {
             ignores_repetition: Arc::default(),
             late_validator_count: 0.into(),
             drops_verdicts: Arc::default(),
+            ignores_requests: Arc::default(),
         });
         let key = &network.consortium.bank_keys[0];
         let connections = ConnectionSet::with_connector(Some(key), network.clone());

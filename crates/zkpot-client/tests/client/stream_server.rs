@@ -13,7 +13,7 @@ use zkpot_client::ByteStream;
 use zkpot_ledger::claims::{Ack, UnverifiedVote};
 use zkpot_ledger::{
     BatchAck, BatchRequest, BatchResponse, BatchVote, Committee, DirectRequest, DirectResponse,
-    Progress, SecretKey,
+    MemberRefusal, Progress, SecretKey,
 };
 use zkpot_tls::{ClientPolicy, Identity, create_server_config};
 
@@ -66,6 +66,14 @@ impl StreamServer {
             let (answer_count, delay): (usize, _) =
                 (count_answers(&frame).into(), get_delay(&frame));
             let answer = match (answer_count > 0).then_some(frame) {
+                Some(ClientFrame::Request(number, DirectRequest::Batch(request)))
+                    if let Some(error) = self.refusal.clone() =>
+                {
+                    let refusals =
+                        vec![MemberRefusal { members: request.get_batch().get_members(), error }];
+                    let response = BatchResponse { refusals, ..BatchResponse::default() };
+                    ServerFrame::Response(number, Ok(DirectResponse::Batch(response.into())))
+                }
                 Some(ClientFrame::Request(number, _)) if let Some(error) = &self.refusal => {
                     ServerFrame::Response(number, Err(error.clone()))
                 }

@@ -19,7 +19,7 @@ use tokio_rustls::server::TlsStream;
 use zkpot_api::{NOTICE_ALPN_PREFIX, SPARE_ALPN_ENTRY, STREAM_PROTOCOL};
 use zkpot_ledger::PublicKey;
 use zkpot_tls::rustls::ServerConfig;
-use zkpot_tls::{ClientPolicy, parse_alpn_value};
+use zkpot_tls::{ClientPolicy, parse_alpn_values};
 use zkpot_transport::budget::{Holder, Owner, Reservation};
 use zkpot_transport::read_proxy_header;
 
@@ -440,7 +440,7 @@ async fn accept_unless_closed(
     let stream = ClientStream::new(Arc::clone(socket))?;
     let handshake = LazyConfigAcceptor::new(Default::default(), stream).await?;
     let client_hello = handshake.client_hello();
-    socket.set_notice(parse_alpn_value(&client_hello, NOTICE_ALPN_PREFIX));
+    socket.set_hello_notices(parse_alpn_values(&client_hello, NOTICE_ALPN_PREFIX));
     let [offers_frames, is_spare] = [STREAM_PROTOCOL, SPARE_ALPN_ENTRY]
         .map(|entry| client_hello.alpn().into_iter().flatten().any(|name| name == entry));
     // The client's first connection is probably only waiting too, and its answer will end this one.

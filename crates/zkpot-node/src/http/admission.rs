@@ -94,8 +94,11 @@ impl Api {
         let notice = attempt.as_ref().map(|attempt| attempt.compute_notice(self.public_key));
         let arrival_time = match notice {
             Some(notice) => {
-                let deadline_ms = self.view.get_deadline_ms(request.get_round());
-                client.socket.wait_for_arrival_time(notice, deadline_ms).await
+                let round = request.get_round();
+                client
+                    .socket
+                    .wait_for_arrival_time(notice, round, self.view.get_deadline_ms(round))
+                    .await
             }
             None => client.socket.get_arrival_time(None),
         };
@@ -104,7 +107,7 @@ impl Api {
             false => self.requests.insert_arrival(arrival_time),
         };
         // The notice has kept the round open until the backlog does.
-        client.socket.end_notices(notice);
+        client.socket.end_notices(notice, arrival_time, client.get_notice_rules(self));
         if let Some(attempt) = &attempt {
             for transaction_id in attempt.get_batch().get_member_ids() {
                 tracing::debug!(

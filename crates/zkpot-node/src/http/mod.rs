@@ -181,7 +181,7 @@ pub(crate) async fn serve_api(settings: ApiSettings, listener: ApiListener) {
         response_bytes: create_budget("response_bytes", MEMORY_BUDGET),
         read_slots: Arc::new(Semaphore::new(MAX_CONCURRENT_READ_COUNT)),
         background_read_slots: Arc::new(Semaphore::new(MAX_BACKGROUND_READ_COUNT)),
-        member_quotas: Arc::default(),
+        member_quotas: MemberQuotas::new(listener.socket_table.lag.clone()).into(),
         record_cache: RecordCache::default(),
         manifest_cache: ManifestCache::default(),
         former_members: FormerMemberCache::default(),

@@ -73,6 +73,9 @@ pub(super) async fn serve_connection(
     if let Some((decorator, key)) = api.client_stream_decorator.as_ref().zip(client.public_key) {
         stream = decorator.decorate_client_stream(key, protocol, stream);
     }
+    if client.quota.member_key.is_some() || matches!(protocol, ClientProtocol::Frames) {
+        client.socket.share_notices(&client.quota.detached_notices, client.get_notice_rules(api));
+    }
     let result = match protocol {
         ClientProtocol::Http => {
             serve_requests(&mut stream, router, client, &mut reservation, api).await
@@ -104,7 +107,7 @@ async fn serve_requests(
     let service = service_fn(move |mut request: hyper::Request<_>| {
         let guard = tracker.begin_response();
         client.charge_request(api);
-        client.record_notice(&request);
+        client.record_notice(&request, api);
         // Idle connections are evicted before those that wait for a receipt.
         reservation.lock().renew();
         request.extensions_mut().insert(client.clone());

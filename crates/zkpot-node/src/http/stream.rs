@@ -60,7 +60,6 @@ pub(super) async fn serve_frames(
     connection_reservation: &mut Reservation,
     api: &Arc<Api>,
 ) -> io::Result<()> {
-    client.socket.share_notices(&client.quota.detached_notices);
     let ((reader, mut writer), (response_sender, mut responses)) =
         (tokio::io::split(stream), mpsc::unbounded_channel());
     // The stream keeps a partial frame while the other branches of the `select` run.
@@ -136,22 +135,35 @@ impl Session<'_> {
     /// Returns whether the stream stays open.
     async fn handle_frame(&mut self, received: Box<ReceivedFrame>) -> bool {
         let ((frame, length, reservation), api, client) = (*received, self.api, self.client);
-        client.charge_request(api);
         let previous_notice = self.last_notice.take();
+        let is_paid = match frame {
+            ClientFrame::Notice(_) => {
+                client.quota.member_key.is_some() && client.quota.charge_notice()
+            }
+            ClientFrame::Ping => previous_notice.is_some(),
+            _ => false,
+        };
+        if !is_paid {
+            client.charge_request(api);
+        }
         match frame {
             ClientFrame::Notice(notice) => {
-                client.socket.set_notice(Some(notice));
+                client.socket.record_notice(notice, client.get_notice_rules(api));
                 self.last_notice = Some(notice);
             }
             // A connection never returns to the foreground, so its idle client had better reconnect.
+            // Further notices may be unread behind a member's detached one.
             ClientFrame::Ping
                 if client.socket.moved_to_background.is_cancelled()
+                    && previous_notice.and(client.quota.member_key).is_none()
                     && self.open_request_count == 0 =>
             {
                 return false;
             }
             ClientFrame::Ping => {
-                previous_notice.inspect(|notice| client.socket.detach_notice(*notice));
+                if let Some(notice) = previous_notice {
+                    client.socket.detach_notice(notice, client.get_notice_rules(api));
+                }
                 client.socket.set_notice(None);
                 self.queue_configuration();
             }

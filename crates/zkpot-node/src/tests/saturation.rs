@@ -1,5 +1,6 @@
 //! A validator whose API threads are blocked across a deadline, in real time (rule A1).
 
+mod lasting_notices;
 mod overload;
 
 use std::io::{Read, Write};
@@ -36,6 +37,15 @@ const MIN_LEAD_MS: u64 = 7_000;
 impl TestCluster {
     fn start_in_real_time(access: ApiAccess) -> Self {
         Self::start_with_real_clock(|| Self::new(1, access))
+    }
+
+    /// Under rules version 3, even a member's notice lapses.
+    fn start_with_lapsing_notices() -> Self {
+        Self::start_with_real_clock(|| {
+            let mut cluster = Self::new(1, ApiAccess::Members);
+            cluster.consortium.settings.rules_version = 3;
+            cluster
+        })
     }
 
     /// The genesis fixes the deadline before the validator starts. So if the setup exceeds its
@@ -240,7 +250,7 @@ fn each_unread_frame_of_a_stream_keeps_its_own_arrival_time() {
 
 #[test]
 fn a_notice_covers_only_its_transaction_and_a_silent_client_delays_the_record_briefly() {
-    let cluster = TestCluster::start_in_real_time(ApiAccess::Members);
+    let cluster = TestCluster::start_with_lapsing_notices();
     let transactions = [0, 1, 2].map(|bank| cluster.prove_score(bank, 1));
     let requests =
         transactions.each_ref().map(|transaction| cluster.sign_vote_request(0, transaction));
@@ -281,7 +291,7 @@ fn a_long_poll_with_a_body_does_not_delay_the_record() {
 
 #[test]
 fn a_notice_lapses_if_its_client_pauses_or_trickles_the_request() {
-    let cluster = TestCluster::start_in_real_time(ApiAccess::Members);
+    let cluster = TestCluster::start_with_lapsing_notices();
     let requests =
         [0, 1, 2].map(|bank| cluster.sign_vote_request(0, &cluster.prove_score(bank, 1)));
     let send_notice = |bank: usize, offset_ms| {
@@ -360,7 +370,7 @@ fn an_upload_does_not_time_out_while_the_api_threads_are_blocked() {
 
 #[test]
 fn a_notice_lapses_during_a_long_poll() {
-    let cluster = TestCluster::start_in_real_time(ApiAccess::Members);
+    let cluster = TestCluster::start_with_lapsing_notices();
     let requests = [0, 1].map(|bank| cluster.sign_vote_request(0, &cluster.prove_score(bank, 1)));
     let (notice, post) = (compute_notice(&requests[0]), encode_post(&requests[0]));
     let sleep_until = |offset_ms| cluster.runtime.block_on(cluster.sleep_until_offset(offset_ms));
@@ -384,7 +394,7 @@ fn a_notice_lapses_during_a_long_poll() {
 
 #[test]
 fn a_notice_lapses_behind_short_polls_and_unread_responses() {
-    let cluster = TestCluster::start_in_real_time(ApiAccess::Members);
+    let cluster = TestCluster::start_with_lapsing_notices();
     let requests =
         [0, 1, 2, 3].map(|bank| cluster.sign_vote_request(0, &cluster.prove_score(bank, 1)));
     let posts = requests.each_ref().map(encode_post);

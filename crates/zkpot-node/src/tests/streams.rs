@@ -20,7 +20,11 @@ pub struct FrameStream(Box<dyn BlockingStream>);
 impl FrameStream {
     pub fn send_frames(&mut self, frames: &[ClientFrame]) {
         let encode = |frame| borsh::to_vec(&borsh::to_vec(frame).unwrap()).unwrap();
-        self.0.write_all(&frames.iter().flat_map(encode).collect::<Vec<_>>()).unwrap();
+        self.send_bytes(&frames.iter().flat_map(encode).collect::<Vec<_>>());
+    }
+
+    pub fn send_bytes(&mut self, bytes: &[u8]) {
+        self.0.write_all(bytes).unwrap();
     }
 
     /// Returns `None` once the validator has closed the stream.

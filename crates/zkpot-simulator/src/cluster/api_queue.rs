@@ -10,10 +10,12 @@ use zkpot_ledger::{BatchRequest, Round};
 use zkpot_submission::Event;
 
 use super::connections::Connection;
+use super::obligations::VOTE_TIMEOUT_MS;
 use super::{Cluster, Input, Task};
 use crate::{Counter, HostIndex, Violation};
 
-/// How long a validator keeps a notice after the handshake, if no request follows.
+/// How long a validator keeps a notice after the handshake, if no request follows. Under rules version 4 it
+/// waits for [`VOTE_TIMEOUT_MS`], and keeps the stamp beyond that.
 const NOTICE_TIMEOUT_MS: u64 = 2_000;
 
 /// The stamp of a notice or request, and the state of the cluster when the kernel received that.
@@ -36,6 +38,8 @@ pub(super) struct Arrival {
 pub(super) struct ApiQueue {
     /// The notice of each connection, until its next request, its timeout or its end.
     pub notices: BTreeMap<Connection, Arrival>,
+    /// Those that have timed out, and still stamp their requests.
+    pub lasting_notices: BTreeMap<Connection, Arrival>,
     pub unread_requests: BTreeMap<RequestId, Timestamp>,
     /// From when until when each handshake and request waits for the worker, or a relay for its own.
     waits_ms: Vec<Range<u64>>,
@@ -85,10 +89,18 @@ impl Cluster {
         self.schedule_notice_end(connection, true);
     }
 
+    pub(super) fn is_notice_lasting(&self, connection: Connection) -> bool {
+        let committee =
+            self.get_committee(self.submitters[connection.process_index].submission.round);
+        committee.is_some_and(|committee| committee.get_configuration().has_version_4_rules())
+    }
+
     /// Ends the notice of `connection` at its timeout, or else now.
     pub(super) fn schedule_notice_end(&mut self, connection: Connection, is_timeout: bool) {
         let (host, input) = (connection.host, Input::NoticeEnded { connection, is_timeout });
-        let delay_ms = if is_timeout { NOTICE_TIMEOUT_MS } else { 0 };
+        let timeout_ms =
+            if self.is_notice_lasting(connection) { VOTE_TIMEOUT_MS } else { NOTICE_TIMEOUT_MS };
+        let delay_ms = if is_timeout { timeout_ms } else { 0 };
         self.queue.push_after(delay_ms, Task::Input(host, self.hosts[host].boot_count, input));
     }
 
@@ -105,8 +117,13 @@ impl Cluster {
         let connection = connection.filter(|_| !matches!(request, BatchRequest::Intent(_)));
         let notice =
             connection.and_then(|connection| process.api_queue.notices.remove(&connection));
-        let arrival =
-            notice.filter(|_| matches!(request, BatchRequest::Vote(_))).unwrap_or(own_arrival);
+        let is_vote = matches!(request, BatchRequest::Vote(_));
+        // The round has stopped waiting for such a request, so it is owed nothing.
+        let lasting = connection
+            .and_then(|connection| process.api_queue.lasting_notices.remove(&connection))
+            .filter(|arrival| arrival.is_before_deadline && !own_arrival.is_before_deadline)
+            .map(|arrival| Arrival { is_host_ready: false, is_host_obliged: false, ..arrival });
+        let arrival = notice.or(lasting).filter(|_| is_vote).unwrap_or(own_arrival);
         process.api_queue.unread_requests.insert(request_id, arrival.stamp);
         let is_decided_by_notice = arrival.is_before_deadline && !own_arrival.is_before_deadline;
         self.monitor.coverage.increment_if(Counter::OnTimeByNotice, is_decided_by_notice);

@@ -255,10 +255,15 @@ impl Cluster {
                 return Ok(());
             }
             Input::NoticeEnded { connection, is_timeout } => {
+                let is_lasting = is_timeout && self.is_notice_lasting(connection);
                 let Some(process) = &mut self.hosts[index].process else { return Ok(()) };
                 let Some(arrival) = process.api_queue.notices.remove(&connection) else {
                     return Ok(());
                 };
+                process
+                    .api_queue
+                    .lasting_notices
+                    .extend(is_lasting.then_some((connection, arrival)));
                 process.timer_at_ms = now_ms;
                 self.notice_periods_ms.push(arrival.time_ms..now_ms);
                 self.monitor.coverage.increment_if(Counter::NoticeTimedOut, is_timeout);

@@ -5,6 +5,7 @@
 //! replaces the stream if it is answered first. See `journal/overload.md`.
 
 mod clock;
+mod notice_handshakes;
 mod padding;
 mod repetitions;
 mod silence;

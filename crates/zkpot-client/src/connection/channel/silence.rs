@@ -74,6 +74,7 @@ impl Task {
         };
         has_fired(self.check_extra_streams())
             || has_fired(self.check_reconnections())
+            || has_fired(self.check_waiting_notices())
             || has_fired(self.check_spare(context))
             || (0..self.slots.len()).any(|index| {
                 has_fired(self.check_handshake(index))
@@ -303,8 +304,9 @@ impl Task {
                 self.close_spare(draw_reconnect_delay(original.failed_spare_count));
             }
             StreamEvent::Response(Response { answer: Some(answer), .. }) => {
-                let refusal = answer.result.as_ref().err();
-                let refusal = refusal.filter(|_| original.has_arrival_within(DEADLINE_MARGIN));
+                let refusal = answer
+                    .find_sole_refusal()
+                    .filter(|_| original.has_arrival_within(DEADLINE_MARGIN));
                 let is_late = refusal.is_some_and(|error| error.code == ErrorCode::Late);
                 self.get_repetitions(id)
                     .inspect(|repetitions| repetitions.record_overtake(is_late));

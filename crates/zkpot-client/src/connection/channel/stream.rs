@@ -23,8 +23,10 @@ use crate::connection::transport::{Frame, Progress, Request, Response, Transport
 pub(super) const WRITE_MARGIN: Duration = ON_TIME_MARGIN.saturating_sub(Duration::from_millis(100));
 /// An idle stream is pinged after at most this long, and at least half as long.
 const MAX_PING_INTERVAL: Duration = Duration::from_secs(30);
-/// Behind this many unwritten frames, as at a paused validator, pings and detached notices are dropped.
+/// Behind this many unwritten frames, as at a paused validator, pings are dropped.
 const MAX_OUTBOX_LENGTH: usize = 512;
+/// The same limit for detached notices. It exceeds the batches of a round.
+const MAX_NOTICE_OUTBOX_LENGTH: usize = 32_768;
 /// The least time between two pings behind uploads. Each costs the validator two packets.
 const UPLOAD_PING_INTERVAL: Duration = Duration::from_millis(100);
 
@@ -91,8 +93,19 @@ impl Stream {
         is_spare: bool,
         now: Duration,
     ) -> Self {
+        Self::connect_with_notices(pool, Vec::from_iter(notice), is_spare, now)
+    }
+
+    /// The first of `notices` is that of the next request.
+    pub fn connect_with_notices(
+        pool: &Arc<ConnectionPool>,
+        notices: Vec<Notice>,
+        is_spare: bool,
+        now: Duration,
+    ) -> Self {
+        let notice = notices.first().copied();
         let (connecting, probe) =
-            (Transport::connect(Arc::clone(pool), notice, is_spare), DeliveryProbe::default());
+            (Transport::connect(Arc::clone(pool), notices, is_spare), DeliveryProbe::default());
         let connecting = Box::pin(probe.clone().observe_connect(connecting));
         Self {
             probe,
@@ -159,19 +172,19 @@ impl Stream {
     }
 
     pub fn queue_frame(&mut self, frame: Frame, now: Duration) {
-        let ping_kind = match frame {
-            Frame::Ping(kind) => Some(kind),
-            Frame::DetachedNotice(_) => Some(PingKind::Plain),
+        let ping = match frame {
+            Frame::Ping(kind) => Some((kind, MAX_OUTBOX_LENGTH)),
+            Frame::DetachedNotice(_) => Some((PingKind::Plain, MAX_NOTICE_OUTBOX_LENGTH)),
             _ => None,
         };
-        if let Some(kind) = ping_kind {
-            if self.outbox.len() >= MAX_OUTBOX_LENGTH {
+        if let Some((kind, max_length)) = ping {
+            if self.outbox.len() >= max_length {
                 return;
             }
             self.ping_log.record_ping(kind);
             self.is_pinged = true;
         }
-        if ping_kind.is_some() || matches!(&frame, Frame::Request(r) if r.kind.is_some()) {
+        if ping.is_some() || matches!(&frame, Frame::Request(r) if r.kind.is_some()) {
             self.silence_start_time.get_or_insert(now);
         }
         self.outbox.push_back(frame);

@@ -12,6 +12,7 @@ use zkpot_ledger::{ConfigurationHash, DirectRequest, Notice};
 use zkpot_submission::{Event, RequestKind};
 
 use super::clock::LocalClock;
+use super::notice_handshakes::NoticeHandshake;
 use super::silence::{DEADLINE_MARGIN, Spare};
 use super::stream::{Stream, StreamEvent, WRITE_MARGIN};
 use super::{Attachment, Command, LinkId, Message, Usage};
@@ -46,7 +47,7 @@ pub(super) struct LinkState {
     pub attachment: Attachment,
     is_connected: bool,
     /// Whether the arrival time of its vote request may still depend on unread bytes.
-    needs_arrival: bool,
+    pub needs_arrival: bool,
     has_admission: bool,
     /// The numbers of its items that are queued, or await a response.
     numbers: Vec<u64>,
@@ -95,6 +96,9 @@ pub(super) struct Task {
     pub links: BTreeMap<LinkId, LinkState>,
     /// The links that have no stream yet.
     pub waiting_links: BTreeSet<LinkId>,
+    pub notice_handshakes: Vec<NoticeHandshake>,
+    /// From when another of those may start.
+    pub next_notice_time: Duration,
     pub last_detach_time: Duration,
     /// The items of [`Class::Proof`] and [`Class::Control`] that no stream has taken, by number.
     queues: [BTreeMap<u64, (LinkId, Item)>; 2],
@@ -121,6 +125,8 @@ impl Task {
             is_http: false,
             links: BTreeMap::new(),
             waiting_links: BTreeSet::new(),
+            notice_handshakes: Vec::new(),
+            next_notice_time: Duration::ZERO,
             last_detach_time: Duration::ZERO,
             queues: Default::default(),
             queued_length: 0,
@@ -154,6 +160,7 @@ impl Task {
             self.execute_command(command);
             has_progress = true;
         }
+        has_progress |= self.poll_notice_handshakes(context);
         has_progress |= self.place_waiting_links();
         has_progress |= self.send_probe();
         for index in 0..self.slots.len() {
@@ -251,7 +258,7 @@ impl Task {
     /// Returns whether any waiting link has got a stream.
     fn place_waiting_links(&mut self) -> bool {
         let count = self.waiting_links.len();
-        while let Some(&id) = self.waiting_links.first()
+        while let Some(&id) = self.waiting_links.iter().find(|id| !self.is_notice_unconfirmed(**id))
             && self.place_link(id)
         {
             self.waiting_links.remove(&id);

@@ -129,3 +129,41 @@ async fn a_hosted_bank_signs_once() {
     assert!(matches!(report.unwrap().outcome, SubmitOutcome::Saved(_)));
     assert_eq!(signer.signature_count.into_inner(), 1);
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_refusal_inside_a_batch_response_has_no_control_characters() {
+    let (network, submitter) = connect_processor(4, ROUND_DURATION_MS).await;
+    network.late_validator_count.store(VALIDATOR_COUNT, Relaxed);
+    network.lock_connections().iter().for_each(|connection| connection.task.abort());
+    sleep(WINDOW).await;
+    let (key, transaction) = (&network.consortium.bank_keys[0], network.sign_member(0, 100));
+    let report = submitter.submit(key, &transaction, &COMMAND_OPTIONS).await.unwrap();
+    let SubmitOutcome::Refused(error) = report.outcome else { panic!("{report:?}") };
+    assert_eq!(error.message, "the round has closed  [8m");
+}
+
+#[tokio::test(start_paused = true)]
+async fn batches_without_an_outcome_make_further_ones_larger() {
+    let (network, submitter) = connect_processor(4, ROUND_DURATION_MS).await;
+    let options = SubmitOptions { retry_timeout: None, timeout: Some(Duration::from_secs(25)) };
+    submitter.open_connections(1);
+    sleep(Duration::from_secs(5)).await;
+    // The validators answer only pings, so that no stream is replaced.
+    network.ignores_requests.store(true, Relaxed);
+    let submit = async |index: u32| {
+        sleep(WINDOW * 2 * index).await;
+        let bank = index as usize % 100;
+        let transaction = network.consortium.sign_submission(bank, 1, index / 100, vec![0].into());
+        submitter.submit(&network.consortium.bank_keys[bank], &transaction, &options).await
+    };
+    let calls = join_all((0..400).map(submit));
+    assert!(tokio::time::timeout(Duration::from_secs(21), calls).await.is_err());
+    let connections = network.lock_connections();
+    let frames = connections.iter().filter(|c| c.validator_index == 0).flat_map(|c| &c.frames);
+    let notices = frames.filter_map(|frame| match frame {
+        ClientFrame::Notice(notice) => Some(*notice),
+        _ => None,
+    });
+    let count = std::collections::HashSet::<_>::from_iter(notices).len();
+    assert!((256..280).contains(&count), "{count} batches");
+}

@@ -131,15 +131,15 @@ async fn a_silent_region_causes_neither_congestion_nor_needless_relays() {
     }
 }
 
-/// A known issue: a notice overtakes its request, and lapses after 2 s. Even the pieces take 4 s here.
+/// Even the pieces take 4 s here. A validator keeps a member's notice for as long as its requests keep arriving.
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "a notice has lapsed")]
 async fn a_request_that_waits_for_the_uplink_keeps_its_notice() {
     let processor = Processor::start_round(list_uniform_round_trips(), RATE / 10.0).await;
     processor.network.lock_conditions().has_fair_queues = true;
     let result = processor.submit_burst(200, 0.1).await;
     let age = processor.network.lock_conditions().max_notice_age;
-    assert!(age <= Duration::from_secs(2), "a notice has lapsed after {age:?}: {result:?}");
+    assert!(age > Duration::from_secs(2), "no notice has overtaken the uploads: {age:?}");
+    assert_eq!(result.lost_count, 0, "{result:?}");
 }
 
 async fn check_burst_after_idle_time(resets_idle_windows: bool) {

@@ -1,7 +1,9 @@
-//! Notices whose requests come on another connection of the same member.
+//! The notices that all connections of one member share.
 //!
 //! A processor's proofs queue on one stream, so it sends their notices on another one. There a ping
-//! follows each notice, which *detaches* it.
+//! follows each notice, which *detaches* it. From rules version 4 on, every notice of a member is
+//! *lasting*: it stamps its request however late that follows. How long the round waits for the
+//! request is a separate decision. See `journal/bug-notices-lapse.md`.
 
 use std::collections::VecDeque;
 use std::sync::{Arc, Weak};
@@ -9,22 +11,66 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use zkpot_consensus::Timestamp;
-use zkpot_ledger::Notice;
+use zkpot_ledger::{Notice, Round, Timing, VOTE_TIMEOUT};
 
 use super::socket::{ClientSocket, NOTICE_TIMEOUT};
 
-/// A further notice replaces the oldest one.
-const MAX_NOTICE_COUNT: usize = 512;
+/// A further notice replaces the oldest one, and an awaited one only if there is no other.
+const MAX_NOTICE_COUNT: usize = 1_024;
+/// Each bank that sponsors the client adds this many.
+const NOTICES_PER_SPONSOR: usize = 2;
 /// Consecutive delays are joined up to this length.
 const DELAY_RESOLUTION: Duration = Duration::from_millis(50);
 
-/// A notice, with its arrival time until its request is read.
-type Entry = (Notice, Option<Timestamp>);
+/// What decides how long a client's notices count, and how many.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct NoticeRules {
+    pub timing: Timing,
+    /// The notices that arrive while this round or a later one is open are lasting.
+    pub first_lasting_round: Option<Round>,
+    pub sponsor_count: usize,
+}
 
-/// One member's notices, and the streams that share them.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum State {
+    /// Only its own connection awaits the request.
+    Attached,
+    Detached,
+    /// Its request has been read.
+    Used,
+}
+
+#[derive(Clone, Copy, Debug)]
+struct Entry {
+    notice: Notice,
+    arrival: Timestamp,
+    /// The round that was open at `arrival`.
+    round: Round,
+    /// That round's deadline, if the notice is lasting.
+    deadline_ms: Option<u64>,
+    state: State,
+    /// The monotonic time at which it got `state`.
+    state_time: Duration,
+}
+
+impl Entry {
+    fn new(notice: Notice, arrival: Timestamp, rules: NoticeRules) -> Self {
+        let round = rules.timing.get_round_at(arrival.wall_ms);
+        let is_lasting = rules.first_lasting_round.is_some_and(|first| round >= first);
+        let deadline_ms = is_lasting.then(|| rules.timing.get_deadline_ms(round));
+        let (state, state_time) = (State::Attached, arrival.monotonic);
+        Self { notice, arrival, round, deadline_ms, state, state_time }
+    }
+
+    fn is_repetition_of(&self, other: &Self) -> bool {
+        self.notice == other.notice && self.round == other.round
+    }
+}
+
+/// One member's notices, and the connections that share them.
 #[derive(Debug, Default)]
 pub(crate) struct DetachedNotices {
-    /// Oldest first.
+    /// In the order of insertion. A notice that is detached repeatedly has several entries.
     entries: Mutex<VecDeque<Entry>>,
     sockets: Mutex<Vec<Weak<ClientSocket>>>,
 }
@@ -40,42 +86,124 @@ impl DetachedNotices {
         self.sockets.lock().iter().filter_map(Weak::upgrade).collect()
     }
 
-    /// Adds `notice`, unless it is known.
-    pub(super) fn insert_notice(&self, notice: Notice, time: Timestamp) {
-        let mut entries = self.entries.lock();
-        if !entries.iter().rev().any(|entry| entry.0 == notice) {
-            push_entry(&mut entries, (notice, Some(time)));
+    /// Adds `notice`, unless it is known from the round of `arrival`.
+    pub(super) fn insert_notice(&self, notice: Notice, arrival: Timestamp, rules: NoticeRules) {
+        let (entry, mut entries) = (Entry::new(notice, arrival, rules), self.entries.lock());
+        if !entries.iter().rev().any(|other| entry.is_repetition_of(other)) {
+            push_entry(&mut entries, entry, rules);
         }
     }
 
-    pub(super) fn get_arrival_time(&self, notice: Notice) -> Option<Timestamp> {
-        self.entries.lock().iter().rfind(|entry| entry.0 == notice)?.1
+    /// Makes all connections await the request of `notice`, unless that has been read.
+    pub(super) fn detach_notice(
+        &self,
+        notice: Notice,
+        arrival: Timestamp,
+        rules: NoticeRules,
+        now: Duration,
+    ) {
+        let (entry, mut entries) = (Entry::new(notice, arrival, rules), self.entries.lock());
+        let (mut is_known, state) = (false, State::Detached);
+        for other in entries.iter_mut().filter(|other| other.notice == notice) {
+            if other.state == State::Attached {
+                (other.state, other.state_time) = (state, now);
+            }
+            is_known |= other.state == State::Used && other.round == entry.round
+                || other.arrival.monotonic == arrival.monotonic;
+        }
+        // The earlier entry of a repetition may have lapsed, or been overtaken.
+        if !is_known {
+            push_entry(&mut entries, Entry { state, state_time: now, ..entry }, rules);
+        }
     }
 
-    /// Notes that the request of `notice` has been stamped. If `can_follow`, another thread may insert
-    /// the notice at any moment, so one lock covers both the search and the new entry.
-    pub(super) fn mark_used(&self, notice: Notice, can_follow: bool) {
-        let mut entries = self.entries.lock();
-        match entries.iter_mut().rfind(|entry| entry.0 == notice) {
-            Some(entry) => entry.1 = None,
-            None if can_follow => push_entry(&mut entries, (notice, None)),
-            None => {}
+    /// Returns the first arrival of the detached `notice` from the monotonic `lapse_time` on.
+    pub(super) fn get_arrival_time(
+        &self,
+        notice: Notice,
+        lapse_time: Duration,
+    ) -> Option<Timestamp> {
+        self.find_first_arrival(notice, |entry| {
+            entry.state == State::Detached && entry.arrival.monotonic >= lapse_time
+        })
+    }
+
+    /// Returns the first arrival of the lasting `notice` since `round` opened.
+    pub(super) fn find_lasting_time(&self, notice: Notice, round: Round) -> Option<Timestamp> {
+        self.find_first_arrival(notice, |entry| entry.deadline_ms.is_some() && entry.round >= round)
+    }
+
+    fn find_first_arrival(
+        &self,
+        notice: Notice,
+        is_valid: impl Fn(&Entry) -> bool,
+    ) -> Option<Timestamp> {
+        let entries = self.entries.lock();
+        let entries = entries.iter().filter(|entry| entry.notice == notice && is_valid(entry));
+        entries.map(|entry| entry.arrival).min_by_key(|arrival| arrival.monotonic)
+    }
+
+    /// Notes that the request of `notice` has got the stamp `arrival`. Its entry stays, because the notice
+    /// may yet be read on another connection, and a request that is refused for load is repeated.
+    pub(super) fn mark_used(
+        &self,
+        notice: Notice,
+        arrival: Timestamp,
+        rules: NoticeRules,
+        now: Duration,
+    ) {
+        let (entry, mut entries) = (Entry::new(notice, arrival, rules), self.entries.lock());
+        if !entries.iter().rev().any(|other| entry.is_repetition_of(other)) {
+            push_entry(&mut entries, entry, rules);
+        }
+        for other in entries.iter_mut().filter(|e| e.notice == notice && e.state != State::Used) {
+            (other.state, other.state_time) = (State::Used, now);
         }
     }
 
     /// Returns whether a notice that awaits its request arrived in the monotonic `range`.
     pub(super) fn has_notice_in(&self, range: std::ops::Range<Duration>) -> bool {
-        self.entries
-            .lock()
-            .iter()
-            .filter_map(|entry| entry.1)
-            .any(|time| range.contains(&time.monotonic))
+        let is_awaited =
+            |e: &Entry| e.state == State::Detached && range.contains(&e.arrival.monotonic);
+        self.entries.lock().iter().any(is_awaited)
+    }
+
+    /// Returns whether the client is still delivering the requests of lasting notices from before the
+    /// monotonic `time`, whose deadline has passed. `uploaded_notice` names a request of which a byte has
+    /// been read within [`VOTE_TIMEOUT`].
+    ///
+    /// Only such requests count as progress, and no other traffic. A client sends them in about the order of
+    /// their notices, so it has dropped one that a much later one has overtaken.
+    pub(super) fn is_delivering(
+        &self,
+        uploaded_notice: Option<Notice>,
+        time: Duration,
+        now: Timestamp,
+    ) -> bool {
+        let entries = self.entries.lock();
+        let mut entries = entries.iter().filter(|entry| {
+            entry.arrival.monotonic < time && entry.deadline_ms.is_some_and(|ms| ms <= now.wall_ms)
+        });
+        let (mut last_used_arrival, mut last_use_time) = (Duration::ZERO, Duration::ZERO);
+        for entry in entries.clone().filter(|entry| entry.state == State::Used) {
+            last_used_arrival = last_used_arrival.max(entry.arrival.monotonic);
+            last_use_time = last_use_time.max(entry.state_time);
+        }
+        entries.any(|entry| {
+            Some(entry.notice) == uploaded_notice
+                || entry.state == State::Detached
+                    && last_used_arrival <= entry.arrival.monotonic + NOTICE_TIMEOUT
+                    && now.monotonic < last_use_time.max(entry.state_time) + VOTE_TIMEOUT
+        })
     }
 }
 
-fn push_entry(entries: &mut VecDeque<Entry>, entry: Entry) {
-    if entries.len() == MAX_NOTICE_COUNT {
-        entries.pop_front();
+fn push_entry(entries: &mut VecDeque<Entry>, entry: Entry, rules: NoticeRules) {
+    // The settlement interval of a round ends within the next one.
+    while entries.pop_front_if(|first| first.round + 1 < entry.round).is_some() {}
+    if entries.len() >= MAX_NOTICE_COUNT + NOTICES_PER_SPONSOR * rules.sponsor_count {
+        let index = entries.iter().position(|other| other.state != State::Detached);
+        entries.remove(index.unwrap_or(0));
     }
     entries.push_back(entry);
 }
@@ -129,5 +257,84 @@ mod tests {
         (1..=1_000).for_each(|step| delays.record_delay(ms(10), ms(40_000 + 10 * step)));
         assert_eq!(delays.find_lapse_time(ms(0), ms(50_000)), ms(48_000));
         assert!(delays.delays.len() <= 51);
+    }
+
+    const RULES: NoticeRules = NoticeRules {
+        timing: Timing { start_time_ms: 0, round_duration_ms: 100_000 },
+        first_lasting_round: Some(1),
+        sponsor_count: 0,
+    };
+
+    fn create_time(seconds: u64) -> Timestamp {
+        Timestamp { monotonic: Duration::from_secs(seconds), wall_ms: 1_000 * seconds }
+    }
+
+    fn create_notice(index: usize) -> Notice {
+        format!("{index:064x}").parse().unwrap()
+    }
+
+    impl DetachedNotices {
+        fn receive_notice(&self, index: usize, seconds: u64, rules: NoticeRules) {
+            let (notice, time) = (create_notice(index), create_time(seconds));
+            self.insert_notice(notice, time, rules);
+            self.detach_notice(notice, time, rules, time.monotonic);
+        }
+
+        fn receive_request(&self, index: usize, seconds: u64) {
+            let (notice, now) = (create_notice(index), create_time(seconds));
+            let arrival = self.find_lasting_time(notice, 1).unwrap_or(now);
+            self.mark_used(notice, arrival, RULES, now.monotonic);
+        }
+
+        fn is_round_held_at(&self, seconds: u64) -> bool {
+            self.is_delivering(None, create_time(100).monotonic, create_time(seconds))
+        }
+    }
+
+    #[test]
+    fn a_repeated_notice_replaces_one_that_has_lapsed_or_precedes_the_round() {
+        let (notices, rules) =
+            (DetachedNotices::default(), NoticeRules { first_lasting_round: Some(2), ..RULES });
+        for seconds in [90, 99, 150, 201] {
+            notices.receive_notice(0, seconds, rules);
+            if seconds == 99 {
+                let lapse_time = create_time(98).monotonic;
+                assert_eq!(
+                    notices.get_arrival_time(create_notice(0), lapse_time),
+                    Some(create_time(99))
+                );
+                assert_eq!(notices.find_lasting_time(create_notice(0), 1), None);
+            }
+        }
+        assert_eq!(notices.find_lasting_time(create_notice(0), 2), Some(create_time(150)));
+        assert_eq!(notices.entries.lock().len(), 2);
+    }
+
+    #[test]
+    fn used_notices_evict_no_awaited_one() {
+        let notices = DetachedNotices::default();
+        notices.receive_notice(0, 90, RULES);
+        (1..3 * MAX_NOTICE_COUNT).for_each(|index| notices.receive_request(index, 91));
+        assert_eq!(notices.find_lasting_time(create_notice(0), 1), Some(create_time(90)));
+        assert_eq!(notices.entries.lock().len(), MAX_NOTICE_COUNT);
+    }
+
+    #[test]
+    fn only_the_delivery_of_on_time_requests_keeps_a_round_waiting() {
+        let notices = DetachedNotices::default();
+        (0..3).for_each(|index| notices.receive_notice(index, 97, RULES));
+        assert!(notices.is_round_held_at(101));
+        notices.receive_request(0, 101);
+        notices.receive_request(1, 105);
+        notices.receive_request(9, 108);
+        assert!(notices.is_round_held_at(109) && !notices.is_round_held_at(110));
+    }
+
+    #[test]
+    fn a_notice_that_later_requests_have_overtaken_keeps_no_round_waiting() {
+        let notices = DetachedNotices::default();
+        notices.receive_notice(0, 90, RULES);
+        notices.receive_request(1, 99);
+        assert!(!notices.is_round_held_at(100));
     }
 }

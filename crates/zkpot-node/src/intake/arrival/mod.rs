@@ -25,7 +25,7 @@ use parking_lot::Mutex;
 use zkpot_tls::read_tcp_info;
 
 pub(crate) use self::accept::accept_until_stopped;
-pub(crate) use self::detached_notices::DetachedNotices;
+pub(crate) use self::detached_notices::{DetachedNotices, NoticeRules};
 pub(crate) use self::lag::LagMonitor;
 pub(crate) use self::scan::ArrivalWatermark;
 pub(crate) use self::socket::ClientSocket;

@@ -9,6 +9,7 @@ use std::time::{Duration, Instant};
 use mio::unix::SourceFd;
 use mio::{Events, Interest, Poll, Token};
 
+use super::lag::TICK_INTERVAL;
 use super::{ClientSocket, SocketTable};
 
 /// The pause between two samples, and so the most by which later input delays a stamp. Input that the
@@ -37,6 +38,7 @@ impl SocketTable {
         let (mut unread_sockets, mut check_time) =
             (HashMap::<Token, Weak<ClientSocket>>::new(), Instant::now());
         loop {
+            self.lag.record_tick();
             if check_time.elapsed() >= WAIT_CHECK_INTERVAL {
                 check_time = Instant::now();
                 // One long wait is enough, and a validator that is behind has thousands.
@@ -45,8 +47,7 @@ impl SocketTable {
                         || socket.upgrade().is_some_and(|s| s.check_unread_input())
                 });
             }
-            let timeout = (!unread_sockets.is_empty()).then_some(WAIT_CHECK_INTERVAL / 2);
-            match poll.poll(&mut events, timeout) {
+            match poll.poll(&mut events, Some(TICK_INTERVAL)) {
                 Err(error) if error.kind() == io::ErrorKind::Interrupted => continue,
                 result => result?,
             }

@@ -19,7 +19,7 @@ const MAX_UNPROCESSED_COUNT: usize = 16;
 const MAX_BACKLOG_INTERVAL: Duration = Duration::from_millis(100);
 
 /// A time before which no further request can be stamped, except on a background connection, or after a
-/// notice whose client has exceeded [`NOTICE_TIMEOUT`].
+/// notice whose client has exceeded [`NOTICE_TIMEOUT`] or, if the notice is lasting, has stopped delivering.
 pub(crate) struct ArrivalWatermark {
     socket_table: Arc<SocketTable>,
     time: Timestamp,
@@ -112,6 +112,10 @@ impl SocketScan {
                         socket.check_unread_input();
                     }
                     unprocessed_count += 1;
+                }
+                // The client has no further allowance once it has stopped delivering.
+                Some(PendingInput::Delivering) => {
+                    entry.client_delay += interval.min(NOTICE_TIMEOUT)
                 }
                 Some(PendingInput::AwaitingClient(silence)) => {
                     // The lower bound charges a client that trickles its bytes.

@@ -13,19 +13,21 @@ use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use tokio::time::timeout;
 use tokio_util::sync::CancellationToken;
 use zkpot_consensus::{MIN_CLIENT_WAIT, Timestamp};
-use zkpot_ledger::Notice;
+use zkpot_ledger::{Notice, Round, VOTE_TIMEOUT};
 use zkpot_tls::read_tcp_info;
 
 use super::LagMonitor;
 use super::activity::{Activity, TaskState};
-use super::detached_notices::{DetachedNotices, RecentDelays};
+use super::detached_notices::{DetachedNotices, NoticeRules, RecentDelays};
 use crate::intake::clock::Clock;
 
 /// Input beyond this many unread samples gets the time of the socket's newest input.
 const MAX_SAMPLE_COUNT: usize = 32;
-/// How long a client may take in all to follow its notice with the request. Time in which the validator
-/// has work on the connection does not count.
+/// How long a client may take in all to follow its notice with the request, unless the notice is lasting.
+/// Time in which the validator has work on the connection does not count.
 pub(super) const NOTICE_TIMEOUT: Duration = Duration::from_secs(2);
+/// Further notices of a ClientHello are ignored.
+const MAX_HELLO_NOTICE_COUNT: usize = 256;
 /// How often a request checks whether the client's other streams have been read.
 const OTHER_STREAMS_INTERVAL: Duration = Duration::from_millis(2);
 
@@ -51,6 +53,8 @@ struct InputState {
     last_read_time: Option<Timestamp>,
     /// The notice of the next request, and when it had arrived.
     notice: Option<(Notice, Timestamp)>,
+    /// The notices of the ClientHello and their arrival, until the client's key is known.
+    hello_notices: Option<(Box<[Notice]>, Timestamp)>,
     /// What the client has left of [`NOTICE_TIMEOUT`].
     notice_allowance: Duration,
     /// When the last [stall](Activity::stalls) ended. A notice that was unread then counts from this time.
@@ -102,6 +106,8 @@ pub(super) enum PendingInput {
     Unprocessed,
     /// The request of a notice has not arrived, and the connection has been silent for this long.
     AwaitingClient(Duration),
+    /// The client is delivering the requests of lasting notices. The cutoff of rule S7 bounds that.
+    Delivering,
 }
 
 impl ClientSocket {
@@ -111,19 +117,35 @@ impl ClientSocket {
         Self { stream, moved_to_background, activity, clock, lag, input, detached_notices }
     }
 
-    /// Lets this stream's requests use the `notices` of the client's other streams, and the reverse.
-    pub fn share_notices(self: &Arc<Self>, notices: &Arc<DetachedNotices>) {
+    /// Lets this connection's requests use the `notices` of the client's other ones, and the reverse.
+    pub fn share_notices(self: &Arc<Self>, notices: &Arc<DetachedNotices>, rules: NoticeRules) {
         self.detached_notices.get_or_init(|| Arc::clone(notices));
         notices.add_socket(self);
+        let hello_notices = self.input.lock().hello_notices.take();
+        if let Some((hello_notices, time)) = hello_notices {
+            hello_notices.iter().for_each(|notice| notices.insert_notice(*notice, time, rules));
+        }
     }
 
-    /// Returns the arrival time of the request that has just been read, which `notice` names. It is not
+    /// Returns the arrival time of the request for `round` that has just been read, which `notice` names. It is not
     /// before `deadline_ms` only if no other stream of the client has unprocessed input from before then,
     /// because that may contain the notice.
     ///
     /// Streams cannot wait for each other: each waits only for input that is older than its own.
-    pub async fn wait_for_arrival_time(&self, notice: Notice, deadline_ms: u64) -> Timestamp {
-        let is_on_time = || self.get_arrival_time(Some(notice)).wall_ms < deadline_ms;
+    pub async fn wait_for_arrival_time(
+        &self,
+        notice: Notice,
+        round: Round,
+        deadline_ms: u64,
+    ) -> Timestamp {
+        // An older stamp also moves a proof ahead in the verifier's queue, so only a late request gets it.
+        let get_time = || {
+            let time = self.get_arrival_time(Some(notice));
+            let notices = self.detached_notices.get().filter(|_| time.wall_ms >= deadline_ms);
+            let lasting_time = notices.and_then(|notices| notices.find_lasting_time(notice, round));
+            lasting_time.filter(|lasting| lasting.wall_ms < time.wall_ms).unwrap_or(time)
+        };
+        let is_on_time = || get_time().wall_ms < deadline_ms;
         let is_undecided = || !is_on_time() && self.has_other_input_before(deadline_ms);
         if is_undecided() {
             let wait = async {
@@ -133,7 +155,7 @@ impl ClientSocket {
             };
             Box::pin(self.pause_reading(wait)).await;
         }
-        self.get_arrival_time(Some(notice))
+        get_time()
     }
 
     fn has_other_input_before(&self, wall_ms: u64) -> bool {
@@ -212,22 +234,42 @@ impl ClientSocket {
         input.notice_allowance = NOTICE_TIMEOUT;
     }
 
-    /// Makes the notice, if it came in a frame, apply to a request on any stream of the client.
-    pub fn detach_notice(&self, notice: Notice) {
-        let time =
-            self.charge_stalls().notice.filter(|(held, _)| *held == notice).map(|held| held.1);
-        if let Some((notices, time)) = self.detached_notices.get().zip(time) {
-            notices.insert_notice(notice, time);
+    /// Notes that the input that has been read ends with a ClientHello. The first of its `notices` is that
+    /// of the next request.
+    pub fn set_hello_notices(&self, notices: impl Iterator<Item = Notice>) {
+        let notices = Box::from_iter(notices.take(MAX_HELLO_NOTICE_COUNT));
+        self.set_notice(notices.first().copied());
+        let mut input = self.input.lock();
+        input.hello_notices = input.notice.map(|(_, time)| (notices, time));
+    }
+
+    /// Like [`Self::set_notice`], and remembers the arrival of `notice` beyond this connection.
+    pub fn record_notice(&self, notice: Notice, rules: NoticeRules) {
+        self.set_notice(Some(notice));
+        if let Some((notices, time)) = self.find_shared_notice(notice) {
+            notices.insert_notice(notice, time, rules);
         }
     }
 
-    /// Ends the notices, once the request that has just been read is stamped. `notice` names that.
-    pub fn end_notices(&self, notice: Option<Notice>) {
-        self.set_notice(None);
-        // The quota has one reference, and each stream another.
-        if let Some((notices, notice)) = self.detached_notices.get().zip(notice) {
-            notices.mark_used(notice, Arc::strong_count(notices) > 2);
+    /// Makes the notice, if it came in a frame, apply to a request on any stream of the client.
+    pub fn detach_notice(&self, notice: Notice, rules: NoticeRules) {
+        if let Some((notices, time)) = self.find_shared_notice(notice) {
+            notices.detach_notice(notice, time, rules, self.clock.get_timestamp().monotonic);
         }
+    }
+
+    /// Returns the client's shared notices and the arrival of `notice`, if that is the next request's.
+    fn find_shared_notice(&self, notice: Notice) -> Option<(&Arc<DetachedNotices>, Timestamp)> {
+        let held = self.charge_stalls().notice.filter(|(held, _)| *held == notice);
+        self.detached_notices.get().zip(held.map(|(_, time)| time))
+    }
+
+    /// Ends the notices, once the request that has just been read has the stamp `arrival`. `notice` names it.
+    pub fn end_notices(&self, notice: Option<Notice>, arrival: Timestamp, rules: NoticeRules) {
+        if let Some((notices, notice)) = self.detached_notices.get().zip(notice) {
+            notices.mark_used(notice, arrival, rules, self.clock.get_timestamp().monotonic);
+        }
+        self.set_notice(None);
     }
 
     pub fn has_notice(&self) -> bool {
@@ -239,10 +281,12 @@ impl ClientSocket {
     pub fn get_arrival_time(&self, notice: Option<Notice>) -> Timestamp {
         let (input, now) = (self.charge_stalls(), self.clock.get_timestamp().monotonic);
         let own_time = input.notice.filter(|held| Some(held.0) == notice).map(|held| held.1);
-        let detached_time = (self.detached_notices.get().zip(notice))
-            .and_then(|(notices, notice)| notices.get_arrival_time(notice))
-            .filter(|time| {
-                time.monotonic >= input.recent_delays.find_lapse_time(Duration::ZERO, now)
+        let detached_time =
+            self.detached_notices.get().zip(notice).and_then(|(notices, notice)| {
+                notices.get_arrival_time(
+                    notice,
+                    input.recent_delays.find_lapse_time(Duration::ZERO, now),
+                )
             });
         let times = own_time.into_iter().chain(detached_time).chain(input.last_read_time);
         times.min_by_key(|time| time.monotonic).expect("a request has been read")
@@ -334,10 +378,16 @@ impl ClientSocket {
         }
         let detached_notices = self.detached_notices.get();
         let detached_notices = detached_notices.filter(|n| n.has_notice_in(Duration::ZERO..time));
-        let idle_duration = detached_notices.map(|_| self.get_idle_duration()).unwrap_or_default();
+        let is_awaited = detached_notices.is_some() || self.has_notice();
+        let idle_duration = if is_awaited { self.get_idle_duration() } else { Duration::ZERO };
         // The lock keeps the task from starting a poll between the observations.
         let (task, input) = (self.activity.state.lock(), self.input.lock());
-        let has_notice = input.notice.is_some_and(|(_, arrival)| arrival.monotonic < time)
+        let uploaded_notice = input.notice.filter(|_| idle_duration < VOTE_TIMEOUT).map(|n| n.0);
+        let is_delivering = self.detached_notices.get().is_some_and(|notices| {
+            notices.is_delivering(uploaded_notice, time, self.clock.get_timestamp())
+        });
+        let has_notice = is_delivering
+            || input.notice.is_some_and(|(_, arrival)| arrival.monotonic < time)
             || detached_notices.is_some_and(|notices| {
                 let now = self.clock.get_timestamp().monotonic;
                 notices.has_notice_in(input.recent_delays.find_lapse_time(idle_duration, now)..time)
@@ -345,6 +395,9 @@ impl ClientSocket {
         if let Some(oldest_time) = self.find_unprocessed_time(&task, &input) {
             return (has_notice || oldest_time.monotonic < time)
                 .then_some(PendingInput::Unprocessed);
+        }
+        if is_delivering {
+            return Some(PendingInput::Delivering);
         }
         let info = has_notice.then(|| read_tcp_info(self))?;
         Some(PendingInput::AwaitingClient(info.input_age.min(info.output_age)))

@@ -59,7 +59,8 @@ impl MemberQuotas {
         };
         let unpaid_count = senders.len().max(1) - hosted_keys.filter(is_paid).count();
         let cost = VOTE_REQUEST_RATE.get_cost() * unpaid_count as u32;
-        client.vote_requests.lock().charge_cost(cost, MAX_VOTE_DEFICIT, client.origin.elapsed());
+        let (age, now) = client.get_backlog_age_and_time();
+        client.vote_requests.lock().charge_cost(cost, MAX_VOTE_DEFICIT + age, now - age);
     }
 }
 
@@ -102,7 +103,7 @@ impl Quota {
 
     /// Charges `bucket`, which is this quota's, unless that leaves less than half of its burst.
     fn try_lend(&self, bucket: &Mutex<TokenBucket>, rate: Rate) -> bool {
-        bucket.lock().try_charge(rate.get_cost(), rate.get_capacity() / 2, self.origin.elapsed())
+        self.try_take(bucket, rate.get_cost(), rate.get_capacity() / 2)
     }
 }
 

@@ -17,13 +17,15 @@ use zkpot_consensus::TokenBucket;
 use zkpot_ledger::PublicKey;
 
 use self::hosting::Hosting;
-use crate::intake::arrival::DetachedNotices;
+use crate::intake::arrival::{DetachedNotices, LagMonitor};
 
 /// A connection without a request is closed after this time.
 pub(crate) const IDLE_TIMEOUT: Duration = Duration::from_secs(120);
 /// It also applies to connections, because each vote request may need a new one.
 const VOTE_REQUEST_RATE: Rate = Rate { per_second: 32, burst: 128 };
 const REQUEST_RATE: Rate = Rate { per_second: 100, burst: 256 };
+/// A processor sends the notices of all its batches before the first request has brought it a sponsor.
+const NOTICE_RATE: Rate = Rate { per_second: 32, burst: 1_024 };
 /// The time of a read counts this many times against [`REQUEST_RATE`]: a twentieth of a core.
 const READ_TIME_FACTOR: u32 = 20;
 /// The limit on the unpaid cost of a client's reads, since a stalled disk makes any read long.
@@ -53,6 +55,8 @@ impl Rate {
 #[derive(Debug)]
 pub(crate) struct Quota {
     origin: Instant,
+    /// `None` if the client's input is charged when it is read, whatever has delayed it.
+    lag: Option<LagMonitor>,
     pub detached_notices: Arc<DetachedNotices>,
     /// `None` for a connection without a member's key.
     pub member_key: Option<PublicKey>,
@@ -60,6 +64,7 @@ pub(crate) struct Quota {
     vote_requests: Mutex<TokenBucket>,
     connections: Mutex<TokenBucket>,
     requests: Mutex<TokenBucket>,
+    notices: Mutex<TokenBucket>,
     /// The cost of the reads alone. Its deficit can exceed the capacity of [`REQUEST_RATE`].
     reads: Mutex<TokenBucket>,
     pub read_slot: Arc<Semaphore>,
@@ -75,12 +80,14 @@ impl Default for Quota {
     fn default() -> Self {
         Self {
             origin: Instant::now(),
+            lag: None,
             detached_notices: Arc::default(),
             member_key: None,
             hosting: Hosting::default(),
             vote_requests: Mutex::default(),
             connections: Mutex::default(),
             requests: Mutex::default(),
+            notices: Mutex::default(),
             reads: Mutex::default(),
             read_slot: Arc::new(Semaphore::new(1)),
             background_read_slot: Arc::new(Semaphore::new(1)),
@@ -99,6 +106,11 @@ impl Quota {
             && self.last_invalid_signature.lock().is_none_or(|time| time.elapsed() > IDLE_TIMEOUT)
     }
 
+    /// Counts a notice with the ping that may follow it, and returns whether that is within their own rate.
+    pub fn charge_notice(&self) -> bool {
+        self.try_charge(&self.notices, NOTICE_RATE)
+    }
+
     /// Counts a handshake, and returns whether it is within the rate.
     pub fn charge_connection(&self) -> bool {
         self.try_charge(&self.connections, VOTE_REQUEST_RATE)
@@ -112,19 +124,19 @@ impl Quota {
     /// Counts the `duration` of a read against the rate of requests.
     pub fn charge_read(&self, duration: Duration) {
         let (cost, capacity) = (duration * READ_TIME_FACTOR, REQUEST_RATE.get_capacity());
-        self.requests.lock().charge_cost(cost, capacity, self.origin.elapsed());
-        self.reads.lock().charge_cost(cost, MAX_READ_DEFICIT, self.origin.elapsed());
+        self.requests.lock().charge_cost(cost, capacity, self.get_time());
+        self.reads.lock().charge_cost(cost, MAX_READ_DEFICIT, self.get_time());
     }
 
     /// Returns whether the next read may run in the foreground.
     pub fn has_read_time(&self) -> bool {
-        self.reads.lock().get_deficit(self.origin.elapsed()) < REQUEST_RATE.get_capacity()
+        self.reads.lock().get_deficit(self.get_time()) < REQUEST_RATE.get_capacity()
     }
 
     /// Refuses a vote request that is past the rate. [`MemberQuotas::charge_members`] charges it once its
     /// members are known.
     pub fn check_vote_rate(&self) -> Result<(), ApiError> {
-        let deficit = self.vote_requests.lock().get_deficit(self.origin.elapsed());
+        let deficit = self.vote_requests.lock().get_deficit(self.get_time());
         if deficit + VOTE_REQUEST_RATE.get_cost() > VOTE_REQUEST_RATE.get_capacity() {
             let Rate { per_second, burst } = VOTE_REQUEST_RATE;
             let message = format!(
@@ -152,32 +164,74 @@ impl Quota {
     }
 
     fn try_charge(&self, bucket: &Mutex<TokenBucket>, rate: Rate) -> bool {
-        bucket.lock().try_charge(rate.get_cost(), rate.get_capacity(), self.origin.elapsed())
+        self.try_take(bucket, rate.get_cost(), rate.get_capacity())
+    }
+
+    /// Charges `cost` at the earliest time at which the input may have arrived, so that the client keeps the
+    /// tokens that it has earned while the validator read nothing.
+    fn try_take(&self, bucket: &Mutex<TokenBucket>, cost: Duration, capacity: Duration) -> bool {
+        let (age, now) = self.get_backlog_age_and_time();
+        bucket.lock().try_charge(cost, capacity + age, now - age)
+    }
+
+    fn get_backlog_age_and_time(&self) -> (Duration, Duration) {
+        let now = self.get_time();
+        (self.lag.as_ref().map_or(Duration::ZERO, LagMonitor::get_backlog_age).min(now), now)
+    }
+
+    /// Returns the time of the buckets. A backlog can be older than the quota, so it does not start at zero.
+    fn get_time(&self) -> Duration {
+        self.origin.elapsed() + IDLE_TIMEOUT
     }
 }
 
 /// The quotas of the members that have connected. Only the configuration can add a key.
 #[derive(Default)]
-pub struct MemberQuotas(Mutex<HashMap<PublicKey, Arc<Quota>>>);
+pub struct MemberQuotas {
+    quotas: Mutex<HashMap<PublicKey, Arc<Quota>>>,
+    lag: Option<LagMonitor>,
+}
 
 impl MemberQuotas {
+    pub(crate) fn new(lag: LagMonitor) -> Self {
+        Self { quotas: Mutex::default(), lag: Some(lag) }
+    }
+
     pub fn get_quota(&self, key: PublicKey) -> Arc<Quota> {
-        let create_quota = || Arc::new(Quota { member_key: Some(key), ..Quota::default() });
-        Arc::clone(self.0.lock().entry(key).or_insert_with(create_quota))
+        let create_quota =
+            || Arc::new(Quota { member_key: Some(key), lag: self.lag.clone(), ..Quota::default() });
+        Arc::clone(self.quotas.lock().entry(key).or_insert_with(create_quota))
     }
 }
 
 #[cfg(test)]
 mod tests {
+    use std::net::TcpListener;
+
     use futures::FutureExt;
 
     use super::*;
+    use crate::SystemClock;
+    use crate::intake::arrival::SocketTable;
+    use crate::intake::clock::Clock;
 
     #[test]
     fn queues_only_a_few_requests_of_one_client_at_a_time() {
         let quota = Quota::default();
         let slots: Vec<_> = (0..8).map(|_| quota.acquire_queue_slot().now_or_never()).collect();
         assert_eq!(slots.iter().flatten().count(), MAX_QUEUED_REQUEST_COUNT);
+    }
+
+    /// No sampler runs here, so the process seems to stand still.
+    #[test]
+    fn a_client_keeps_what_it_has_earned_while_the_process_stood_still() {
+        let (start_time, listener) = (Instant::now(), TcpListener::bind("127.0.0.1:0").unwrap());
+        let (table, _) = SocketTable::new(listener, Clock::new(Arc::new(SystemClock))).unwrap();
+        std::thread::sleep(Duration::from_millis(1_500));
+        let quota = MemberQuotas::new(table.lag).get_quota(PublicKey([0; 32]));
+        let count = std::iter::repeat(()).take_while(|()| quota.charge_request()).count();
+        let max_count = 257 + start_time.elapsed().as_millis() as usize / 10;
+        assert!((400..=max_count).contains(&count), "{count} requests");
     }
 
     #[test]

@@ -9,7 +9,7 @@ impl TestCluster {
         self.get_metrics().behind.get() == 1
     }
 
-    fn wait_until_offset(&self, offset_ms: i64) {
+    pub(super) fn wait_until_offset(&self, offset_ms: i64) {
         self.runtime.block_on(self.sleep_until_offset(offset_ms));
     }
 }
@@ -61,7 +61,7 @@ fn a_validator_that_is_behind_postpones_the_handshake_of_a_spare() {
 
 #[test]
 fn a_detached_notice_covers_a_request_on_another_stream_of_its_sender_until_it_lapses() {
-    let cluster = TestCluster::start_in_real_time(ApiAccess::Members);
+    let cluster = TestCluster::start_with_lapsing_notices();
     let transactions = [0, 1, 2].map(|bank| cluster.prove_score(bank, 1));
     let requests = transactions.each_ref().map(|each| cluster.sign_vote_request(0, each));
     let [mut notice_stream, mut proof_stream, mut foreign_stream] =
