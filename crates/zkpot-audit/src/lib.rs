@@ -65,6 +65,8 @@ pub enum AuditErrorKind {
          genesis file, and `checkpoint` to the checkpoint"
     )]
     NotGenesis,
+    #[error(transparent)]
+    AlteredGenesis(#[from] zkpot_ledger::AlteredGenesis),
     #[error("the hashes of earlier audits cannot be read; restore or move the file: {0}")]
     UnreadableLog(FileError),
     #[error(transparent)]
@@ -299,8 +301,9 @@ impl Audit {
     }
 }
 
-/// Fails if `trusted` is a checkpoint.
+/// Fails if `trusted` is a checkpoint, or has other members than its hash stands for.
 fn check_genesis(trusted: &Configuration) -> Result<(), AuditError> {
+    trusted.check_genesis_members().map_err(|error| AuditError::new(1, error))?;
     trusted.parent_hash.map_or(Ok(()), |_| Err(AuditError::new(1, AuditErrorKind::NotGenesis)))
 }
 

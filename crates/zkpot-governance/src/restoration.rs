@@ -5,8 +5,7 @@ use std::path::Path;
 
 use zkpot_client::format_time;
 use zkpot_ledger::{
-    ACTIVATION_DELAY, BenchmarkDigest, Configuration, Domain, LedgerState, ScheduledBenchmark,
-    Settings, compute_hash,
+    ACTIVATION_DELAY, BenchmarkDigest, Configuration, LedgerState, ScheduledBenchmark, Settings,
 };
 
 use crate::GovernanceError;
@@ -51,7 +50,5 @@ pub fn restore_genesis(
         let first_round = genesis.schedule.first().map(|entry| entry.first_round);
         return Err(GovernanceError::NoRestoredBenchmark { first_round });
     }
-    let mut settings = Settings { parent_hash: None, ..genesis.into() };
-    settings.chain_id = compute_hash(Domain::Configuration, &settings);
-    Ok(settings.try_into()?)
+    Ok(Settings::from(genesis).into_restored_genesis().try_into()?)
 }

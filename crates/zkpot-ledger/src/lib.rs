@@ -113,7 +113,7 @@ pub use record::{
     Outcome, Record, RecordHeader, UpcomingBenchmarks,
 };
 pub use record_index::{ByteSource, IndexedRecord, RECORD_BLOCK_LENGTH};
-pub use restoration::Predecessor;
+pub use restoration::{AlteredGenesis, Predecessor};
 pub use rewards::{Award, RewardRule};
 pub use rolling::{
     AnnouncedHoldout, Announcement, HoldoutQueue, MAX_PENDING_HOLDOUT_COUNT, Release,

@@ -23,6 +23,8 @@ pub enum NodeError {
         path.display()
     )]
     NotGenesis { path: PathBuf, activation_round: u64 },
+    #[error("{}: {cause}", path.display())]
+    AlteredGenesis { path: PathBuf, cause: zkpot_ledger::AlteredGenesis },
     #[error(
         "{}: a holdout benchmark cannot be listed in `benchmarks`; its curator releases it",
         path.display()

@@ -107,3 +107,11 @@ fn refuses_opening_balances_that_no_bank_owns_or_that_could_overflow() {
     assert!(matches!(validate(vec![1; 4]), Some(ConfigurationError::OutOfRange { .. })));
     assert_eq!(validate(vec![u128::MAX]), Some(ConfigurationError::OpeningBalanceTooLarge));
 }
+
+#[test]
+fn a_former_member_has_no_round_of_the_restored_chain() {
+    let mut ledger = TestLedger::new(4, 2);
+    ledger.settle_round(&[ledger.sign_edits(vec![Edit::RemoveBank { name: "bank-1".into() }])]);
+    let departure = ledger.state.derive_successor(0).banks[1].departure.unwrap();
+    assert_eq!((departure.last_round, departure.last_key), (0, None));
+}

@@ -154,6 +154,9 @@ impl Credentials {
             let (path, activation_round) = (config.genesis.clone(), genesis.activation_round);
             return Err(NodeError::NotGenesis { path, activation_round });
         }
+        let describe_cause =
+            |cause| NodeError::AlteredGenesis { path: config.genesis.clone(), cause };
+        genesis.check_genesis_members().map_err(describe_cause)?;
         let secret_key = environment.keyring.read_file(&config.secret_key)?;
         Ok(Self { genesis: Arc::new(genesis), secret_key })
     }

@@ -118,7 +118,21 @@ impl Arguments {
                 genesis
             }
             Self::Restore(arguments) => arguments.restore_genesis()?,
-            Self::Show { file } => Configuration::read_file(&file)?,
+            Self::Show { file } => {
+                let configuration = Configuration::read_file(&file)?;
+                configuration
+                    .check_genesis_members()
+                    .with_context(|| file.display().to_string())?;
+                if configuration.parent_hash.is_none() && !configuration.is_hashed_with_members() {
+                    eprintln!(
+                        "warning: the hash of this genesis covers the banks and registrars only through \
+                         its chain id, which release 0.5.0 does not check. They match in this file. Each \
+                         member must run `zkpot genesis show` of a later release on its own copy, and \
+                         compare the hash"
+                    );
+                }
+                configuration
+            }
         };
         output.print_report(&ConfigurationReport::new(&configuration))?;
         Ok(ExitCode::SUCCESS)

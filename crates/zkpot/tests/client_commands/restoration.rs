@@ -5,7 +5,7 @@ use std::fs;
 use serde_json::Value;
 use zkpot_client::{format_time, get_time_ms};
 use zkpot_files::{FileFormat, IfExists};
-use zkpot_ledger::{Configuration, ScheduledBenchmark};
+use zkpot_ledger::{Configuration, Domain, ScheduledBenchmark, Settings, compute_hash};
 use zkpot_model::Benchmark;
 use zkpot_train::SyntheticPopulation;
 
@@ -239,4 +239,55 @@ fn a_restore_refuses_a_start_time_that_is_over_a_day_in_the_past() {
     let failure = cluster.get_failure(early);
     assert!(failure.contains("more than a day in the past"), "{failure}");
     cluster.run_command(recent).unwrap();
+}
+
+/// Returns `genesis` with another key for its first bank.
+fn substitute_bank_key(cluster: &Cluster, genesis: &Configuration) -> Configuration {
+    let mut settings = Settings::clone(genesis);
+    settings.banks[0].public_key = Some(cluster.generate_key("thief.key").parse().unwrap());
+    settings.try_into().unwrap()
+}
+
+/// Stops the validators, and returns the genesis that a restore with an edit of the rules writes.
+fn restore_with_change(cluster: &mut Cluster) -> Configuration {
+    cluster.read_record(1);
+    cluster.run_command(format!("ledger export {AUDITOR} --last-round 1 --output backup")).unwrap();
+    let restore = destroy_ledger(cluster);
+    cluster.write_text("edits.toml", "[[edits]]\nset_max_verification_cost = 300");
+    let options =
+        format!("--start-time {} --change edits.toml", format_time(get_time_ms() + 2_000));
+    cluster.run_command(format!("{restore} {options} --output new.zkc")).unwrap();
+    Configuration::read_file(&cluster.get_path("new.zkc")).unwrap()
+}
+
+#[test]
+fn the_hash_of_a_genesis_that_is_restored_with_edits_covers_the_banks() {
+    let mut cluster = Cluster::start();
+    let genesis = restore_with_change(&mut cluster);
+    assert_ne!(substitute_bank_key(&cluster, &genesis).get_hash(), genesis.get_hash());
+}
+
+#[test]
+fn a_restored_genesis_of_release_0_5_runs_only_with_its_own_banks() {
+    let mut cluster = Cluster::start();
+    let mut settings = Settings::from(restore_with_change(&mut cluster));
+    settings.chain_id = settings.predecessor.as_ref().unwrap().chain_id;
+    (settings.committee_round, settings.rules_version) = (Some(1), 4);
+    settings.chain_id = compute_hash(Domain::Configuration, &settings);
+    let genesis = Configuration::try_from(settings).unwrap();
+    genesis.write_file(&cluster.get_path("new.zkc"), IfExists::Replace).unwrap();
+    start_restored_chain(&mut cluster);
+    cluster.run_command("genesis show genesis.zkc").unwrap();
+    wait_until("the audit passes", || cluster.run_command(format!("audit {AUDITOR}")).is_ok());
+
+    let altered = substitute_bank_key(&cluster, &genesis);
+    assert_eq!(altered.get_hash(), genesis.get_hash());
+    altered.write_file(&cluster.get_path("genesis.zkc"), IfExists::Replace).unwrap();
+    let audit = format!("audit {AUDITOR}");
+    for command in
+        ["genesis show genesis.zkc", &audit, "validator --config validator-0/validator.toml"]
+    {
+        let failure = cluster.get_failure(command);
+        assert!(failure.contains("the file was altered"), "{command}: {failure}");
+    }
 }
