@@ -1,4 +1,4 @@
-"""The encodings and hashes of rules versions 2 to 4, for the JSON values of workloads."""
+"""The encodings and hashes of rules versions 2 to 5, for the JSON values of workloads."""
 
 import hashlib
 import struct
@@ -46,6 +46,8 @@ def encode_edit(edit: Any) -> bytes:
     ((kind, value),) = edit.items()
     if kind == "set_max_benchmark_age_seconds":
         return struct.pack("<BI", 17, value)
+    if kind == "require_validators":
+        return bytes([33]) + bytes.fromhex(value)
     if kind == "freeze_banks":
         return bytes([31]) + encode_text(value["registrar"])
     member = encode_text(value["name"]) + encode_hex(value, "public_key")

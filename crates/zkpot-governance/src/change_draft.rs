@@ -1,12 +1,13 @@
 //! The file in which operators pass a change or a proposal around, and collect its approvals.
 
+use std::collections::BTreeSet;
 use std::path::Path;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use zkpot_files::{FileError, FileErrorKind, FileFormat, IfExists};
 use zkpot_ledger::{
     Approval, Change, ChangeError, Configuration, ConfigurationHash, Digest, Domain, Edit,
-    EditList, Proposal, PublicKey, Round, SignedChange, Signer, compute_hash,
+    EditList, Proposal, PublicKey, Round, ScheduledBenchmark, SignedChange, Signer, compute_hash,
 };
 
 use crate::GovernanceError;
@@ -167,6 +168,28 @@ impl ChangeDraft {
         }
         Ok(())
     }
+}
+
+/// Returns whether the result of `first` and `second` depends on their order, because both replace one
+/// setting or edit one bank. Freezes alone do not count, so that nothing delays them.
+pub fn have_common_target(first: &EditList, second: &EditList) -> bool {
+    let find_target = |edit: Edit| match edit {
+        Edit::SetMaxHiddenUnits(_) | Edit::SetMaxVerificationCost(_) => {
+            Some(("model_limit", String::new()))
+        }
+        Edit::SetRewardRule(_)
+        | Edit::SetMaxBenchmarkAgeSeconds(_)
+        | Edit::SetSettlementIntervalSeconds(_)
+        | Edit::SetSubmitterTimeoutSeconds(_)
+        | Edit::ScheduleSchema(_) => Some((edit.into(), String::new())),
+        Edit::ScheduleBenchmark(ScheduledBenchmark { first_round, .. })
+        | Edit::UnscheduleBenchmark { first_round } => Some(("schedule", first_round.to_string())),
+        Edit::ReplaceRegistrar(registrar) => Some(("registrar", registrar.name)),
+        _ if edit.is_freeze() => None,
+        _ => edit.get_bank_name().map(|name| ("bank", name.to_owned())),
+    };
+    let targets = BTreeSet::from_iter(first.iter().filter_map(find_target));
+    second.iter().filter_map(find_target).any(|target| targets.contains(&target))
 }
 
 /// Hashes the values in `configuration` that `edits` would overwrite. It omits what members can change,

@@ -16,9 +16,9 @@ mod running_quorum;
 pub use bank_edits::{
     BankEditError, BankEditReport, BankFilter, BankListing, BankOperation, BankRequest, BankRow,
     BankStatus, EditOutcome, EditResult, EditSender, ListedBank, RowError, RowLabel,
-    prepare_recovery, read_bank_rows, settle_previous_round, wait_for_next_round,
+    list_sent_bodies, prepare_recovery, read_bank_rows, settle_previous_round, wait_for_next_round,
 };
-pub use change_draft::{ChangeDraft, Subject};
+pub use change_draft::{ChangeDraft, Subject, have_common_target};
 pub use confirmation::{ConfirmationError, confirm_proposal};
 pub use descriptions::{create_change, create_genesis};
 pub use error::GovernanceError;

@@ -82,6 +82,8 @@ pub enum ChangeError {
          {expected}; propose it again"
     )]
     StaleCommittee { expected: Round, actual: Round },
+    #[error("the proposal edits the validators with hash {actual}, expected {expected}")]
+    OtherValidators { expected: Digest, actual: Digest },
     #[error("no approved proposal leads to the configuration that round {0} schedules")]
     UnexplainedSuccessor(Round),
     #[error("edit {}: {cause}", index + 1)]
@@ -188,6 +190,11 @@ impl Settings {
     /// Returns how many validators, or operators, make a quorum.
     pub fn get_quorum_size(&self) -> usize {
         get_quorum_size(self.validators.len())
+    }
+
+    /// Returns the value of an [`Edit::RequireValidators`] that applies to these settings.
+    pub fn compute_validators_hash(&self) -> Digest {
+        compute_hash(Domain::Validators, &self.validators)
     }
 
     /// Returns whether `key` approves configuration changes.

@@ -35,6 +35,13 @@ impl ChangeProof {
         Self { final_header, entry: None, entry_index: 0, path: Vec::new() }
     }
 
+    /// Returns whether the operators' approvals cover the validators of the parent configuration.
+    pub(crate) fn is_bound_to_validators(&self) -> bool {
+        let proposal = self.final_header.header.get_applied_proposal();
+        self.entry.is_some()
+            || proposal.is_some_and(|signed| signed.proposal.is_bound_to_validators())
+    }
+
     /// Checks the certificate and the approvals under the configuration that `chain` has for the record's
     /// round. Returns the successor, and the edits from which [`Configuration::derive_child`] makes it.
     pub fn verify_under(

@@ -293,6 +293,12 @@ impl<'a> Draft<'a> {
             Edit::SetMaxVerificationCost(limit) => {
                 settings.model_limit = ModelLimit::MaxVerificationCost(limit);
             }
+            Edit::RequireValidators(actual) => {
+                let expected = self.parent.compute_validators_hash();
+                if actual != expected {
+                    return Err(ChangeError::OtherValidators { expected, actual });
+                }
+            }
             Edit::SetRulesVersion(actual) => {
                 let current = std::mem::replace(&mut settings.rules_version, actual);
                 if actual <= current {

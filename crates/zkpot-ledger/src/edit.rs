@@ -5,8 +5,8 @@ use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
 use crate::{
-    BankId, ConfigurationError, Participant, PublicKey, Registrar, RewardRule, ScheduledBenchmark,
-    ScheduledSchema, Settings, Validator,
+    BankId, ConfigurationError, Digest, Participant, PublicKey, Registrar, RewardRule,
+    ScheduledBenchmark, ScheduledSchema, Settings, Validator,
 };
 
 /// One step of a change, a proposal or a member's transaction. Members are referred to by name.
@@ -95,6 +95,9 @@ pub enum Edit {
         #[schema(value_type = u32)]
         first_id: BankId,
     },
+    /// Changes nothing, and fails unless the parent's validators have this hash. It makes the approvals
+    /// of a proposal cover the validators that it edits.
+    RequireValidators(Digest),
 }
 
 impl Edit {
@@ -128,6 +131,7 @@ impl Edit {
             | Self::DiscardBanks { .. } => {
                 parent.require_rules("a registrar, a recovery key, a group or a freeze", 4)
             }
+            Self::RequireValidators(_) => parent.require_rules("require_validators", 5),
             _ => Ok(()),
         }
     }

@@ -54,6 +54,7 @@ pub enum Domain {
     Members = 16,
     ConfigurationContent = 17,
     Recovery = 18,
+    Validators = 19,
     State = 20,
     Registrations = 21,
     RankedBanks = 22,

@@ -101,8 +101,8 @@ pub use keys::{Ed25519, PublicKey, SecretKey, Signature, SignatureScheme, Signed
 pub use membership::{
     ChangedBank, ClosedProposal, HeaderMembership, MAX_BANK_EDIT_COUNT, MAX_OPEN_PROPOSAL_COUNT,
     MAX_OPEN_PROPOSALS_LENGTH, MAX_REGISTRAR_COUNT, MemberRole, MembersDelta, MembersSummary,
-    OpenProposal, Proposal, ProposalApprovals, ProposalResult, Proposals, RecoveryRequest,
-    Registrar, SignedProposal, SignedRecovery,
+    OpenProposal, Proposal, ProposalApprovals, ProposalExtension, ProposalResult, Proposals,
+    RecoveryRequest, Registrar, SignedProposal, SignedRecovery,
 };
 pub use merkle::MerkleTree;
 pub use metric::{Metric, MetricValue};

@@ -9,7 +9,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::{
     ChainError, ChangeError, ChangeProof, Committee, Configuration, ConfigurationChain,
-    FinalRecord, LedgerState, Round, Settings, SignatureScheme, Validator,
+    FinalRecord, LedgerState, Round, Settings, SignatureScheme, Threshold, Validator,
 };
 
 /// An applied change that edits the validators.
@@ -42,6 +42,9 @@ pub struct CertifiedState {
     pub retired_validators: Vec<(Round, Validator)>,
     /// The activation round of the newest configuration that the recipient knew or operators named.
     pub approved_round: Round,
+    /// How many of `committee` must confirm the record. It is f + 1 of `committee`, or of an earlier and
+    /// larger set unless the operators' approvals prove that `committee` followed that one.
+    pub min_confirmation_count: usize,
     /// The signers of the record.
     pub committee: Committee,
     /// The record.
@@ -84,9 +87,15 @@ impl StateSnapshot {
     ) -> Result<CertifiedState, SnapshotError> {
         let (mut retired_validators, mut approved_round) = (Vec::new(), known.activation_round);
         let mut known = Arc::clone(known);
+        let mut max_validator_count = known.validators.len();
         for CommitteeChange { parent, inclusion } in self.committee_changes {
             let parent = validate_descendant(parent, &known)?;
+            // Retired keys can apply an unbound proposal to another set than its real parent. The
+            // result never existed, and may be small enough for the faulty validators to confirm.
+            let min_validator_count =
+                if inclusion.is_bound_to_validators() { 0 } else { max_validator_count };
             known = Arc::new(apply_recorded_change(&parent, inclusion, scheme)?);
+            max_validator_count = known.validators.len().max(min_validator_count);
             retired_validators.extend(parent.list_retired_validators(&known));
             approved_round = parent.activation_round;
         }
@@ -102,6 +111,7 @@ impl StateSnapshot {
         Ok(CertifiedState {
             retired_validators,
             approved_round,
+            min_confirmation_count: Threshold::OneCorrect.get_required_count(max_validator_count),
             committee,
             record,
             state: self.state,

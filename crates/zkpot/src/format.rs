@@ -115,6 +115,7 @@ pub fn describe_edit(edit: &Edit) -> String {
         Edit::SetSubmitterTimeoutSeconds(seconds) => {
             format!("Wait at most {seconds} s for a slow submitter while no validator is slow")
         }
+        Edit::RequireValidators(hash) => format!("Apply only to the validators with hash {hash}"),
         Edit::SetRulesVersion(version) => format!("Activate rules version {version}"),
     }
 }

@@ -1,4 +1,4 @@
-"""The Borsh layouts, hashes and signatures of docs/encoding.md, for rules version 4.
+"""The Borsh layouts, hashes and signatures of docs/encoding.md, for rules versions 4 and 5.
 
 Byte strings are decoded to hexadecimal, and an enum to the list [variant name, content].
 `T@N` has no bytes if it is absent, and otherwise the byte N and a `T`.
@@ -28,6 +28,9 @@ STRUCTS = {
     "SignedRecovery": "request:RecoveryRequest recovery_key signature:b64",
     "RecoveryRequest": "chain_id bank_key recovery_count:u32 expiry_round:u64 edits:[Edit]",
     "NewRecoveryKey": "name:string recovery_key:b32?",
+    "NewGroup": "name:string group:string?",
+    "NewRegistrar": "name:string registrar:string?",
+    "DiscardedBanks": "registrar:string first_id:u32",
     "Approvals": "proposal_hash approvals:[Approval]",
     "Architecture": "inputs_and_options:u16 hidden_widths:[u16]",
     "Forest": "features:u16 trees:u16 leaves:u16 slots:u16 depth:u16",
@@ -114,7 +117,8 @@ STRUCTS = {
     " registrations:[Row] cutoff_registrations:[RoundTable] cutoff_record_hashes:[RoundHash]"
     " holdouts:[Holdout] previous_holdouts:[Holdout] advance_registrations:[SchemaTable]",
     "MembershipState": "open:[OpenProposal] closed:[ClosedProposal] frozen_banks:[u32]",
-    "OpenProposal": "key proposer signed:SignedProposal is_waiting:u8",
+    "OpenProposal": "key proposer signed:SignedProposal extension:ProposalExtension@3 is_waiting:u8",
+    "ProposalExtension": "co_proposers:[b32] retractors:[b32] queue_index:u64",
     "ClosedProposal": "key round:u64 expiry_round:u64 is_applied:u8",
     "MembersDelta": "bank_count:u32 banks:[ChangedBank] registrars:[Registrar]?",
     "ChangedBank": "id:u32 bank:Bank",
@@ -150,7 +154,9 @@ ENUMS = {
     " add_curator:Participant remove_curator:string set_max_benchmark_age_seconds:u32"
     " schedule_schema:SchemaChange set_settlement_interval_seconds:u32"
     " set_submitter_timeout_seconds:u32 enroll_bank:Enrollment freeze_bank:string unfreeze_bank:string"
-    " set_recovery_key:NewRecoveryKey",
+    " set_recovery_key:NewRecoveryKey set_group:NewGroup set_registrar:NewRegistrar add_registrar:Registrar"
+    " replace_registrar:Registrar remove_registrar:string freeze_registrar:string freeze_banks:string"
+    " discard_banks:DiscardedBanks require_validators:b32",
 }
 EMPTY_BANK = {
     "marker": 2,

@@ -114,6 +114,7 @@ class Draft:
         self.parent, self.number, self.frozen_ids = parent, number, set()
         self.configuration, self.is_edited = copy.deepcopy(parent), False
         self.has_version_4 = parent["rules_version"] >= 4
+        self.has_version_5 = parent["rules_version"] >= 5
 
     def has_pending_successor(self):
         return self.configuration["activation_round"] > self.number
@@ -128,6 +129,9 @@ class Draft:
         banks, validators = result["banks"], result["validators"]
         if kind in RULE_EDITS:
             self.apply_rule_edit(kind, value, validators)
+        elif kind == "require_validators":
+            if value != hash_value(19, "[Validator]", self.parent["validators"]):
+                raise InvalidEditError
         elif kind in ("add_bank", "enroll_bank"):
             if get_bank_keys(result, value["name"]):
                 raise InvalidEditError
@@ -200,7 +204,11 @@ class Proposals:
             for item in body["approvals"] if digest in self.open else []:
                 if is_valid_signature(item["operator_key"], digest, item["signature"]):
                     self.open[digest]["signatures"].setdefault(item["operator_key"], item["signature"])
-        for digest, item in sorted(self.open.items()):
+        # From rules version 5 on, proposals are evaluated in the order of the records that completed their quorums.
+        queue_round = draft.number if draft.has_version_5 else 0
+        for item in self.open.values():
+            item["queue_round"] = item["queue_round"] if item["waits"] else queue_round
+        for digest, item in sorted(self.open.items(), key=lambda entry: (entry[1]["queue_round"], entry[0])):
             if digest in named or item["waits"]:
                 applied = self.evaluate_proposal(draft, digest, len(confirmers[digest])) or applied
         self.close_stale_proposals(draft)

@@ -10,8 +10,8 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use zkpot_ledger::{
-    CertifiedState, Digest, Domain, LedgerState, PublicKey, RecordHash, Round, Threshold,
-    Validator, compute_hash,
+    CertifiedState, Digest, Domain, LedgerState, PublicKey, RecordHash, Round, Validator,
+    compute_hash,
 };
 
 use crate::context::Context;
@@ -218,7 +218,8 @@ impl Attempt {
     }
 
     fn find_confirmed_candidate(&self, min_round: Round) -> Option<&CertifiedState> {
-        let is_confirmed = |CertifiedState { committee, state, .. }: &&CertifiedState| {
+        let is_confirmed = |candidate: &&CertifiedState| {
+            let CertifiedState { committee, state, min_confirmation_count, .. } = candidate;
             let has_confirmed = |validator: &&Validator| {
                 let hashes = self.recent_hashes.get(&validator.public_key);
                 hashes.is_some_and(|hashes| hashes.contains(&state.get_record_hash()))
@@ -226,7 +227,7 @@ impl Attempt {
             // Rule R11 [M]: one of them is correct.
             let count =
                 committee.get_configuration().validators.iter().filter(has_confirmed).count();
-            committee.has_reached(Threshold::OneCorrect, count) && state.get_round() >= min_round
+            count >= *min_confirmation_count && state.get_round() >= min_round
         };
         self.candidates
             .values()

@@ -17,4 +17,4 @@ pub use plan::{BankOperation, BankRequest};
 pub use recovery::prepare_recovery;
 pub use report::{BankEditReport, EditOutcome, EditResult};
 pub use rows::{BankRow, RowLabel, read_bank_rows};
-pub use send::{EditSender, settle_previous_round, wait_for_next_round};
+pub use send::{EditSender, list_sent_bodies, settle_previous_round, wait_for_next_round};

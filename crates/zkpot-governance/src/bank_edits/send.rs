@@ -7,7 +7,7 @@ use futures::future::join_all;
 use tokio::time::{sleep, timeout};
 use zkpot_api::ErrorCode;
 use zkpot_bank::{OutcomeName, SendOptions, SendReport, sign_body};
-use zkpot_client::{Session, SessionError, get_time_ms};
+use zkpot_client::{Session, SessionError, TransactionKind, get_time_ms};
 use zkpot_ledger::{
     ACTIVATION_DELAY, Body, ChangeError, Configuration, Edit, EditList, MAX_SENDER_WEIGHT, Outcome,
     Round, Signer,
@@ -57,6 +57,18 @@ pub async fn wait_for_next_round(
     let (next_round, seconds) = (round + 1, remaining.as_secs());
     report_progress(format!("Waiting {seconds} s for round {next_round}, which admits the edits"));
     sleep(remaining).await;
+}
+
+/// Returns the edits, proposals and retractions that the state directory of `session` has sent in `round`,
+/// unless they were refused.
+pub fn list_sent_bodies(session: &Session, round: Round) -> Result<Vec<Body>, SessionError> {
+    let (send_log, mut bodies) = (session.get_send_log(), Vec::new());
+    for header in send_log.list_headers(TransactionKind::Change, round)? {
+        if send_log.may_be_recorded(&header)? {
+            bodies.push(header.body);
+        }
+    }
+    Ok(bodies)
 }
 
 /// Sends the edits of one key.

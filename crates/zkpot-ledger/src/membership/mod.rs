@@ -14,7 +14,8 @@ pub(crate) use authority::apply_member_edits;
 pub use authority::{MAX_BANK_EDIT_COUNT, MemberRole};
 pub use members::{ChangedBank, MembersDelta, MembersSummary};
 pub use open_proposals::{
-    ClosedProposal, MAX_OPEN_PROPOSAL_COUNT, MAX_OPEN_PROPOSALS_LENGTH, OpenProposal, Proposals,
+    ClosedProposal, MAX_OPEN_PROPOSAL_COUNT, MAX_OPEN_PROPOSALS_LENGTH, OpenProposal,
+    ProposalExtension, Proposals,
 };
 pub use proposal::{Proposal, ProposalApprovals, ProposalResult, SignedProposal};
 pub use recovery::{RecoveryRequest, SignedRecovery};

@@ -102,10 +102,26 @@ impl fmt::Display for ProposalResult {
 }
 
 impl Proposal {
-    /// Returns a proposal for the chain and the validators of `configuration`.
+    /// Returns a proposal for the chain and the validators of `configuration`. From rules version 5 on,
+    /// `edits` of the validators are followed by an [`Edit::RequireValidators`].
     pub fn new(configuration: &Settings, expiry_round: Round, edits: EditList) -> Self {
         let committee_round = configuration.get_committee_round();
-        Self { chain_id: configuration.chain_id, committee_round, expiry_round, edits }
+        let mut proposal =
+            Self { chain_id: configuration.chain_id, committee_round, expiry_round, edits };
+        if configuration.has_version_5_rules()
+            && proposal.edits_validators()
+            && !proposal.is_bound_to_validators()
+        {
+            let condition = Edit::RequireValidators(configuration.compute_validators_hash());
+            proposal.edits = proposal.edits.iter().chain([condition]).collect();
+        }
+        proposal
+    }
+
+    /// Returns whether its approvals cover the hash of the validators. `committee_round` identifies those
+    /// only to a party that knows the real history.
+    pub fn is_bound_to_validators(&self) -> bool {
+        self.edits.iter().any(|edit| matches!(edit, Edit::RequireValidators(_)))
     }
 
     /// Returns the digest that operators sign.

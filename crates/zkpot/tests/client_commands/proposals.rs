@@ -5,7 +5,7 @@ use zkpot_bank::SendOptions;
 use zkpot_client::Session;
 use zkpot_devnet::KeySource;
 use zkpot_governance::{ChangeDraft, Subject};
-use zkpot_ledger::{Body, ProposalApprovals, SignedProposal};
+use zkpot_ledger::{Body, Digest, ProposalApprovals, Round, SignedProposal};
 
 use crate::cluster::{AUDITOR, Cluster, Workspace, wait_until};
 use crate::governance::{OPERATOR, approve_change, format_validator};
@@ -109,18 +109,14 @@ fn no_operator_approves_a_committee_without_a_running_quorum() {
     cluster.read_record(apply_command(&cluster, command));
 }
 
-#[test]
-fn old_approvals_change_the_validators_only_while_a_quorum_would_run() {
-    let mut cluster = Cluster::start();
-    approve_change(&cluster, "change", "[[edits]]\nremove_validator.name = 'validator-0'", 3);
-    cluster.devnet.supervisor.kill_validators(&[3]).unwrap();
-
-    // A faulty operator skips the commands' checks, and confirms the proposal itself.
+/// Sends and confirms the file `change` as a faulty operator that skips the commands' checks. Returns its
+/// hash and the round.
+fn send_unchecked_proposal(cluster: &Cluster) -> (Digest, Round) {
     let ChangeDraft { subject, approvals, .. } =
         ChangeDraft::load_file(&cluster.get_path("change")).unwrap();
     let Subject::Proposal(proposal) = subject else { panic!("expected a proposal") };
-    let confirmation =
-        ProposalApprovals { proposal_hash: proposal.compute_hash(), approvals: approvals.clone() };
+    let proposal_hash = proposal.compute_hash();
+    let confirmation = ProposalApprovals { proposal_hash, approvals: approvals.clone() };
     let session = Session::open(&cluster.get_path("operator-3/operator.toml")).unwrap();
     let runtime = tokio::runtime::Runtime::new().unwrap();
     let bodies = [
@@ -130,6 +126,15 @@ fn old_approvals_change_the_validators_only_while_a_quorum_would_run() {
     let reports =
         bodies.map(|body| runtime.block_on(SendOptions::default().send_body(&session, body)));
     let [_, round] = reports.map(|report| report.unwrap().header.round);
+    (proposal_hash, round)
+}
+
+#[test]
+fn old_approvals_change_the_validators_only_while_a_quorum_would_run() {
+    let mut cluster = Cluster::start();
+    approve_change(&cluster, "change", "[[edits]]\nremove_validator.name = 'validator-0'", 3);
+    cluster.devnet.supervisor.kill_validators(&[3]).unwrap();
+    let (_, round) = send_unchecked_proposal(&cluster);
     let log_path = cluster.get_path("validator-1/validator.log");
     wait_until("a validator refuses to confirm", || {
         std::fs::read_to_string(&log_path).unwrap().contains("validators would run")
@@ -157,6 +162,54 @@ fn only_its_proposer_retracts_a_proposal() {
         |hash: &str| cluster.get_failure(format!("change approve {hash} {}", select_operator(1)));
     assert!(approve(&hash).contains("the ledger has no proposal"));
     assert!(approve(&hash[..16]).contains("neither a file nor"));
+}
+
+#[test]
+fn an_operator_cannot_drop_its_own_removal_once_another_has_proposed_it() {
+    for rules_version in [4, 5] {
+        let cluster =
+            start_cluster(4, |consortium| consortium.settings.rules_version = rules_version);
+        let hash = propose_edit(&cluster, "remove_validator.name = 'validator-0'");
+        let propose =
+            |index| format!("change propose edits.toml {} --wait", select_operator(index));
+        let own_hash = cluster.run_command(propose(1)).unwrap()["change_hash"].clone();
+        let retraction = cluster.run_command(format!("change retract {hash} {OPERATOR} --wait"));
+        assert_eq!(retraction.is_ok(), rules_version == 4, "{retraction:?}");
+        assert_eq!(cluster.run_command(propose(2)).unwrap()["change_hash"], own_hash);
+    }
+}
+
+#[test]
+fn a_proposal_in_the_round_of_its_retraction_is_opened_again() {
+    let cluster = Cluster::start_with(Workspace::with_generated_data(), 2, |_| {});
+    let hash = propose_edit(&cluster, "set_max_verification_cost = 3000");
+    cluster.wait_for_next_round();
+    let round =
+        cluster.run_command(format!("change retract {hash} {OPERATOR}")).unwrap()["round"].clone();
+    propose_edit(&cluster, "set_max_verification_cost = 3000");
+    cluster.read_record(round);
+    assert_eq!(list_proposals(&cluster).len(), 1);
+}
+
+#[test]
+fn a_proposal_is_refused_while_an_unconfirmed_one_would_overwrite_it() {
+    let mut cluster = Cluster::start();
+    let edits =
+        "[[edits]]\nremove_validator.name = 'validator-0'\n[[edits]]\nset_max_hidden_units = 9";
+    approve_change(&cluster, "change", edits, 3);
+    cluster.devnet.supervisor.kill_validators(&[3]).unwrap();
+    let (hash, round) = send_unchecked_proposal(&cluster);
+    cluster.read_record(round);
+    cluster.write_text("edits.toml", "[[edits]]\nset_max_hidden_units = 90");
+    let propose = format!("change propose edits.toml {OPERATOR} --wait");
+    assert_eq!(cluster.get_failure(&propose), "stale_configuration");
+
+    let retract = |index| {
+        cluster.run_command(format!("change retract {hash} {} --wait", select_operator(index)))
+    };
+    assert_eq!(retract(3).unwrap_err()["result"], "waiting");
+    assert_eq!(retract(1).unwrap()["result"], "retracted");
+    assert_eq!(cluster.run_command(propose).unwrap()["result"], "open");
 }
 
 #[test]

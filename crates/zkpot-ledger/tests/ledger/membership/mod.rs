@@ -6,6 +6,7 @@ mod freezes;
 mod properties;
 mod proposals;
 mod registrars;
+mod snapshots;
 mod succession;
 
 use std::sync::Arc;

@@ -22,6 +22,17 @@ impl TestLedger {
         self.create_proposal(vec![Edit::SetMaxHiddenUnits(limit)])
     }
 
+    fn sign_retraction(&self, proposal: &Proposal, operator_index: usize) -> Transaction {
+        let body = Body::Retraction { proposal_hash: proposal.compute_hash() };
+        self.sign_body(&self.consortium.validator_keys[operator_index], body)
+    }
+
+    /// Like `sign_proposal`, with the operator at `operator_index` as the sender.
+    fn sign_copy(&self, proposal: &Proposal, count: usize, operator_index: usize) -> Transaction {
+        let body = self.sign_proposal(proposal, count).get_header().body.clone();
+        self.sign_body(&self.consortium.validator_keys[operator_index], body)
+    }
+
     fn propose_removal(&self, validator_index: usize) -> Proposal {
         self.create_proposal(vec![Edit::RemoveValidator {
             name: format!("validator-{validator_index}"),
@@ -347,4 +358,67 @@ fn a_member_that_claims_a_key_of_an_open_proposal_loses_it() {
     let unchanged = Some(ledger.consortium.bank_keys[4].get_public_key());
     assert_eq!(keys, [(first, second), (None, None), (unchanged, None), (third, None)]);
     assert_eq!(newest.banks[2].registrar.as_deref(), Some("north"));
+}
+
+#[test]
+fn from_version_5_on_it_takes_more_than_f_operators_to_retract_a_proposal_with_a_quorum() {
+    for (rules_version, expected) in [(4, [Retracted, Unknown]), (5, [Waiting, Retracted])] {
+        let mut ledger = TestLedger::with_settings(5, 1, |s| s.rules_version = rules_version);
+        let proposal = ledger.propose_removal(4);
+        assert_eq!(ledger.record_results([ledger.sign_copy(&proposal, 4, 4)]), [Waiting]);
+        let [first] = ledger.record_results([ledger.sign_retraction(&proposal, 4)]);
+        assert_eq!(
+            borsh::from_slice(&borsh::to_vec(&ledger.state).unwrap()).ok(),
+            Some(ledger.state.clone())
+        );
+        ledger.settle_round(&[ledger.sign_retraction(&proposal, 4)]);
+        let [second] = ledger.record_results([ledger.sign_retraction(&proposal, 1)]);
+        assert_eq!([first, second], expected, "rules version {rules_version}");
+    }
+}
+
+#[test]
+fn a_proposal_stays_open_until_each_of_its_proposers_has_retracted_it() {
+    for (is_same_record, order) in [(true, [0, 3]), (true, [3, 0]), (false, [3, 0])] {
+        let mut ledger = create_ledger();
+        let proposal = ledger.propose_removal(3);
+        if !is_same_record {
+            ledger.settle_round(&[ledger.sign_copy(&proposal, 0, 3)]);
+        }
+        ledger.settle_round(&[3, 0].map(|index| ledger.sign_copy(&proposal, 1, index)));
+        let results =
+            order.map(|index| ledger.record_results([ledger.sign_retraction(&proposal, index)]));
+        assert_eq!(results, [[Open], [Retracted]]);
+    }
+}
+
+#[test]
+fn a_co_proposer_needs_capacity_and_uses_it() {
+    let mut ledger = create_ledger();
+    let proposals = [1, 2, 3, 4, 5].map(|limit| ledger.propose_limit(limit));
+    for (index, proposal) in proposals.iter().enumerate() {
+        ledger.settle_round(&[ledger.sign_copy(proposal, 0, 1 + index % 2)]);
+        ledger.settle_round(&[ledger.sign_copy(proposal, 0, 0)]);
+    }
+    let key = ledger.consortium.validator_keys[0].get_public_key();
+    let open = ledger.state.get_proposals().iterate_open();
+    assert_eq!(open.filter(|open| open.has_proposer(&key)).count(), 4);
+}
+
+#[test]
+fn from_version_5_on_waiting_proposals_apply_in_the_order_of_their_quorums() {
+    for (rules_version, expected_indexes) in [(4, [3, 1, 0, 2]), (5, [3, 2, 1, 0])] {
+        let mut ledger = TestLedger::with_settings(4, 1, |s| s.rules_version = rules_version);
+        let mut proposals = [7, 8, 9, 10].map(|limit| ledger.propose_limit(limit));
+        proposals.sort_by_key(Proposal::compute_hash);
+        let mut applied_indexes = Vec::new();
+        for index in (-4..4).rev() {
+            let proposal = usize::try_from(index).map(|index| &proposals[index]);
+            let transactions = Vec::from_iter(proposal.map(|each| ledger.sign_proposal(each, 3)));
+            let header = ledger.settle_round(&transactions).record.header;
+            let applied = header.get_applied_proposal().map(|signed| &signed.proposal);
+            applied_indexes.extend(proposals.iter().position(|each| Some(each) == applied));
+        }
+        assert_eq!(applied_indexes, expected_indexes, "rules version {rules_version}");
+    }
 }

@@ -1,5 +1,6 @@
 //! Turns edits into a proposal on the ledger, or into a change file.
 
+use std::cmp::Reverse;
 use std::path::PathBuf;
 use std::process::ExitCode;
 use std::time::Duration;
@@ -8,9 +9,13 @@ use anyhow::ensure;
 use clap::{Args, value_parser};
 use zkpot_client::Session;
 use zkpot_governance::{
-    ChangeDraft, RegistrarRepair, Subject, create_change, settle_previous_round,
+    ChangeDraft, RegistrarRepair, Subject, create_change, list_sent_bodies, settle_previous_round,
+    wait_for_next_round,
 };
-use zkpot_ledger::{ACTIVATION_DELAY, Change, Proposal, PublicKey, Round};
+use zkpot_ledger::{
+    ACTIVATION_DELAY, Body, Change, Edit, OpenProposal, Proposal, PublicKey, Round, Signer,
+    Validator,
+};
 use zkpot_output::Output;
 
 use super::draft::Draft;
@@ -112,21 +117,24 @@ impl ProposalArguments {
     async fn send_proposal(&self, source: EditSource, output: Output) -> anyhow::Result<ExitCode> {
         let sender = ChangeSender::open(&self.delivery, SendMode::Propose, output)?;
         let session = &sender.session;
-        settle_previous_round(session, Duration::ZERO).await?;
-        ensure!(
-            session.get_reader().get_chain().get_newest().has_version_4_rules(),
-            "the ledger collects approvals only under rules version 4; pass --output, and use `change \
-             sign` and `change submit`"
-        );
-        let change = source.create_change(session).await?;
-        // A repeated command must not split the approvals between two proposals.
-        let mut proposals = fetch_open_proposals(session).await?.into_iter();
-        match proposals.find(|open| open.signed.proposal.edits == change.edits) {
-            Some(open) => {
-                let sender = sender.into_approver();
-                sender.send_draft(Draft::from_open_proposal(open, &sender.session)).await
+        loop {
+            let (round, _) = settle_previous_round(session, Duration::ZERO).await?;
+            ensure!(
+                session.get_reader().get_chain().get_newest().has_version_4_rules(),
+                "the ledger collects approvals only under rules version 4; pass --output, and use `change \
+                 sign` and `change submit`"
+            );
+            let draft = self.create_draft(source.create_change(session).await?, session);
+            let Some(open) = find_equal_proposal(session, &draft).await? else {
+                return sender.send_draft(draft.into()).await;
+            };
+            let retraction =
+                Body::Retraction { proposal_hash: open.signed.proposal.compute_hash() };
+            if !list_sent_bodies(session, round)?.contains(&retraction) {
+                let draft = Draft::from_open_proposal(open, session);
+                return sender.into_co_proposer().send_draft(draft).await;
             }
-            None => sender.send_draft(self.create_draft(change, session).into()).await,
+            wait_for_next_round(session, round, |message| eprintln!("{message}")).await;
         }
     }
 
@@ -145,4 +153,32 @@ impl ProposalArguments {
             parent,
         )
     }
+}
+
+/// Returns the open proposal to approve in place of `draft`, because a repeated command must not split
+/// the approvals between two.
+async fn find_equal_proposal(
+    session: &Session,
+    draft: &ChangeDraft,
+) -> anyhow::Result<Option<OpenProposal>> {
+    let proposals = fetch_open_proposals(session).await?;
+    let (chain, edits) = (session.get_reader().get_chain(), draft.subject.get_edits());
+    let (newest, key) = (chain.get_newest(), session.get_key()?.get_public_key());
+    // Before rules version 5, an operator could propose its own removal first, and retract it at will.
+    let can_veto = |open: &OpenProposal| {
+        let mut validators = newest.validators.iter();
+        let proposer = validators.find(|validator| validator.operator_key == open.proposer);
+        let edits_proposer = |edit| match edit {
+            Edit::RemoveValidator { name } | Edit::ReplaceValidator(Validator { name, .. }) => {
+                proposer.is_some_and(|validator| validator.name == name)
+            }
+            _ => false,
+        };
+        !newest.has_version_5_rules()
+            && newest.find_operator_key(&key) != Some(open.proposer)
+            && edits.iter().any(edits_proposer)
+    };
+    let equal = proposals.into_iter().filter(|open| open.signed.proposal.edits == *edits);
+    let candidates = equal.filter(|open| !can_veto(open));
+    Ok(candidates.min_by_key(|open| Reverse(open.signed.approvals.len())))
 }

@@ -107,6 +107,8 @@ pub enum ChangeOutcome {
     },
     /// It has a quorum, and applies once the validators confirm it.
     Unconfirmed,
+    /// It has a quorum, and too few operators have retracted it.
+    Waiting,
     Superseded,
     /// It had a quorum, but its edits no longer applied; or it has expired.
     Failed,
@@ -128,7 +130,12 @@ impl fmt::Display for ChangeOutcome {
             Self::Unconfirmed => write!(
                 formatter,
                 "approved, but not confirmed by the validators, whose logs say why; it applies once \
-                 their checks pass, unless its proposer retracts it"
+                 their checks pass, unless it is retracted"
+            ),
+            Self::Waiting => write!(
+                formatter,
+                "still pending, because it has a quorum; it is dropped once a third of the operators \
+                 have retracted it"
             ),
             Self::Superseded => write!(formatter, "superseded by another change; propose it again"),
             Self::Failed => write!(formatter, "closed without effect; propose it again"),

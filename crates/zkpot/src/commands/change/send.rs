@@ -4,21 +4,23 @@ use std::process::ExitCode;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, bail, ensure};
-use zkpot_api::ProposalStatus;
+use zkpot_api::{ApiError, ErrorCode, ProposalStatus};
 use zkpot_bank::OutcomeName;
 use zkpot_client::{ReadError, Session, SessionError};
 use zkpot_governance::{
-    ChangeDraft, GovernanceError, Subject, settle_previous_round, wait_for_next_round,
+    ChangeDraft, GovernanceError, Subject, have_common_target, settle_previous_round,
+    wait_for_next_round,
 };
 use zkpot_ledger::{
-    ACTIVATION_DELAY, Body, Change, ChangeResult, Digest, Header, OpenProposal, Outcome,
-    ProposalApprovals, ProposalResult, Round, SignedChange, SignedProposal, Signer,
+    ACTIVATION_DELAY, Body, Change, ChangeResult, Digest, Header, OpenProposal, Outcome, Proposal,
+    ProposalApprovals, ProposalResult, PublicKey, Round, SignedChange, SignedProposal, Signer,
     get_quorum_size,
 };
 use zkpot_output::{Output, get_exit_code};
 
 use super::DeliveryArguments;
 use super::draft::{ChangeSource, Draft, describe_dropped_key, fetch_open_proposal, fetch_status};
+use super::list::fetch_open_proposals;
 use super::report::{ChangeOutcome, Delivery, DeliveryReport};
 use super::review::{find_obstacle, find_shortfall, review_draft};
 
@@ -33,6 +35,8 @@ pub enum SendMode {
     Propose,
     /// Adds approvals, any of which may complete the quorum.
     Approve,
+    /// Like `Approve`. From rules version 5 on, its operator also becomes a proposer.
+    CoPropose,
     /// Sends a quorum of approvals, and adds none.
     Submit,
     /// Takes a proposal back.
@@ -90,13 +94,18 @@ impl<'a> ChangeSender<'a> {
 
     pub async fn retract_proposal(&self, proposal_hash: Digest) -> anyhow::Result<ExitCode> {
         settle_previous_round(&self.session, Duration::ZERO).await?;
-        let OpenProposal { proposer, .. } =
-            fetch_open_proposal(&self.session, proposal_hash).await?;
-        let key = self.session.get_key()?.get_public_key();
+        let open = fetch_open_proposal(&self.session, proposal_hash).await?;
+        let chain = self.session.get_reader().get_chain();
+        let newest = chain.get_newest();
+        let may_retract = |key: PublicKey| {
+            open.has_proposer(&key) || (open.is_waiting && newest.has_version_5_rules())
+        };
         ensure!(
-            self.session.get_reader().get_chain().get_newest().find_operator_key(&key)
-                == Some(proposer),
-            "only its proposer, the operator with key {proposer}, can retract the proposal"
+            newest
+                .find_operator_key(&self.session.get_key()?.get_public_key())
+                .is_some_and(may_retract),
+            "only its proposer, the operator with key {}, can retract the proposal",
+            open.proposer
         );
         self.send_body(Body::Retraction { proposal_hash }, proposal_hash).await
     }
@@ -114,8 +123,8 @@ impl<'a> ChangeSender<'a> {
         })
     }
 
-    pub fn into_approver(self) -> Self {
-        Self { mode: SendMode::Approve, ..self }
+    pub fn into_co_proposer(self) -> Self {
+        Self { mode: SendMode::CoPropose, ..self }
     }
 
     /// An approval that comes after its proposal was applied succeeds, and sends nothing.
@@ -185,6 +194,18 @@ impl<'a> ChangeSender<'a> {
         if let Some(error) = find_obstacle(&draft.file, session, status.as_ref()) {
             return refuse(error);
         }
+        match self.find_overwriting_proposal(&draft.file).await.map_err(SessionError::from)? {
+            Some(other) if other.edits_validators() => {
+                let message = format!(
+                    "proposal {} has a quorum, and would overwrite these edits once the validators \
+                     confirm it; wait until it has applied, or retract it",
+                    other.compute_hash()
+                );
+                return refuse(ApiError::new(ErrorCode::StaleConfiguration, message));
+            }
+            Some(_) => return Ok(Plan::WaitAfter(round)),
+            None => {}
+        }
         let is_operator = chain.get_newest().is_operator(&key.get_public_key());
         if self.mode != SendMode::Submit && is_operator {
             key.check_signature(&draft.file.add_approval(key)?.signature)?;
@@ -207,6 +228,42 @@ impl<'a> ChangeSender<'a> {
         }
     }
 
+    /// Returns a proposal that waits with a quorum, edits what `draft` edits, and could apply after it.
+    async fn find_overwriting_proposal(
+        &self,
+        draft: &ChangeDraft,
+    ) -> Result<Option<Proposal>, ReadError> {
+        let Subject::Proposal(proposal) = &draft.subject else { return Ok(None) };
+        let (reader, round) = (self.session.get_reader(), self.session.get_next_round());
+        let is_queued =
+            reader.get_configuration(round).has_version_5_rules() && proposal.changes_rules();
+        let waiting = fetch_open_proposals(&self.session).await?.into_iter();
+        let waiting = waiting.filter(|open| open.is_waiting).map(|open| open.signed.proposal);
+        let waiting = Vec::from_iter(waiting);
+        if waiting.contains(proposal) {
+            return Ok(None);
+        }
+        Ok(waiting.into_iter().find(|other| {
+            let can_follow = match other.edits_validators() {
+                // A change of the validators makes every other one fail.
+                true => !proposal.edits_validators(),
+                false => !is_queued,
+            };
+            can_follow && have_common_target(&proposal.edits, &other.edits)
+        }))
+    }
+
+    /// Returns whether the ledger would make this operator another proposer of `open` in `round`, so that
+    /// the first one cannot drop it.
+    fn should_co_propose(&self, open: &OpenProposal, key: PublicKey, round: Round) -> bool {
+        let current = self.session.get_reader().get_configuration(round);
+        self.mode == SendMode::CoPropose
+            && current.has_version_5_rules()
+            && current.is_operator(&key)
+            && !open.has_proposer(&key)
+            && open.signed.proposal.apply_to(&current, round + ACTIVATION_DELAY).is_ok()
+    }
+
     /// Returns the transaction with what the ledger lacks of `draft`.
     fn select_body(
         &self,
@@ -219,7 +276,9 @@ impl<'a> ChangeSender<'a> {
             (draft.approvals.clone(), self.session.get_key()?.get_public_key());
         let body = match (draft.subject.clone(), status) {
             (Subject::Change(change), _) => Body::Change(SignedChange { change, approvals }.into()),
-            (Subject::Proposal(proposal), Some(ProposalStatus::Open(open))) => {
+            (Subject::Proposal(proposal), Some(ProposalStatus::Open(open)))
+                if !self.should_co_propose(&open, key, round) =>
+            {
                 // After the removal of operators, the recorded approvals can be a quorum that no record has seen.
                 let is_due = find_shortfall(draft, &self.session).is_none();
                 approvals.retain(|approval| is_due || !open.signed.approvals.contains(approval));
@@ -270,6 +329,9 @@ impl<'a> ChangeSender<'a> {
                 applied_round.map_or(ChangeOutcome::Superseded, apply_in)
             }
             (Outcome::Proposal(ProposalResult::Retracted), _) => ChangeOutcome::Retracted,
+            (Outcome::Proposal(ProposalResult::Waiting), Body::Retraction { .. }) => {
+                ChangeOutcome::Waiting
+            }
             _ => self.wait_while_queued(round, hash).await?,
         })
     }
@@ -287,8 +349,11 @@ impl<'a> ChangeSender<'a> {
             match reader.fetch_proposal(round, hash).await? {
                 Some(ProposalStatus::Open(open)) if open.is_waiting => {
                     let needs_confirmations = open.signed.proposal.edits_validators();
+                    // Validators confirm nothing while another change is pending.
+                    let idle_round =
+                        first_round.max(reader.get_chain().get_newest().activation_round);
                     if needs_confirmations
-                        && round >= first_round + CONFIRMATION_ROUND_COUNT
+                        && round >= idle_round + CONFIRMATION_ROUND_COUNT
                         && start_time.elapsed() >= CONFIRMATION_TIMEOUT
                     {
                         let draft = Draft::from_open_proposal(open, &self.session).file;
@@ -314,9 +379,28 @@ impl<'a> ChangeSender<'a> {
                         activation_round: closed.round + ACTIVATION_DELAY,
                     });
                 }
-                _ => return Ok(ChangeOutcome::Failed),
+                Some(ProposalStatus::Closed(_)) => return Ok(ChangeOutcome::Failed),
+                None => return Ok(self.find_applying_record(round, hash).await?),
             }
         }
+    }
+
+    /// Returns the result of a proposal that the state has dropped since `first_round`. The record of its
+    /// expiry round drops it even if it applies it.
+    async fn find_applying_record(
+        &self,
+        first_round: Round,
+        hash: Digest,
+    ) -> Result<ChangeOutcome, ReadError> {
+        let reader = self.session.get_reader();
+        let final_round = reader.fetch_final_round().await?.require_quorum()?.value;
+        for round in first_round..=final_round.max(first_round) {
+            let header = reader.fetch_header(round).await?.into_inner().header;
+            if header.get_applied_proposal().is_some_and(|s| s.proposal.compute_hash() == hash) {
+                return Ok(ChangeOutcome::Applied { activation_round: round + ACTIVATION_DELAY });
+            }
+        }
+        Ok(ChangeOutcome::Failed)
     }
 
     /// Returns whether the record of `round` is known to have applied `change`, whoever sent it.
@@ -353,7 +437,7 @@ fn is_early(draft: &ChangeDraft, session: &Session, round: Round) -> bool {
             || !draft.approvals.iter().all(|approval| current.is_operator(&approval.operator_key)))
 }
 
-fn describe_missing_approval(key: zkpot_ledger::PublicKey) -> String {
+fn describe_missing_approval(key: PublicKey) -> String {
     format!(
         "key {key} is not an operator's, and there is no new approval to send; with an offline operator \
          key, pass the file from `change sign` to `change approve`"
