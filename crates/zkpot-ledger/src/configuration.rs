@@ -26,6 +26,8 @@ pub(crate) const MAX_CURATOR_COUNT: u64 = 16;
 /// Leaves room for later rewards, and for the sum over all banks.
 const MAX_OPENING_BALANCE: u128 = 1 << 110;
 const MAX_TEXT_LENGTH: usize = 255;
+/// Bounds the encoding of a bank, which has four texts, with its opening balance.
+const MAX_BANK_LENGTH: usize = 4 * MAX_TEXT_LENGTH + 260;
 const ROUND_DURATION_MS: RangeInclusive<u64> = 1_000..=86_400_000;
 
 /// Why [`Settings`] are not a valid configuration.
@@ -489,5 +491,7 @@ impl BorshDeserialize for Configuration {
 impl FileFormat for Configuration {
     const NAME: &'static str = "genesis or checkpoint";
     const MAGIC: [u8; 8] = *b"ZKPOTCFG";
-    const MAX_LENGTH: u64 = 64 << 20;
+    /// Registrars can add the most and longest banks, so 64 MiB remain beside those for the lists that
+    /// only a quorum of operators can extend.
+    const MAX_LENGTH: u64 = (64 << 20) + (MAX_BANK_COUNT * MAX_BANK_LENGTH) as u64;
 }

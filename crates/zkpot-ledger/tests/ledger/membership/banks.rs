@@ -2,7 +2,7 @@
 
 use proptest::prelude::*;
 use zkpot_ledger::{
-    Bank, Banks, ChangedBank, ConfigurationError, MAX_BANK_COUNT, MembersDelta, Settings,
+    Bank, Banks, ChangedBank, ConfigurationError, Departure, MAX_BANK_COUNT, MembersDelta, Settings,
 };
 
 use super::*;
@@ -78,6 +78,25 @@ fn a_configuration_with_too_many_banks_is_refused() {
     let banks = (0..=MAX_BANK_COUNT).map(describe_bank).collect();
     let result = Configuration::try_from(Settings { banks, ..create_ledger().consortium.settings });
     assert!(matches!(result, Err(ConfigurationError::OutOfRange { field: "the bank count", .. })));
+}
+
+#[test]
+fn the_settings_with_the_most_and_longest_banks_decode() {
+    let (text, key) = ("x".repeat(255), Some(derive_registrar_key(0).get_public_key()));
+    let bank = Bank {
+        name: text.clone(),
+        public_key: key,
+        delegate: Some(text.clone()),
+        recovery_key: key,
+        registrar: Some(text.clone()),
+        group: Some(text),
+        is_frozen: true,
+        departure: Some(Departure { last_round: 1, last_key: key }),
+        recovery_count: 1,
+    };
+    let banks = vec![bank; MAX_BANK_COUNT].into();
+    let bytes = borsh::to_vec(&Settings { banks, ..create_ledger().consortium.settings }).unwrap();
+    assert_eq!(borsh::from_slice::<Settings>(&bytes).unwrap().banks.len(), MAX_BANK_COUNT);
 }
 
 #[test]
