@@ -30,3 +30,23 @@ The metric, `missing_round_count`, `zkpot status` and the checks of a change of 
 **Fix.** Holding the rows is a condition of the vote. A release of a final round is valid without them, also if its job was already waiting. The scan then fetches the file, or counts it as lost.
 
 **Test.** `a_rebuild_passes_the_release_of_a_lost_holdout_and_counts_it` fails without the fix. **Cost.** A validator can report the round of a release before it has the rows, which it needs two rounds later.
+
+## The margin was stale while a period was encoded
+
+**Found by** an independent, model-run test of the operator's tools. **How it showed.** During the encoding for a fifth validator, one of the four holders stopped. `zkpot status` still reported the full margin 10 s later.
+
+**Cause.** Only the start of a pass published the margin, and a pass works on a whole period, which can take hours.
+
+**Fix.** A second thread queries the availability again while a pass runs, once the connected peers change and every minute. Doing so between the pass's steps was rejected, because one download can take minutes.
+
+**Test.** `the_margin_follows_the_peers_while_a_shard_is_being_written` fails without the fix. **Cost.** One thread. The links to retired validators and the repair of a shard still wait for the pass.
+
+## Inventories timed out on an old ledger
+
+**Found by** the same test. **How it showed.** With 580 periods at 1 Mbit/s, `zkpot status` reported lost proofs after a rolling restart, although all shards existed.
+
+**Cause.** Each peer's inventory is paced and lists all periods, while the asker waited 3 s and then asked again, which built up a backlog.
+
+**Fix.** The timeout grows with the periods and the peers, so each asker has one request in a peer's queue. **Test.** `the_timeout_covers_the_inventories_of_all_peers_after_five_years` checks the formula against the pacer.
+
+**Cost.** A silent peer delays a query longer: 13.5 s after five years with 31 validators at 16 Mbit/s. An inventory still grows by 48 bytes for each period, and a peer with a far slower uplink can still time out.

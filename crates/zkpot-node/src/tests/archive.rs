@@ -344,6 +344,25 @@ fn a_rebuild_is_incomplete_until_the_shards_of_the_pruned_periods_are_written() 
 }
 
 #[test]
+fn the_margin_follows_the_peers_while_a_shard_is_being_written() {
+    let mut fixture = ArchiveCluster::start_pruned(4);
+    fixture.stop_node(0);
+    fs::remove_file(fixture.get_path("data-0/packs/000001.shard-0-of-4")).unwrap();
+    // Its download takes half a minute.
+    fixture.configs[0].uplink_mbit_s = Some(1.try_into().unwrap());
+    fixture.start_nodes([0]);
+    fixture.wait_for_spare_count(0, 1);
+    fixture.stop_node(3);
+    fixture.wait_for_history(0, |history| {
+        assert_eq!(
+            history.incomplete_period_count, 1,
+            "the margin was stale until the shard was written"
+        );
+        history.margin.as_ref().is_some_and(|margin| margin.spare_count == 0)
+    });
+}
+
+#[test]
 fn damaged_and_deleted_shards_and_packs_are_written_again() {
     let fixture = ArchiveCluster::start_pruned(4);
     let damages: [fn(&PathBuf, &[u8]); 4] = [

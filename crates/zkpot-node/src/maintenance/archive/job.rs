@@ -11,10 +11,10 @@ use zkpot_archive::{ShardAvailability, ShardId};
 use zkpot_consensus::Event;
 use zkpot_ledger::{
     BenchmarkDigest, Configuration, MAX_PERIOD_ROUND_COUNT, Period, PublicKey, Round,
-    get_required_spare_count,
 };
 use zkpot_storage::{PACK_NAME, PruningHost, Repair};
 
+use super::margin::{RunningPass, build_margin};
 use super::readback::ReadbackState;
 use super::retired::ValidatorHistory;
 use super::{Archive, Pacer};
@@ -27,7 +27,7 @@ use crate::{NodeError, Retention, StorageError, ValidatorConfig};
 /// How often the job looks for work. After any progress, availability queries start at this interval.
 pub(super) const POLL_INTERVAL: Duration = Duration::from_millis(250);
 /// The interval of availability queries doubles up to this, or to the scrub interval if that is shorter.
-const MAX_QUERY_INTERVAL: Duration = Duration::from_secs(60);
+pub(super) const MAX_QUERY_INTERVAL: Duration = Duration::from_secs(60);
 /// A pass starts no further period after this time, so that its availability query stays recent.
 const MAX_PASS_DURATION: Duration = Duration::from_secs(10);
 const DISK_BYTES_PER_SECOND: f64 = (32 << 20) as f64;
@@ -136,7 +136,9 @@ impl Job {
             self.damaged_packs.extend(damaged_packs);
             if Instant::now() >= next_pass_time {
                 let max_interval = self.scrub_interval.min(MAX_QUERY_INTERVAL);
-                interval = match self.run_pass(&progress) {
+                let result = self.run_pass(&progress);
+                *self.running_pass.lock() = None;
+                interval = match result {
                     Ok(true) => POLL_INTERVAL / 2,
                     Ok(false) => max_interval.min(2 * interval),
                     Err(StepError::Storage(error)) if error.is_transient() => {
@@ -186,6 +188,12 @@ impl Job {
         self.link_retired_validators(&availability, pruned_count.max(progress.expired_count));
         let packs = self.list_intact_packs()?;
         self.publish_status(&availability, progress, pruned_count, &packs);
+        *self.running_pass.lock() = Some(RunningPass {
+            configuration: Arc::clone(&progress.configuration),
+            pruned_count,
+            connected_peers: progress.connected_peers.clone(),
+            query_time: Instant::now(),
+        });
         if availability.find_own_index().is_none() {
             return Ok(false);
         }
@@ -269,7 +277,6 @@ impl Job {
                     && (availability.has_own_shard(period, self.keeps_everything)
                         || availability.is_lost(period))
         });
-        let margin = availability.compute_margin(pruned_count);
         let status = HistoryStatus {
             pruned_round: self.store.get_pruned_round(),
             incomplete_period_count: (0..progress.complete_count).filter(is_incomplete).count()
@@ -277,14 +284,7 @@ impl Job {
             overdue_period_count: progress
                 .expired_count
                 .saturating_sub(self.get_pruned_period_count()),
-            margin: margin.map(|margin| zkpot_api::HistoryMargin {
-                spare_count: margin.spare_count,
-                required_spare_count: get_required_spare_count(
-                    progress.configuration.validators.len(),
-                ) as i64,
-                data_count: margin.data_count as i64,
-                holders: margin.holders.into_iter().collect(),
-            }),
+            margin: build_margin(availability, pruned_count),
             ..HistoryStatus::default()
         };
         *self.status.lock() = Some((status, Arc::clone(&progress.configuration)));

@@ -4,6 +4,7 @@
 //! answers the peers, and `reader` restores pruned data for the API. See `docs/history.md`.
 
 mod job;
+mod margin;
 mod packing;
 mod readback;
 mod reader;
@@ -74,6 +75,7 @@ struct Archive {
     archived_round: AtomicU64,
     /// The result of the last availability query, and its configuration.
     status: Mutex<Option<(HistoryStatus, Arc<Configuration>)>>,
+    running_pass: Mutex<Option<margin::RunningPass>>,
 }
 
 /// Starts the threads, which run until [`Mailbox::request_stop`] and the drop of the result.
@@ -94,6 +96,7 @@ pub(crate) fn start_archive(
         is_scrub_requested: false.into(),
         archived_round: 0.into(),
         status: Mutex::default(),
+        running_pass: Mutex::default(),
         settings,
     });
     archive.load_archived_round();
@@ -102,6 +105,7 @@ pub(crate) fn start_archive(
         server::start_server(Arc::clone(&archive), lane, pacer, supervisor)?;
     }
     job::start_job(Arc::clone(&archive), config, writer, supervisor)?;
+    margin::start_margin_monitor(Arc::clone(&archive), supervisor)?;
     ArchiveReader::start(archive, supervisor)
 }
 

@@ -19,6 +19,8 @@ const TRANSFER_TIMEOUT: Duration = Duration::from_secs(120);
 const INVENTORY_TIMEOUT: Duration = Duration::from_secs(3);
 /// An inventory has at most this many bytes, and as many more for each period.
 const INVENTORY_LENGTH_PER_PERIOD: u64 = 1 << 10;
+/// What it has with two encodings, as during a change of the validators.
+const TYPICAL_INVENTORY_LENGTH_PER_PERIOD: u64 = 96;
 
 struct SentRequest {
     peer: PublicKey,
@@ -73,12 +75,14 @@ impl Archive {
         let (own_key, nonce) = (self.signer.get_public_key(), Digest(rand::random()));
         let mut availability = ShardAvailability::new(configuration, own_key, nonce);
         let mut open = OpenRequests::new(self);
-        for peer in self.transport.list_connected_peers() {
+        let peers = self.transport.list_connected_peers();
+        for &peer in &peers {
             open.send_request(peer, ArchiveRequest::Inventory(nonce));
         }
         let period_count = self.periods.count_complete(self.store.get_last_record().0);
         let max_length = (period_count + 2) * INVENTORY_LENGTH_PER_PERIOD;
-        let deadline = Instant::now() + INVENTORY_TIMEOUT;
+        let deadline = Instant::now()
+            + compute_inventory_timeout(period_count, peers.len(), &self.download_pacer);
         while let Some((SentRequest { peer, .. }, value)) = open.receive_reply(deadline) {
             let Some(bytes) = value.filter(|bytes| bytes.len() as u64 <= max_length) else {
                 continue;
@@ -175,6 +179,12 @@ fn estimate_queue_time(request: ArchiveRequest, peer_count: usize, pacer: &Pacer
     Duration::from_secs_f64(f64::from(length) * peer_count as f64 / pacer.bytes_per_second)
 }
 
+/// All peers ask at the same moments, and each gets its inventory in turn at the rate of `pacer`.
+fn compute_inventory_timeout(period_count: u64, peer_count: usize, pacer: &Pacer) -> Duration {
+    let length = period_count * TYPICAL_INVENTORY_LENGTH_PER_PERIOD * peer_count as u64;
+    INVENTORY_TIMEOUT + Duration::from_secs_f64(length as f64 / pacer.bytes_per_second)
+}
+
 #[cfg(test)]
 mod tests {
     use zkpot_archive::{Code, ShardId};
@@ -188,6 +198,19 @@ mod tests {
         let queue_time = estimate_queue_time(ArchiveRequest::Piece(id, 0, length), 30, &pacer);
         let last_delay = (0..30).map(|_| pacer.reserve_bytes(length.into())).max().unwrap();
         assert!(last_delay <= queue_time, "{last_delay:?} exceeds {queue_time:?}");
+    }
+
+    #[test]
+    fn the_timeout_covers_the_inventories_of_all_peers_after_five_years() {
+        let (pacer, period_count) = (Pacer::for_link(16.try_into().unwrap()), 5 * 365);
+        let code = Code::new(31).unwrap();
+        let shards =
+            (0..period_count).map(|period| (ShardId { period, code, index: 0 }, Digest([0; 32])));
+        let inventory = zkpot_archive::Inventory::new([0; 32].into(), period_count, shards);
+        let length = borsh::object_length(&inventory).unwrap() as u64;
+        let last_delay = (0..30).map(|_| pacer.reserve_bytes(length)).max().unwrap();
+        assert!(last_delay > INVENTORY_TIMEOUT);
+        assert!(last_delay < compute_inventory_timeout(period_count, 30, &pacer));
     }
 
     /// A known issue: a peer's uplink is unknown.
