@@ -23,12 +23,15 @@ A curator and `benchmark release` read a benchmark from any one holder. For an u
 
 **Cause.** No record names a published benchmark, and validators named only the last one of each schema.
 
-**Fix.** `GET /v1/public-benchmarks` lists all, and curators read those that more than f validators name. Validators exchange the same list, so that a rebuild keeps them. The scrub lists the files of earlier releases.
+**Fix.** `GET /v1/public-benchmarks` lists all, and curators read those that more than f validators name. The scrub lists the files of earlier releases.
 
-**Tests.** `a_new_curator_reads_a_public_benchmark_that_another_one_has_replaced` fails without the fix. `a_rebuilt_validator_fetches_and_lists_a_replaced_public_benchmark` uses the new route.
+An independent, model-run test of the operator's tools found that rebuilding all validators in turn lost the benchmark of a former schema, whose rows were then released.
+A validator now asks its peers for the same list at each start and scrub, and fetches what more than f name. `backfilled_round` waits for those files, and in a rebuild also for the lists, or 3 s for a silent peer.
+
+**Tests.** `a_new_curator_reads_a_public_benchmark_that_another_one_has_replaced` fails without the fix. `a_rebuild_waits_for_a_replaced_public_benchmark` uses the new route.
 
 **Cost.** One more request to each validator in each round. `--compare-from-round` no longer skips a public benchmark that validators still store. Release 0.5 lists nothing, so the fix needs a quorum with more than f upgraded validators.
-`backfilled_round` does not wait for such a file.
+No export has such a benchmark, and a rebuild from at most f holders does not fetch it.
 
 ## A withdrawal from a backup
 

@@ -30,9 +30,9 @@ use zkpot_transport::{BenchmarkMessage, BlockManifest, PeerMessage, Transport};
 use self::copy::BLOCK_LIMITS;
 use self::download::{Download, Request};
 use self::optional::OptionalDownloads;
-use self::schema_search::{PUBLIC_LIST_DIGEST, SchemaSearch};
+use self::schema_search::SchemaSearch;
 use self::server::{ManifestServer, compute_block_hash, read_blocks, read_chunk};
-use super::{Answers, BenchmarkStore, ImportError, Origin};
+use super::{Answers, BenchmarkStore, ImportError, Origin, PUBLIC_LIST_DIGEST};
 use crate::MessageDecorator;
 use crate::view::ReplicaView;
 
@@ -199,26 +199,8 @@ impl Exchange {
         for schema in missing_schemas {
             self.broadcast_message(BenchmarkMessage::ChunkRequest(BenchmarkDigest(schema.0), 0));
         }
-        self.query_public_benchmarks().await;
         if has_confirmed {
             self.follow_inventory().await;
-        }
-    }
-
-    /// Fetches the public benchmarks that more than f validators hold, because no record need name them.
-    async fn query_public_benchmarks(&mut self) {
-        let own_key = self.transport.get_public_key();
-        for peer in self.search.list_silent_validators().filter(|key| *key != own_key) {
-            self.send_message(peer, BenchmarkMessage::ChunkRequest(PUBLIC_LIST_DIGEST, 0));
-        }
-        let mut digests = self.search.list_confirmed_public();
-        let list_missing = move |store: &BenchmarkStore| {
-            digests.retain(|digest| !store.contains_benchmark(*digest));
-            digests
-        };
-        for digest in self.store.run_blocking(list_missing).await {
-            self.store.mark_optional(digest);
-            self.optional.enqueue_digest(digest);
         }
     }
 
@@ -281,7 +263,7 @@ impl Exchange {
             }
             BenchmarkMessage::Chunk(PUBLIC_LIST_DIGEST, _, chunk) => {
                 let digests = chunk[..chunk.len().min(CHUNK_LENGTH)].as_chunks().0.iter();
-                self.search.add_public_list(peer, digests.copied().map(BenchmarkDigest).collect());
+                self.store.add_public_list(peer, digests.copied().map(BenchmarkDigest).collect());
             }
             BenchmarkMessage::Chunk(digest, index, chunk) => {
                 if let Ok(found) = chunk[..].try_into()

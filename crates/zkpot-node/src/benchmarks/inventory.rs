@@ -46,6 +46,8 @@ pub(super) struct Inventory {
     pub schemas: BTreeSet<Digest>,
     /// The current validators, whose answers name those benchmarks.
     pub validator_keys: BTreeSet<PublicKey>,
+    /// The public benchmarks that each of them has named in the current search.
+    pub public_lists: BTreeMap<PublicKey, BTreeSet<BenchmarkDigest>>,
     /// The files that this process has stored. A look-up is outdated once it changes.
     pub write_count: u64,
 }

@@ -42,6 +42,7 @@ pub(crate) use self::inventory::Answers;
 use self::inventory::Inventory;
 use self::lookup::FileSummary;
 pub(crate) use self::lookup::Lookup;
+pub(crate) use self::public::PUBLIC_LIST_DIGEST;
 pub(crate) use self::reading::CheckedReader;
 pub(crate) use self::schemas::check_schema_benchmark;
 use crate::intake::inbox::{Inbox, Input};

@@ -2,14 +2,17 @@
 //!
 //! No record need name a public benchmark, but banks can download it, so curators must know its rows.
 
+use std::collections::BTreeSet;
 use std::path::{Path, PathBuf};
 
 use zkpot_files::{Access, IfExists, create_directory, write_atomically};
-use zkpot_ledger::{BenchmarkDigest, Digest, PublicKey};
+use zkpot_ledger::{BenchmarkDigest, Digest, PublicKey, get_fault_limit};
 
 use super::{BenchmarkStore, ImportError, list_digests};
 use crate::StorageError;
 
+/// Names the list of all public benchmarks in a request to a peer. No benchmark or schema has this digest.
+pub(crate) const PUBLIC_LIST_DIGEST: BenchmarkDigest = BenchmarkDigest([0xff; 32]);
 /// Has an empty file for each public benchmark, named by its digest.
 const PUBLIC_DIRECTORY: &str = "public";
 /// Has such a directory for each schema and curator.
@@ -21,6 +24,37 @@ impl BenchmarkStore {
     /// Returns the stored public benchmarks of all schemas, in ascending order. It blocks.
     pub fn list_public(&self) -> Result<Vec<BenchmarkDigest>, StorageError> {
         self.list_marked(&self.get_subdirectory(PUBLIC_DIRECTORY))
+    }
+
+    pub(super) fn add_public_list(&self, peer: PublicKey, digests: BTreeSet<BenchmarkDigest>) {
+        self.inventory.send_if_modified(|inventory| {
+            if inventory.validator_keys.contains(&peer) {
+                inventory.public_lists.insert(peer, digests);
+            }
+            false
+        });
+    }
+
+    /// Returns the validators that have not named their public benchmarks.
+    pub fn list_silent_validators(&self) -> Vec<PublicKey> {
+        let inventory = self.inventory.borrow();
+        let keys = inventory.validator_keys.iter().copied();
+        keys.filter(|key| !inventory.public_lists.contains_key(key)).collect()
+    }
+
+    /// Forgets the peers' lists, and returns the benchmarks in more than f. Any one could invent rows.
+    pub fn take_confirmed_public(&self) -> Vec<BenchmarkDigest> {
+        let (mut digests, mut fault_limit) = (Vec::new(), 0);
+        self.inventory.send_if_modified(|inventory| {
+            let lists = std::mem::take(&mut inventory.public_lists).into_iter();
+            let current = lists.filter(|(key, _)| inventory.validator_keys.contains(key));
+            digests.extend(current.flat_map(|(_, list)| list));
+            fault_limit = get_fault_limit(inventory.validator_keys.len().max(1));
+            false
+        });
+        digests.sort();
+        let groups = digests.chunk_by(BenchmarkDigest::eq);
+        groups.filter_map(|group| group.get(fault_limit).copied()).collect()
     }
 
     /// It blocks.

@@ -1,4 +1,4 @@
-//! Finds the digests of public benchmarks, which no record need name. It does no I/O.
+//! Finds the digest of a feature schema's public benchmark, which no record need name. It does no I/O.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -6,8 +6,6 @@ use std::time::Duration;
 use tokio::time::Instant;
 use zkpot_ledger::{BenchmarkDigest, Digest, PublicKey, get_fault_limit};
 
-/// No benchmark or schema has this digest.
-pub(super) const PUBLIC_LIST_DIGEST: BenchmarkDigest = BenchmarkDigest([0xff; 32]);
 const MIN_QUERY_INTERVAL: Duration = Duration::from_millis(100);
 const MAX_QUERY_INTERVAL: Duration = Duration::from_secs(5);
 
@@ -19,15 +17,12 @@ pub(super) struct SchemaSearch {
     query_interval: Duration,
     /// For each schema that has no benchmark here, the latest answer of each validator.
     answers: BTreeMap<Digest, BTreeMap<PublicKey, BenchmarkDigest>>,
-    /// All public benchmarks that each validator has named.
-    public_lists: BTreeMap<PublicKey, BTreeSet<BenchmarkDigest>>,
 }
 
 impl SchemaSearch {
     pub fn new(schemas: BTreeSet<Digest>, validator_keys: BTreeSet<PublicKey>) -> Self {
         let (query_time, query_interval) = (Instant::now(), MIN_QUERY_INTERVAL);
-        let (answers, public_lists) = Default::default();
-        Self { schemas, validator_keys, query_time, query_interval, answers, public_lists }
+        Self { schemas, validator_keys, query_time, query_interval, answers: BTreeMap::new() }
     }
 
     /// Accepts answers only for `missing_schemas` from now on, and sets the next `query_time`.
@@ -49,26 +44,6 @@ impl SchemaSearch {
             answers.insert(peer, digest);
         }
         confirmed != self.list_confirmed()
-    }
-
-    pub fn add_public_list(&mut self, peer: PublicKey, digests: BTreeSet<BenchmarkDigest>) {
-        if self.validator_keys.contains(&peer) {
-            self.public_lists.insert(peer, digests);
-        }
-    }
-
-    /// Returns the validators that have not named their public benchmarks.
-    pub fn list_silent_validators(&self) -> impl Iterator<Item = PublicKey> {
-        self.validator_keys.iter().copied().filter(|key| !self.public_lists.contains_key(key))
-    }
-
-    /// Returns the public benchmarks that more than f validators have named.
-    pub fn list_confirmed_public(&self) -> Vec<BenchmarkDigest> {
-        let mut digests = Vec::from_iter(self.public_lists.values().flatten().copied());
-        digests.sort();
-        let fault_limit = get_fault_limit(self.validator_keys.len());
-        let groups = digests.chunk_by(BenchmarkDigest::eq);
-        groups.filter_map(|group| group.get(fault_limit).copied()).collect()
     }
 
     /// Returns the benchmarks that more than f validators name. Any one of them could invent rows.

@@ -56,6 +56,11 @@ struct MissingBenchmark {
 }
 
 impl MissingBenchmark {
+    fn new(round: Round, is_awaited: bool, next_query_time: Instant) -> Self {
+        let (is_released, unanswered_count, failed_count) = Default::default();
+        Self { round, is_released, is_awaited, unanswered_count, failed_count, next_query_time }
+    }
+
     fn is_absent(&self) -> bool {
         self.unanswered_count > MAX_QUERY_COUNT
     }
@@ -75,6 +80,10 @@ pub(super) struct BenchmarkScan {
     /// Whether it has omitted rounds because their packs were not written yet.
     is_awaiting_packs: bool,
     missing: BTreeMap<BenchmarkDigest, MissingBenchmark>,
+    /// The weight of the queries in the current search for public benchmarks, which no record need name.
+    pub public_query_count: Option<u32>,
+    /// Whether no round is complete until that search has ended, as in a rebuild.
+    pub is_awaiting_public: bool,
 }
 
 impl BenchmarkScan {
@@ -87,6 +96,8 @@ impl BenchmarkScan {
             is_restart_due: false,
             is_awaiting_packs: false,
             missing: BTreeMap::new(),
+            public_query_count: None,
+            is_awaiting_public: false,
         }
     }
 
@@ -121,14 +132,11 @@ impl BenchmarkScan {
             if !is_missing(digest) {
                 continue;
             }
-            let entry = self.missing.entry(digest).or_insert(MissingBenchmark {
+            let entry = self.missing.entry(digest).or_insert(MissingBenchmark::new(
                 round,
-                is_released: false,
-                is_awaited: is_catching_up,
-                unanswered_count: 0,
-                failed_count: 0,
-                next_query_time: now,
-            });
+                is_catching_up,
+                now,
+            ));
             if is_released && !entry.is_released {
                 (entry.is_released, entry.is_awaited, entry.unanswered_count) = (true, true, 0);
             }
@@ -137,6 +145,21 @@ impl BenchmarkScan {
             self.scanned_round = round;
         }
         (self.last_round, self.last_digests) = (round, digests);
+    }
+
+    /// Counts a query for the peers' public benchmarks, and returns whether the silent ones had enough.
+    pub fn count_public_query(&mut self, idle_peers: IdlePeers) -> bool {
+        let count = self.public_query_count.get_or_insert(0);
+        *count += idle_peers.get_query_weight();
+        *count > MAX_QUERY_COUNT
+    }
+
+    /// Ends that search, which has found the `missing` benchmarks. Any round may have needed them.
+    pub fn finish_public_search(&mut self, missing: Vec<BenchmarkDigest>, now: Instant) {
+        (self.public_query_count, self.is_awaiting_public) = (None, false);
+        for digest in missing {
+            self.missing.entry(digest).or_insert(MissingBenchmark::new(1, true, now));
+        }
     }
 
     /// Ends a step that could scan up to `backfilled_round`. `reported_round` is `None` during recovery.
@@ -200,6 +223,9 @@ impl BenchmarkScan {
 
     /// Returns the round before the first one that is unscanned or lists an awaited benchmark.
     pub fn get_complete_round(&self) -> Round {
+        if self.is_awaiting_public {
+            return 0;
+        }
         let awaited = self.missing.values().filter(|entry| entry.is_awaited);
         awaited.map(|entry| entry.round - 1).fold(self.scanned_round, Round::min)
     }

@@ -129,6 +129,8 @@ pub(crate) fn start_repairer(
         has_transient_failure: false,
         settings,
     };
+    repairer.benchmark_scan.public_query_count = Some(0);
+    repairer.benchmark_scan.is_awaiting_public = complete_round == 0;
     supervisor.spawn_thread("storage-repair", move || {
         lower_thread_priority(BACKGROUND_NICENESS);
         let mut pause = Duration::ZERO;
@@ -223,6 +225,7 @@ impl Repairer {
     fn start_scrub(&mut self) {
         self.next_scrub_time = Instant::now() + self.scrub_interval;
         self.benchmark_scan.is_restart_due = true;
+        self.benchmark_scan.public_query_count.get_or_insert(0);
         self.last_scrub_round = self.store.get_last_record().0;
         (self.remaining_round_count, self.unscrubbed_benchmarks) = (self.last_scrub_round, None);
         self.scrubbed_benchmarks.clear();

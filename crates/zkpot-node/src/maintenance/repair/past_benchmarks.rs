@@ -1,4 +1,4 @@
-//! Asks the peers for the past benchmarks that records list and this validator lacks.
+//! Asks the peers for the past benchmarks that records or more than f peers list, and this validator lacks.
 //!
 //! No backfill fetches one that no proof is about, but curators must know its rows. The scan follows
 //! the backfill, and each scrub repeats it. A peer offers only what banks can download from it.
@@ -13,6 +13,7 @@ use zkpot_transport::{BenchmarkMessage, PeerMessage};
 
 use super::benchmark_scan::IdlePeers;
 use super::{RepairSettings, Repairer};
+use crate::benchmarks::PUBLIC_LIST_DIGEST;
 
 /// One step scans at most this many rounds, and sends at most this many queries.
 const MAX_STEP_ROUND_COUNT: usize = 1_000;
@@ -40,10 +41,24 @@ impl Repairer {
                 self.scanned_configuration.as_ref().map(|each| each.get_benchmarks_from(round));
             scan.add_round(header, schedule.unwrap_or_default(), is_missing, now);
         }
-        scan.finish_step(backfilled_round, settings.view.get_ledger_view().reported_round);
+        let reported_round = settings.view.get_ledger_view().reported_round;
+        scan.finish_step(backfilled_round, reported_round);
 
         let idle_peers = settings.classify_idle_peers();
         let peers = Vec::from_iter(settings.transport.get_peer_names().into_keys());
+        // Until the recovery ends, the validators may be those of an old configuration.
+        if scan.public_query_count.is_some() && reported_round.is_some() {
+            let mut silent_peers = settings.benchmarks.list_silent_validators();
+            silent_peers.retain(|key| *key != settings.transport.get_public_key());
+            if silent_peers.is_empty() || scan.count_public_query(idle_peers) {
+                let mut digests = settings.benchmarks.take_confirmed_public();
+                digests.retain(|digest| is_missing(*digest));
+                scan.finish_public_search(digests, now);
+            } else {
+                let request = BenchmarkMessage::ChunkRequest(PUBLIC_LIST_DIGEST, 0);
+                settings.transport.send_message(&silent_peers, &PeerMessage::Benchmark(request));
+            }
+        }
         for digest in scan.list_due_digests(MAX_STEP_QUERY_COUNT, now) {
             let answers = settings.benchmarks.take_answers(digest);
             if !is_missing(digest) {

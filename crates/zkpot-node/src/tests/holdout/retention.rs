@@ -121,7 +121,7 @@ fn a_curator_can_store_two_unscheduled_benchmarks_of_a_schema() {
 }
 
 #[test]
-fn a_rebuilt_validator_fetches_and_lists_a_replaced_public_benchmark() {
+fn a_rebuild_waits_for_a_replaced_public_benchmark() {
     let mut fixture = HoldoutCluster::with_rolling_holdout(4);
     fixture.cluster.start_nodes(0..4);
     let mut digests = vec![fixture.cluster.consortium.settings.schedule[0].digest];
@@ -131,13 +131,20 @@ fn a_rebuilt_validator_fetches_and_lists_a_replaced_public_benchmark() {
         digests.push(benchmark.get_digest().into());
     }
     digests.sort();
+    fixture.cluster.finalize_round(1);
     fixture.cluster.stop_node(3);
     fs::remove_dir_all(fixture.cluster.get_path("data-3")).unwrap();
     fixture.cluster.start_nodes([3]);
     let endpoint = fixture.cluster.connect_to(3);
-    wait_until(|| {
-        fixture.cluster.runtime.block_on(endpoint.list_public_benchmarks()).unwrap() == digests
-    });
+    wait_until(|| fixture.has_metric(3, "zkpot_backfilled_round 1"));
+    assert!(
+        digests.iter().all(|digest| fixture
+            .cluster
+            .get_path(&format!("data-3/benchmarks/{digest}"))
+            .exists())
+    );
+    let list_digests = || fixture.cluster.runtime.block_on(endpoint.list_public_benchmarks());
+    wait_until(|| list_digests().unwrap() == digests);
 }
 
 #[test]
