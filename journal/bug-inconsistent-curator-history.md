@@ -80,4 +80,4 @@ Skipping it could withdraw the wrong one of two files with one name. Renaming th
 **Test.** `check_and_withdraw_create_directories_with_the_owner_of_the_history` fails without the fix if it runs as root.
 
 **Open, and no fix was tried for lack of time.** Files still get the calling user. `curator check` as root writes some if the history lacks a `--schema-from`, its lock file, or a first start.
-`tests/known_bugs/models/root_check_writes_unreadable_files.py` is the expected failure.
+That and the other open cases above [were fixed later](bug-damaged-curator-samples.md).

@@ -22,3 +22,14 @@
 Treating every schema change as a registration was rejected: without one, the first file's cut-off would precede the banks' registrations.
 
 **Test.** `an_advance_registration_counts_from_the_first_round_of_its_schema` fails without the fix. **Cost.** Up to 256 records are downloaded once for each schema change and start.
+
+## A curator that only announced and withdrew blocked the others
+
+**How it showed.** A faulty curator announced two digests in each round and withdrew them later. The correct one announced nothing in 18 rounds.
+
+**Cause.** Other curators' unreleased announcements counted as expected holdouts, and withdrawals freed the ledger's limit of eight.
+
+**Fix.** They stop counting once that curator has withdrawn one or missed a release, until its next release. That state is only in memory, so a restart costs about two rounds.
+
+**Test.** `announcements_do_not_count_from_a_withdrawal_until_the_next_release` is a unit test of the new code. Only the finder's script ran against the old one.
+**Cost.** After a correct curator's withdrawal, another can announce a file sooner than needed.

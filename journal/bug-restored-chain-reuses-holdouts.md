@@ -115,3 +115,21 @@ A holdout that the database has as unannounced counts as announced if the histor
 
 **Tests.** `a_release_is_refused_if_the_file_with_its_rows_was_deleted_from_the_export` and `a_release_is_refused_if_its_rows_were_released_two_restores_earlier` were the expected failures.
 `an_export_without_its_contents_must_have_the_benchmarks_of_its_proofs` covers older exports.
+
+## A backup of the input directory
+
+**Found by** the two expected failures above: rows that were released after the last export, or that it lacks, scored again from a backup of both directories.
+
+**Cause.** No surviving file identifies those rows, and the curator used whatever it could not prove to be released.
+
+**Fix.** It cannot recognize the rows, but it can recognize the backup. The input directory has a file `.origin` with its own creation time, as a validator's data directory does. On entering a restored chain with a copy, the curator refuses
+every waiting holdout and file, and the operator moves back those that were not released. A backup from before the first start has no such file, and equals a new directory. It is treated as a copy if an export lists a holdout without having its rows.
+Refusing all waiting files at every restore was rejected, because it would also stop curators that have lost nothing.
+
+**Tests.** `a_holdout_that_was_released_after_the_last_export_is_not_used_if_both_directories_are_restored` and `a_holdout_that_an_export_lacks_is_not_used_if_the_backup_precedes_its_intake` were the expected failures.
+`a_file_of_a_copied_input_directory_is_used_once_it_is_moved_back` covers the way back.
+
+**Cost.** After a restore with a copied or moved input directory, its files need that step once. With a new one, the first start reads all exported headers.
+
+**What remains.** A snapshot of the whole file system keeps creation times, and a backup that release 0.5 wrote has no `.origin`. Rows of the lost rounds that are delivered again later are unknown too.
+`a_holdout_that_was_released_after_the_last_export_is_not_used_if_it_is_delivered_again` is the expected failure.

@@ -17,10 +17,12 @@ use zkpot_model::ProofVersion;
 
 use crate::demand::{Activity, Demand};
 use crate::history::Integrity;
+use crate::input_origin::InputOrigin;
 use crate::ledger_scan::LedgerScan;
 use crate::markers::Marker;
 use crate::previous_chain::{PreviousExport, check_previous_chain};
 use crate::publication::Publisher;
+use crate::reliability::UnreliableCurators;
 use crate::sending::submit_body;
 use crate::store::{Holdout, Store};
 use crate::withdraw::find_queued;
@@ -52,6 +54,8 @@ pub struct Curator {
     ignores_missing_exports: bool,
     /// Whether the history has the benchmarks of `previous_exports`.
     has_read_exports: bool,
+    /// Whether the input directory is new on a restored chain, and awaits the check of those exports.
+    is_input_unused: bool,
     next_verification_time: Instant,
     /// The value of `final_round` when the history last had all benchmarks of the ledger.
     scanned_round: Option<Round>,
@@ -61,6 +65,7 @@ pub struct Curator {
     foreign_queue: HoldoutQueue,
     /// Those of all curators that are still expected to begin.
     expected_holdouts: Vec<AnnouncedHoldout>,
+    unreliable_curators: UnreliableCurators,
     activity: Activity,
     /// What banks can use after `final_round`.
     demand: Option<Demand>,
@@ -115,11 +120,13 @@ impl Curator {
             previous_exports,
             ignores_missing_exports,
             has_read_exports: false,
+            is_input_unused: false,
             next_verification_time: Instant::now(),
             scanned_round: None,
             queue: HoldoutQueue::default(),
             foreign_queue: HoldoutQueue::default(),
             expected_holdouts: Vec::new(),
+            unreliable_curators: UnreliableCurators::default(),
             activity: Activity::default(),
             demand: None,
             receipt_rounds: BTreeMap::new(),
@@ -148,25 +155,43 @@ impl Curator {
             curator.store.lock_history()?.write_covered_round(trusted.chain_id, 0)?;
         }
         curator.add_local_rows()?;
+        match InputOrigin::detect_origin(&curator.intake.input_directory, trusted.chain_id)? {
+            InputOrigin::Unused if trusted.predecessor.is_some() => curator.is_input_unused = true,
+            origin => curator.adopt_input_directory(
+                origin == InputOrigin::Copied && trusted.predecessor.is_some(),
+            )?,
+        }
         Ok(curator)
+    }
+
+    /// Trusts the input directory's markers from now on. If it `lacks_markers`, its files are refused.
+    fn adopt_input_directory(&mut self, lacks_markers: bool) -> Result<(), CuratorError> {
+        if lacks_markers {
+            self.unreported_events.extend(self.intake.refuse_waiting_files(&self.store)?);
+        }
+        let chain_id = self.session.get_reader().get_chain().get_trusted().chain_id;
+        InputOrigin::mark_original(&self.intake.input_directory, chain_id)?;
+        self.is_input_unused = false;
+        Ok(())
     }
 
     /// Verifies the history. The caller must then call [`Self::add_local_rows`].
     fn verify_hashes(&mut self) -> Result<Integrity, CuratorError> {
         let (history, start_time) = (self.store.lock_history()?, Instant::now());
         self.store.repair_pending(&history)?;
-        let integrity = history.verify_rows()?;
-        if integrity != Integrity::Intact {
-            // The next scan adds the missing rows.
-            (self.has_read_exports, self.scanned_round) = (false, None);
-            self.next_verification_time = start_time;
-        }
+        let mut integrity = history.verify_rows()?;
         if integrity == Integrity::Damaged {
             self.report_failure(self.session.get_next_round(), Err(CuratorError::DamagedHistory))?;
         }
         if let damaged_count @ 1.. = history.hide_damaged_samples()? {
             let error = CuratorError::DamagedSamples(damaged_count);
             self.report_failure(self.session.get_next_round(), Err(error))?;
+            integrity = Integrity::Damaged;
+        }
+        if integrity != Integrity::Intact {
+            // The next scan adds the missing rows.
+            (self.has_read_exports, self.scanned_round) = (false, None);
+            self.next_verification_time = start_time;
         }
         if integrity == Integrity::Intact {
             let interval = start_time.elapsed() * VERIFICATION_INTERVAL_FACTOR;
@@ -330,10 +355,12 @@ impl Curator {
                 self.final_round = header.round;
                 self.final_header = Some(header.clone());
                 self.queue = header.upcoming.map(|upcoming| upcoming.holdouts).unwrap_or_default();
+                self.unreliable_curators.add_record(&self.foreign_queue, &self.queue, header.round);
                 self.expected_holdouts.clone_from(&self.queue.0);
                 self.expected_holdouts.retain(|announced| {
                     let release_round = announced.cutoff_round + ACTIVATION_DELAY;
                     announced.first_round.unwrap_or(release_round) > header.round
+                        && self.unreliable_curators.is_expected(announced)
                 });
                 let foreign = self.queue.0.extract_if(.., |announced| announced.curator != own_key);
                 self.foreign_queue = HoldoutQueue(foreign.collect());
@@ -376,6 +403,10 @@ impl Curator {
             self.add_local_rows().inspect_err(|_| self.next_verification_time = Instant::now())?;
         }
         let has_previous_chain = self.read_previous_exports()?;
+        if self.is_input_unused {
+            let exports = self.previous_exports.iter().map(PreviousExport::lacks_listed_holdout);
+            self.adopt_input_directory(exports.collect::<Result<Vec<_>, _>>()?.contains(&true))?;
+        }
         let holdouts = self.store.list_holdouts()?;
         let given = self.intake.inspector.benchmarks.iter().map(|rows| rows.get_digest().into());
         let exposed = holdouts.iter().filter(|holdout| holdout.is_exposed);
@@ -519,7 +550,9 @@ impl Curator {
         }
         let released_count =
             self.queue.0.iter().filter(|holdout| holdout.first_round > Some(round)).count();
-        while released_count + self.store.list_holdouts()?.len() < MAX_PENDING_HOLDOUT_COUNT
+        // An edited copy is recognized only at the intake, by the samples that the first scan adds.
+        while self.scanned_round.is_some()
+            && released_count + self.store.list_holdouts()?.len() < MAX_PENDING_HOLDOUT_COUNT
             && self.session.get_next_round() == round
             && let Some(event) = self.intake.process_next_file(&self.store, schema_digest)?
         {

@@ -33,8 +33,8 @@ pub enum CuratorError {
     )]
     DamagedHistory,
     #[error(
-        "history/samples/ had {0} damaged files, which were renamed. The rows that they sampled are \
-         still left out, but an edited copy of those rows is no longer recognized"
+        "history/samples/ had {0} damaged files, which were renamed. The ledger's benchmarks are \
+         downloaded again. Add any former --schema-from benchmark that the ledger lacks"
     )]
     DamagedSamples(usize),
     #[error(

@@ -11,6 +11,7 @@ use zkpot_train::generate_secret;
 
 use crate::comparison::find_deviations;
 use crate::history::{describe_copied_rows, project_schema};
+use crate::owner::run_as_owner;
 use crate::{CuratorError, History};
 
 /// A file with a larger share of repeated rows is a mistake rather than a coincidence.
@@ -49,7 +50,8 @@ impl Inspector {
                 return Err(CuratorError::UnknownColumn(name.clone()));
             }
         }
-        Ok(history.exclude_benchmarks(&self.benchmarks)?)
+        let exclude_benchmarks = || history.exclude_benchmarks(&self.benchmarks);
+        Ok(run_as_owner(history.get_state_directory(), exclude_benchmarks)?)
     }
 
     pub(crate) fn find_schema(&self, digest: Digest) -> Result<&FeatureSchema, CuratorError> {

@@ -118,6 +118,35 @@ impl Intake {
         }))
     }
 
+    /// Refuses each waiting file, because it may have been uploaded to the previous chain.
+    pub(crate) fn refuse_waiting_files(&self, store: &Store) -> Result<Vec<Event>, CuratorError> {
+        let (history, mut events) = (store.lock_history()?, Vec::new());
+        for holdout in store.list_holdouts()? {
+            if holdout.is_exposed
+                || history.is_withdrawn(holdout.digest)
+                || self.has_withdrawal_marker(store, &holdout.file_name)
+            {
+                continue;
+            }
+            match self.remove_holdout(store, &history, &holdout) {
+                Err(CuratorError::MissingSource(file_name)) => {
+                    store.remove_holdout(&history, &holdout)?;
+                    events.push(Event::Retired { file_name, digest: holdout.digest });
+                }
+                result => result?,
+            }
+        }
+        while let Some(file_name) = self.claim_next_file()? {
+            self.move_if_present(&file_name, PROCESSING_DIRECTORY, REFUSED_DIRECTORY)?;
+            let message =
+                "the input directory may be from a backup, and nothing shows whether the \
+                           previous chain has released this file. If it has not, move it back"
+                    .to_owned();
+            events.push(Event::Refused { file_name, message });
+        }
+        Ok(events)
+    }
+
     /// Moves the files of stored holdouts out of `processing/`, and copies those that `store` lacks.
     pub(crate) fn archive_accepted_files(&self, store: &Store) -> Result<(), CuratorError> {
         for Holdout { file_name, .. } in store.list_holdouts()? {

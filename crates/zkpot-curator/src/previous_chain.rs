@@ -20,6 +20,8 @@ pub struct PreviousExport {
     pub rounds: RangeInclusive<Round>,
     /// The files of those benchmarks.
     pub benchmark_paths: Vec<PathBuf>,
+    /// Their digests.
+    pub benchmark_digests: BTreeSet<BenchmarkDigest>,
     /// The released holdouts of its last record, whose files an export of release 0.3 can lack.
     pub released_digests: Vec<BenchmarkDigest>,
     /// Reads the header of one of `rounds`.
@@ -52,6 +54,20 @@ impl PreviousExport {
             exposed_digests.extend(listed.filter_map(|holdout| digests.get(&holdout.digest)));
         }
         Ok(exposed_digests)
+    }
+
+    /// Returns whether a record lists a holdout whose rows this export lacks, and that is not withdrawn.
+    pub(crate) fn lacks_listed_holdout(&self) -> Result<bool, FileError> {
+        let mut digests = BTreeSet::new();
+        for round in self.rounds.clone() {
+            let header = (self.read_header)(round)?;
+            let listed = header.upcoming.iter().flat_map(|upcoming| &upcoming.holdouts.0);
+            digests.extend(listed.map(|holdout| holdout.digest));
+            for withdrawal in header.get_withdrawals() {
+                digests.remove(&withdrawal.digest);
+            }
+        }
+        Ok(!digests.iter().all(|digest| self.benchmark_digests.contains(digest)))
     }
 
     /// Returns the withdrawals of the rounds that a state directory with `covered_round` has not read.

@@ -18,6 +18,7 @@ use zkpot_ledger::{BenchmarkDigest, ChainId, Digest, Round};
 use zkpot_model::Benchmark;
 
 use crate::input_files::{create_private_directory, move_file, remove_input};
+use crate::owner::run_as_owner;
 use crate::{CuratorError, History};
 
 /// Each [`Holdout`] by file name.
@@ -54,13 +55,15 @@ pub(crate) struct Holdout {
 
 /// Waits for the lock of the history in `state_directory`, on which a curator may be running.
 pub fn open_history(state_directory: &Path) -> Result<History, CuratorError> {
-    if !History::lock(state_directory)?.is_complete() {
-        Store::open(state_directory)?;
-    }
-    let history = History::lock(state_directory)?;
-    // A running curator has created them, so this changes nothing under it.
-    history.create_subdirectories()?;
-    Ok(history)
+    run_as_owner(state_directory, || {
+        if !History::lock(state_directory)?.is_complete() {
+            Store::open(state_directory)?;
+        }
+        let history = History::lock(state_directory)?;
+        // A running curator has created them, so this changes nothing under it.
+        history.create_subdirectories()?;
+        Ok(history.tolerate_damage())
+    })
 }
 
 pub(crate) struct Store {
@@ -98,6 +101,7 @@ impl Store {
             return Err(CuratorError::MissingHistory);
         }
         history.create_subdirectories()?;
+        history.replace_damaged_schemas()?;
         create_private_directory(&state_directory.join(SOURCES_DIRECTORY))?;
         // A backup of a running curator can have a database that is older than its history.
         store.repair_pending(&history)?;

@@ -3,6 +3,7 @@
 //! A binary file is an 8-byte magic value, a little-endian `u32` format version, the Borsh encoding
 //! of its content, and the SHA-256 of all the preceding bytes.
 
+mod file_id;
 mod temporary;
 
 use std::fmt::Display;
@@ -16,6 +17,8 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use sha2::{Digest, Sha256};
+
+pub use self::file_id::compute_file_id;
 
 /// The length of the SHA-256 hash that ends a binary file.
 pub const CHECKSUM_LENGTH: usize = 32;

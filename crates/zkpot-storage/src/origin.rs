@@ -5,13 +5,11 @@
 //! written over it in place. A snapshot of a whole file system keeps creation times, and is left to
 //! rule R9. See `journal/restored-quorums.md`.
 
-use std::fs::{self, File, Metadata};
-use std::os::unix::fs::MetadataExt;
+use std::fs::{self, File};
 use std::path::{Path, PathBuf};
-use std::time::UNIX_EPOCH;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use zkpot_files::{Access, FileFormat, IfExists, write_atomically_with};
+use zkpot_files::{Access, FileFormat, IfExists, compute_file_id, write_atomically_with};
 use zkpot_ledger::Round;
 
 use super::StorageError;
@@ -93,14 +91,4 @@ impl OriginFile {
         };
         Ok(write_atomically_with(&self.path, encode_record, Access::OwnerOnly, IfExists::Replace)?)
     }
-}
-
-/// Returns the creation time, or the inode number if the file system keeps none. That is the weaker
-/// id, because numbers are reused, and some file systems change them at each mount.
-fn compute_file_id(metadata: &Metadata) -> u128 {
-    let creation_time =
-        metadata.created().ok().and_then(|time| time.duration_since(UNIX_EPOCH).ok());
-    creation_time
-        .filter(|time| !time.is_zero())
-        .map_or(metadata.ino().into(), |time| time.as_nanos())
 }

@@ -44,6 +44,7 @@ impl History {
     /// progress, so that the ledger's benchmarks are read again.
     pub(crate) fn verify_rows(&self) -> Result<Integrity, FileError> {
         self.row_hashes.create_missing_files()?;
+        self.replace_damaged_schemas()?;
         let (integrity, mut covered_round) = match self.read_manifest() {
             Ok(Manifest { checksum: None, .. }) => (Integrity::Unknown, None),
             Ok(manifest) => {
@@ -116,6 +117,12 @@ impl History {
 
     pub(crate) fn write_scan_progress(&self, progress: &ScanProgress) -> Result<(), FileError> {
         self.write_manifest(Manifest { scan_progress: progress.clone(), ..self.read_manifest()? })
+    }
+
+    /// Makes the next scan read all benchmarks again, and a restored chain require its exports.
+    pub(super) fn reset_scan_progress(&self) -> Result<(), FileError> {
+        let (scan_progress, covered_round) = Default::default();
+        self.write_manifest(Manifest { scan_progress, covered_round, ..self.read_manifest()? })
     }
 
     pub(crate) fn read_covered_round(&self) -> Result<Option<(ChainId, Round)>, FileError> {

@@ -6,16 +6,18 @@
 mod hash_index;
 mod manifest;
 mod projection;
+mod sample_files;
 mod samples;
 mod withdrawals;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ffi::OsString;
 use std::fs::{self, File};
 use std::io;
 use std::os::unix::ffi::OsStringExt;
 use std::os::unix::fs::{MetadataExt, lchown};
 use std::path::{Path, PathBuf};
+use std::sync::Mutex;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use sha2::{Digest as _, Sha256};
@@ -31,7 +33,7 @@ pub use self::samples::describe_copied_rows;
 use self::samples::{Sample, SampleMatcher};
 pub(crate) use self::withdrawals::UnrecordedWithdrawal;
 use crate::error::CuratorError;
-use crate::input_files::{create_private_directory, list_names, move_file};
+use crate::input_files::{create_private_directory, list_names};
 
 const HISTORY_DIRECTORY: &str = "history";
 /// The holdouts of the database, by digest. Their rows are forgotten unless they get exposed.
@@ -41,8 +43,6 @@ const INPUT_DIRECTORY_FILE: &str = "input-directory";
 const SAMPLES_DIRECTORY: &str = "samples";
 /// It is written last, so a history that has it is complete.
 const SCHEMAS_FILE: &str = "schemas";
-/// The samples in one file, which is rewritten for each of them. They have at most 2.1 MB.
-const SAMPLE_BATCH_SIZE: usize = 32;
 
 /// A file of the history.
 #[derive(BorshSerialize, BorshDeserialize)]
@@ -91,6 +91,8 @@ impl Fingerprint {
 pub struct History {
     directory: PathBuf,
     row_hashes: HashIndex,
+    /// The damaged samples and fingerprints that comparisons have left out, if they may do so.
+    skipped_paths: Option<Mutex<BTreeSet<PathBuf>>>,
     _lock: File,
 }
 
@@ -108,8 +110,36 @@ impl History {
         Ok(Self {
             row_hashes: HashIndex::new(directory.join("row-hashes")),
             directory,
+            skipped_paths: None,
             _lock: lock,
         })
+    }
+
+    /// Makes comparisons leave out damaged samples and fingerprints, which only the curator can replace.
+    pub(crate) fn tolerate_damage(self) -> Self {
+        Self { skipped_paths: Some(Mutex::default()), ..self }
+    }
+
+    /// Returns the damaged files that comparisons have left out.
+    pub fn list_skipped_paths(&self) -> BTreeSet<PathBuf> {
+        self.skipped_paths
+            .iter()
+            .flat_map(|paths| paths.lock().expect("no holder panics").clone())
+            .collect()
+    }
+
+    fn skip_damage<T>(&self, result: Result<T, FileError>) -> Result<Option<T>, FileError> {
+        match (result, &self.skipped_paths) {
+            (Err(error), Some(paths)) if is_damage(&error) => {
+                paths.lock().expect("no holder panics").insert(error.path);
+                Ok(None)
+            }
+            (result, _) => result.map(Some),
+        }
+    }
+
+    pub(crate) fn get_state_directory(&self) -> &Path {
+        self.directory.parent().expect("`lock` has appended a name")
     }
 
     pub(crate) fn is_complete(&self) -> bool {
@@ -168,6 +198,16 @@ impl History {
     /// Returns each schema under which rows may have been hashed.
     pub(crate) fn list_schemas(&self) -> Result<Vec<FeatureSchema>, FileError> {
         read_value(&self.directory.join(SCHEMAS_FILE))
+    }
+
+    /// Empties a damaged list of schemas. The manifest counts them, so it then shows the loss.
+    pub(crate) fn replace_damaged_schemas(&self) -> Result<(), FileError> {
+        match self.list_schemas() {
+            Err(error) if is_damage(&error) => {
+                write_value(&error.path, Vec::<FeatureSchema>::new())
+            }
+            _ => Ok(()),
+        }
     }
 
     /// Rows that are added from now on are also recognized by the columns of `schema` alone.
@@ -245,7 +285,8 @@ impl History {
         };
         let directory = self.directory.join(SAMPLES_DIRECTORY);
         for name in list_names(&directory)? {
-            let samples: Vec<Sample> = read_value(&directory.join(name))?;
+            let samples: Vec<Sample> =
+                self.skip_damage(read_value(&directory.join(name)))?.unwrap_or_default();
             if let Some(description) = samples.iter().find_map(describe_match) {
                 return Ok(Some(description));
             }
@@ -270,23 +311,6 @@ impl History {
     pub(crate) fn is_pending(&self, digest: BenchmarkDigest, name: &str) -> bool {
         self.has_name(digest, name)
             && read_value::<Fingerprint>(&self.get_path(PENDING_DIRECTORY, digest)).is_ok()
-    }
-
-    /// Hides each damaged file of samples, which would fail every intake, and returns their number.
-    pub(crate) fn hide_damaged_samples(&self) -> Result<usize, FileError> {
-        let (directory, mut damaged_count) = (self.directory.join(SAMPLES_DIRECTORY), 0);
-        for name in list_names(&directory)? {
-            let path = directory.join(&name);
-            match read_value::<Vec<Sample>>(&path).map_err(|error| error.kind) {
-                // The intake reports these errors, which say nothing about the content.
-                Ok(_) | Err(FileErrorKind::Io(_) | FileErrorKind::WorldAccessible { .. }) => {}
-                Err(_) => {
-                    move_file(&path, &directory.join(format!(".{name}.damaged")))?;
-                    damaged_count += 1;
-                }
-            }
-        }
-        Ok(damaged_count)
     }
 
     /// Returns whether this state directory knows that the rows of the pending `digest` were uploaded.
@@ -320,31 +344,15 @@ impl History {
         benchmark: &Benchmark,
     ) -> Result<(), FileError> {
         let mut hashes = hash_rows(benchmark);
-        // The sample is written first, because it is skipped once the rows are known.
-        if self.find_hashes(&hashes, Vec::new())?.contains(&false) {
-            self.insert_sample(Sample::new(name, benchmark))?;
-        }
+        // The sample is written first, because it may be skipped once the rows are known.
+        let has_new_rows = self.find_hashes(&hashes, Vec::new())?.contains(&false);
+        hashes.extend(self.insert_sample(Sample::new(name, benchmark), has_new_rows)?);
         for schema in self.list_schemas()? {
             if let Some(projection) = project_schema(benchmark.get_schema(), &schema) {
                 hashes.extend(hash_projected_rows(benchmark, &projection));
             }
         }
         self.insert_hashes(hashes)
-    }
-
-    fn insert_sample(&self, sample: Sample) -> Result<(), FileError> {
-        let directory = self.directory.join(SAMPLES_DIRECTORY);
-        let get_path = |index: u32| directory.join(format!("{index:010}"));
-        let last_index = list_names(&directory)?.last().and_then(|name| name.parse().ok());
-        let (mut index, mut samples): (_, Vec<Sample>) = match last_index {
-            Some(index) => (index, read_value(&get_path(index))?),
-            None => (0, Vec::new()),
-        };
-        if samples.len() >= SAMPLE_BATCH_SIZE {
-            (index, samples) = (index + 1, Vec::new());
-        }
-        samples.push(sample);
-        write_value(&get_path(index), samples)
     }
 
     /// Returns whether a pending holdout is neither withdrawn nor among `digests`.
@@ -365,10 +373,12 @@ impl History {
         &self,
         is_selected: impl Fn(BenchmarkDigest) -> bool,
     ) -> Result<BTreeMap<BenchmarkDigest, Fingerprint>, FileError> {
-        let read_entry =
-            |digest| Ok((digest, read_value(&self.get_path(PENDING_DIRECTORY, digest))?));
+        let read_entry = |digest| {
+            let entry = self.skip_damage(self.read_fingerprint(digest)).transpose()?;
+            Some(entry.map(|entry| (digest, entry)))
+        };
         let digests = self.list_digests(PENDING_DIRECTORY)?.into_iter();
-        digests.filter(|digest| is_selected(*digest)).map(read_entry).collect()
+        digests.filter(|digest| is_selected(*digest)).filter_map(read_entry).collect()
     }
 
     fn list_digests(&self, subdirectory: &str) -> Result<Vec<BenchmarkDigest>, FileError> {
@@ -395,6 +405,11 @@ fn hash_row(schema: &FeatureSchema, features: impl Iterator<Item = i16>) -> u64 
 fn compute_index_hash(bytes: impl AsRef<[u8]>) -> u64 {
     let hash = Sha256::digest(bytes);
     u64::from_le_bytes(*hash.first_chunk().expect("SHA-256 has 32 bytes"))
+}
+
+/// The other errors say nothing about the content.
+fn is_damage(error: &FileError) -> bool {
+    !matches!(error.kind, FileErrorKind::Io(_) | FileErrorKind::WorldAccessible { .. })
 }
 
 fn read_value<T: BorshSerialize + BorshDeserialize>(path: &Path) -> Result<T, FileError> {

@@ -34,7 +34,7 @@ const MAX_SPARSE_SINGLE_MATCH_SHARE: Share = Share { count: 250_000, total: 1_00
 pub(crate) struct Sample {
     pub name: String,
     pub schema_digest: [u8; 32],
-    rows: Vec<Vec<i16>>,
+    pub rows: Vec<Vec<i16>>,
 }
 
 impl Sample {

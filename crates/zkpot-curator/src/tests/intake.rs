@@ -326,9 +326,7 @@ fn refuses_an_uploaded_file_that_returns_from_accepted_although_the_history_lack
     assert!(matches!(fixture.process_file(0), Some(Event::Accepted { .. })));
 }
 
-/// A known issue: a benchmark whose rows are known gets no new sample.
 #[test]
-#[should_panic(expected = "the sample was not restored")]
 fn a_damaged_sample_is_restored_when_its_benchmark_is_read_again() {
     let population = zkpot_train::SyntheticPopulation::new(3, 8).unwrap();
     let benchmark = population.generate_benchmark(0, 1000, Benchmark::PUBLIC_SALT).unwrap();
@@ -342,9 +340,7 @@ fn a_damaged_sample_is_restored_when_its_benchmark_is_read_again() {
     assert!(description.is_some(), "the sample was not restored");
 }
 
-/// A known issue: only the running curator, which locks the database, can write these files again.
 #[test]
-#[should_panic(expected = "the check fails on damaged files in [\"pending\", \"samples\"]")]
 fn checks_a_file_although_a_fingerprint_or_a_sample_is_damaged() {
     let is_check_failing = |subdirectory: &&str| {
         let fixture = Fixture::new();

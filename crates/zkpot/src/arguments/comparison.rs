@@ -35,7 +35,7 @@ impl ComparisonArgument {
         let open_export = |directory: &PathBuf| {
             let export = Export::open(directory)?;
             let contents = export.read_contents()?;
-            for digest in contents.benchmark_digests {
+            for &digest in &contents.benchmark_digests {
                 let path = export.get_benchmark_path(digest);
                 ensure!(
                     path.exists() || self.ignores_missing_exports(),
@@ -53,6 +53,7 @@ impl ComparisonArgument {
                 released_digests: released.map(|holdout| holdout.digest).collect(),
                 rounds: export.get_rounds(),
                 benchmark_paths: export.list_benchmark_paths()?,
+                benchmark_digests: contents.benchmark_digests,
                 read_header: Box::new(move |round| export.read_header(round)),
             })
         };

@@ -153,6 +153,12 @@ impl Command {
                 let schema_digest =
                     session.get_reader().get_configuration(round).get_schema_digest(round);
                 let result = inspector.inspect_file(&history, &file, schema_digest, false)?;
+                for path in history.list_skipped_paths() {
+                    eprintln!(
+                        "Warning: {} is damaged, and was not compared; the curator repairs it",
+                        path.display()
+                    );
+                }
                 let rows = result
                     .map_err(|cause| anyhow!("{} would be refused: {cause}", file.display()))?;
                 output.print_report(&CheckReport {

@@ -266,7 +266,6 @@ fn a_holdout_that_an_export_shows_as_released_is_not_used_although_it_has_scored
 }
 
 #[test]
-#[should_panic(expected = "the file was announced again")]
 fn a_holdout_that_was_released_after_the_last_export_is_not_used_if_both_directories_are_restored()
 {
     let mut cluster = start_cluster_with_backup();
@@ -462,9 +461,8 @@ fn a_backup_does_not_use_a_holdout_that_only_earlier_records_of_an_export_list()
     assert_no_announcement(&cluster, "--previous-export export");
 }
 
-/// A known issue: only the holdout's digest survives, and its salt is lost with the state directory.
+/// Only the holdout's digest survives, and its salt is lost with the state directory.
 #[test]
-#[should_panic(expected = "the file was announced again")]
 fn a_holdout_that_an_export_lacks_is_not_used_if_the_backup_precedes_its_intake() {
     let mut cluster = start_cluster(1, 2000, 1);
     replace_with_copy(&cluster, "incoming", "old-incoming");
@@ -683,11 +681,85 @@ fn wait_for_verdict(curator: &Process, file_name: &str) -> Value {
     find_event().unwrap()
 }
 
-/// A known issue: the row hashes cannot be interpreted without their schemas.
 #[test]
-#[should_panic(expected = "checksum mismatch")]
 fn a_curator_starts_although_the_schemas_of_its_history_are_damaged() {
     let cluster = start_cluster_with_backup();
     invert_middle_bit(&cluster.get_path("curator/state/history/schemas"));
-    spawn_curator(&cluster, "--last-round 1").wait_for_result().unwrap();
+    let (_agent, curator) = (spawn_agent(&cluster), spawn_curator(&cluster, ""));
+    wait_for_event(&curator, "error", "history/ is damaged or inconsistent");
+    wait_for_event(&curator, "released", "rows-0000.csv");
+}
+
+#[test]
+fn an_edited_copy_of_a_released_file_is_refused_after_damage_to_its_sample() {
+    let cluster = start_cluster(1, 2000, 1);
+    let text = fs::read_to_string(cluster.get_path("incoming/rows-0000.csv")).unwrap();
+    cluster.read_record(&release_first_file(&cluster)["first_round"]);
+    invert_middle_bit(&cluster.get_path("curator/state/history/samples/0000000000"));
+    // Each row gets the first cell of the next one.
+    let (header, rows) = text.split_once('\n').unwrap();
+    let cells = Vec::from_iter(rows.lines().map(|row| row.split_once(',').unwrap()));
+    let shifted = cells.iter().cycle().skip(1).zip(&cells);
+    let rows =
+        String::from_iter(shifted.map(|((first, _), (_, rest))| format!("{first},{rest}\n")));
+    cluster.write_text("incoming/edited.csv", format!("{header}\n{rows}"));
+    let verdict = wait_for_verdict(&spawn_curator(&cluster, ""), "edited.csv").to_string();
+    assert!(verdict.contains("sampled rows of"), "{verdict}");
+}
+
+#[test]
+fn a_check_by_root_writes_files_with_the_owner_of_the_state_directory() {
+    let cluster = start_cluster_with_backup();
+    let state = cluster.get_path("curator/state");
+    fs::remove_file(state.join("history.lock")).unwrap();
+    if rustix::process::geteuid().is_root() {
+        assert!(
+            Command::new("chown")
+                .args(["-R", "65534:65534"])
+                .arg(&state)
+                .status()
+                .unwrap()
+                .success()
+        );
+        for path in ["", "curator"] {
+            fs::set_permissions(cluster.get_path(path), PermissionsExt::from_mode(0o755)).unwrap();
+        }
+    }
+    write_files(&cluster, "rows", 1..2);
+    let options = "--schema-from public --schema-from holdout";
+    cluster
+        .run_command(format!("curator check incoming/rows-0001.csv {CURATOR} {options}"))
+        .unwrap();
+    let owner = state.metadata().unwrap().uid().to_string();
+    let output = Command::new("find").arg(&state).args(["!", "-uid", &owner]).output().unwrap();
+    assert!(output.status.success() && output.stdout.is_empty(), "{output:?}");
+}
+
+#[test]
+fn a_file_of_a_copied_input_directory_is_used_once_it_is_moved_back() {
+    let mut cluster = start_cluster_with_backup();
+    cluster.read_record(1);
+    cluster.run_command(format!("ledger export {AUDITOR} --output export")).unwrap();
+    restore_chain(&mut cluster, "");
+    restore_backup(&cluster);
+    let (_agent, curator) =
+        (spawn_agent(&cluster), spawn_curator(&cluster, "--previous-export export"));
+    let name = wait_for_event(&curator, "refused", "from a backup")["file_name"].take();
+    let path = cluster.get_path("incoming/refused").join(name.as_str().unwrap());
+    fs::rename(path, cluster.get_path("incoming/checked.csv")).unwrap();
+    wait_for_event(&curator, "announced", "checked.csv");
+}
+
+/// A known issue: no surviving file identifies these rows.
+#[test]
+#[should_panic(expected = "the file was announced again")]
+fn a_holdout_that_was_released_after_the_last_export_is_not_used_if_it_is_delivered_again() {
+    let mut cluster = start_cluster(1, 2000, 1);
+    cluster.read_record(1);
+    cluster.run_command(format!("ledger export {AUDITOR} --output export")).unwrap();
+    release_first_file(&cluster);
+    restore_chain(&mut cluster, "");
+    fs::remove_dir_all(cluster.get_path("curator/state")).unwrap();
+    write_files(&cluster, "again", 0..1);
+    assert_no_announcement(&cluster, "--previous-export export");
 }
