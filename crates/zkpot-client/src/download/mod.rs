@@ -224,19 +224,19 @@ async fn download_chunks<F: Future<Output = Result<Vec<u8>, RequestError>>>(
     while !scheduler.is_complete() {
         let (start_time, now) = (scheduler.get_next_start_time(), Instant::now());
         if start_time.is_some_and(|time| time <= now) {
-            let (source_index, indexes, cancellation) = scheduler.start_request(now);
+            let (id, source_index, indexes, cancellation) = scheduler.start_request(now);
             let body = fetch_range(source_index, layout.get_byte_range(indexes.clone()));
             let response = async move { verify_chunks(manifest, indexes, body.await?).await };
             responses.push(
                 cancellation
-                    .run_until_cancelled_owned(async move { (source_index, response.await) }),
+                    .run_until_cancelled_owned(async move { (id, source_index, response.await) }),
             );
             continue;
         }
         tokio::select! {
             Some(response) = responses.next() => {
-                let Some((source_index, result)) = response else { continue };
-                let result = scheduler.finish_request(source_index, result, Instant::now());
+                let Some((id, source_index, result)) = response else { continue };
+                let result = scheduler.finish_request(id, result, Instant::now());
                 result.map_err(|cause| (source_index, cause))?;
             }
             () = sleep_until(start_time.unwrap_or(now)), if start_time.is_some() => {}

@@ -116,14 +116,14 @@ fn a_trickled_chunk_does_not_postpone_the_second_request_for_a_stalled_one() {
     let mut scheduler = Scheduler::new(manifest.get_layout(), 4, start_time);
     let [stalled, trickled, fast] =
         [0, 1, 12].map(|seconds| scheduler.start_request(get_time(seconds)));
-    for ((index, range, _), seconds) in [(&fast, 13), (&trickled, 14)] {
+    for ((id, _, range, _), seconds) in [(&fast, 13), (&trickled, 14)] {
         scheduler
-            .finish_request(*index, Ok(vec![Bytes::new(); range.len()]), get_time(seconds))
+            .finish_request(*id, Ok(vec![Bytes::new(); range.len()]), get_time(seconds))
             .unwrap();
     }
     assert!(scheduler.get_next_start_time().unwrap() <= get_time(14));
-    let (index, range, _) = scheduler.start_request(get_time(14));
-    assert_eq!((index, range), (fast.0, stalled.1));
+    let (_, index, range, _) = scheduler.start_request(get_time(14));
+    assert_eq!((index, range), (fast.1, stalled.2));
 }
 
 #[tokio::test(start_paused = true)]
@@ -163,9 +163,7 @@ async fn resumes_after_an_outage_of_all_validators_unless_it_is_too_long() {
     }
 }
 
-/// A known issue: a source has one request at a time, and a silent one may only be busy.
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "the stalled download outlasts a round")]
 async fn a_silent_outage_of_five_seconds_costs_a_download_less_than_a_round_of_fifteen() {
     let ((file, manifest), start_time) = (&create_file(), Instant::now());
     let fetch_range = |_, range: Range<usize>| async move {
