@@ -2,16 +2,20 @@
 
 use std::io::Read;
 use std::path::{Path, PathBuf};
-use std::sync::OnceLock;
+use std::sync::{Arc, Mutex, MutexGuard};
 use std::{fmt, fs};
 
 use age::secrecy::ExposeSecret;
 use age::x25519::Identity;
+use zeroize::Zeroizing;
 use zkpot_files::{
     Access, FileError, FileErrorKind, FileFormat, IfExists, attach_path, list_directory,
+    write_atomically,
 };
 
 use crate::{Keyring, Passphrase, encryption};
+
+const MAX_IDENTITY_LENGTH: u64 = 1_024;
 
 /// A directory whose files are encrypted to one age identity, which is itself stored there under
 /// the passphrase. So any number of files cost one key derivation, and a new passphrase changes one
@@ -21,7 +25,14 @@ pub struct SecretDirectory {
     keyring: Keyring,
     /// The passphrase of the owner's key. A model that is read later may have another one.
     owner_passphrase: Option<Passphrase>,
-    identity: OnceLock<Identity>,
+    identity: Mutex<Option<LoadedIdentity>>,
+}
+
+/// An identity, with the bytes that its file had.
+#[derive(Clone)]
+struct LoadedIdentity {
+    identity: Arc<Identity>,
+    file_bytes: Zeroizing<Vec<u8>>,
 }
 
 impl SecretDirectory {
@@ -36,7 +47,7 @@ impl SecretDirectory {
             path,
             owner_passphrase: keyring.get_last_passphrase(),
             keyring,
-            identity: OnceLock::new(),
+            identity: Mutex::default(),
         }
     }
 
@@ -56,14 +67,47 @@ impl SecretDirectory {
     /// Runs any key derivation that later calls need. Once the keyring has a passphrase, it
     /// creates the identity and encrypts the existing files of type `T`.
     pub fn unlock<T: FileFormat>(&self) -> Result<(), FileError> {
+        self.load_current_identity::<T>().map(drop)
+    }
+
+    /// Returns the identity that its file has now. The directory may have been deleted or replaced since the
+    /// last call, and a copy that is encrypted to any other identity is lost when this process ends.
+    fn load_current_identity<T: FileFormat>(&self) -> Result<Option<Arc<Identity>>, FileError> {
         self.protect_identity()?;
-        if self.identity.get().is_none()
-            && let Some(identity) = self.load_identity()?
-        {
-            self.encrypt_plain_files::<T>(&identity)?;
-            let _ = self.identity.set(identity);
+        let (path, mut known) = (self.path.join(Self::IDENTITY_FILE), self.lock_identity().clone());
+        let exists = || attach_path(&path, || Ok(fs::exists(&path)?));
+        let read_bytes =
+            || attach_path(&path, || encryption::read_bytes(&path, MAX_IDENTITY_LENGTH));
+        if !exists()? {
+            let result = match &known {
+                // A backup of the directory has copies for the same identity.
+                Some(known) => self.create_directory().and_then(|()| {
+                    write_atomically(&path, &known.file_bytes, Access::OwnerOnly, IfExists::Fail)
+                }),
+                None => match self.select_passphrase()? {
+                    Some(passphrase) => self.create_identity(passphrase, &path),
+                    None => return Ok(None),
+                },
+            };
+            match result {
+                // Another thread or process has created one meanwhile.
+                Ok(()) | Err(FileError { kind: FileErrorKind::AlreadyExists, .. }) => {}
+                Err(error) => return Err(error),
+            }
         }
-        Ok(())
+        let file_bytes = read_bytes()?;
+        if known.as_ref().is_none_or(|known| known.file_bytes != file_bytes) {
+            // If the file is replaced between the two reads, the next call reads it again.
+            let identity = Arc::new(read_identity(&self.keyring, path)?);
+            self.encrypt_plain_files::<T>(&identity)?;
+            known = Some(LoadedIdentity { identity, file_bytes });
+            self.lock_identity().clone_from(&known);
+        }
+        Ok(known.map(|known| known.identity))
+    }
+
+    fn lock_identity(&self) -> MutexGuard<'_, Option<LoadedIdentity>> {
+        self.identity.lock().expect("the lock is never held across a panic")
     }
 
     /// Like [`Self::unlock`], but only if a passphrase has been needed and a file is still plain.
@@ -79,16 +123,14 @@ impl SecretDirectory {
 
     /// Reads the file `name`.
     pub fn read_file<T: FileFormat>(&self, name: &str) -> Result<T, FileError> {
-        self.unlock::<T>()?;
-        let path = self.path.join(name);
+        let (identity, path) = (self.load_current_identity::<T>()?, self.path.join(name));
         encryption::read_file(&path, |ciphertext| {
             // `zkpot encrypt` has been run on the copy itself.
             if encryption::has_passphrase_recipient(ciphertext) {
                 return self.keyring.decrypt_bytes(ciphertext, &path);
             }
-            let identity = self.identity.get();
             let plaintext =
-                identity.map(|identity| encryption::decrypt_bytes(identity, ciphertext));
+                identity.as_deref().map(|identity| encryption::decrypt_bytes(identity, ciphertext));
             plaintext.transpose()?.flatten().ok_or_else(|| {
                 let message = format!("the file is not encrypted to {}", Self::IDENTITY_FILE);
                 FileErrorKind::Encryption(message)
@@ -98,12 +140,24 @@ impl SecretDirectory {
 
     /// Writes or replaces the file `name`, durably.
     pub fn write_file<T: FileFormat>(&self, name: &str, value: &T) -> Result<(), FileError> {
-        self.unlock::<T>()?;
-        self.create_directory()?;
-        let path = self.path.join(name);
-        match self.identity.get().map(Identity::to_public) {
-            Some(recipient) => encryption::write_file(&recipient, value, &path, IfExists::Replace),
-            None => value.write_file(&path, IfExists::Replace),
+        let load_recipient = || {
+            Ok::<_, FileError>(
+                self.load_current_identity::<T>()?.map(|identity| identity.to_public()),
+            )
+        };
+        let (path, mut recipient) = (self.path.join(name), load_recipient()?);
+        loop {
+            self.create_directory()?;
+            match &recipient {
+                Some(recipient) => {
+                    encryption::write_file(recipient, value, &path, IfExists::Replace)
+                }
+                None => value.write_file(&path, IfExists::Replace),
+            }?;
+            // The directory may have been replaced during the write.
+            if std::mem::replace(&mut recipient, load_recipient()?) == recipient {
+                return Ok(());
+            }
         }
     }
 
@@ -133,25 +187,17 @@ impl SecretDirectory {
         Ok(())
     }
 
-    fn load_identity(&self) -> Result<Option<Identity>, FileError> {
-        let path = self.path.join(Self::IDENTITY_FILE);
-        if !attach_path(&path, || Ok(fs::exists(&path)?))? {
-            let Some(passphrase) = self.select_passphrase()? else { return Ok(None) };
-            self.create_directory()?;
-            #[allow(
-                deprecated,
-                reason = "a quantum computer needs the public key, which is never stored; age before \
-                          1.3 cannot read the post-quantum type"
-            )]
-            let identity = Identity::generate();
-            let text = identity.to_string();
-            match passphrase.write_bytes(text.expose_secret().as_bytes(), &path, IfExists::Fail) {
-                // Another thread or process has created one meanwhile.
-                Err(FileError { kind: FileErrorKind::AlreadyExists, .. }) => {}
-                result => return result.map(|()| Some(identity)),
-            }
-        }
-        read_identity(&self.keyring, path).map(Some)
+    fn create_identity(&self, passphrase: Passphrase, path: &Path) -> Result<(), FileError> {
+        self.create_directory()?;
+        #[allow(
+            deprecated,
+            reason = "a quantum computer needs the public key, which is never stored; age before 1.3 \
+                      cannot read the post-quantum type"
+        )]
+        let text = Identity::generate().to_string();
+        // The keyring's copy remembers the file's key, so the read needs no second derivation.
+        let passphrase = self.keyring.intern_passphrase(passphrase);
+        passphrase.write_bytes(text.expose_secret().as_bytes(), path, IfExists::Fail)
     }
 
     fn encrypt_plain_files<T: FileFormat>(&self, identity: &Identity) -> Result<(), FileError> {
@@ -174,7 +220,7 @@ impl SecretDirectory {
 }
 
 pub(crate) fn read_identity(keyring: &Keyring, path: PathBuf) -> Result<Identity, FileError> {
-    let bytes = keyring.read_bytes(&path, 1024).map_err(advise_passphrase_change)?;
+    let bytes = keyring.read_bytes(&path, MAX_IDENTITY_LENGTH).map_err(advise_passphrase_change)?;
     let identity = str::from_utf8(&bytes).ok().and_then(|text| text.trim().parse().ok());
     identity.ok_or(FileError { path, kind: FileErrorKind::WrongFormat { expected: "identity" } })
 }

@@ -25,6 +25,8 @@ pub struct Keyring(Arc<Mutex<State>>);
 #[derive(Debug)]
 struct State {
     passphrase_path: Option<PathBuf>,
+    /// A sibling's own passphrase file, which replaces the other one whenever it exists.
+    own_path: Option<PathBuf>,
     may_prompt: bool,
     /// The one that was last added or that last matched comes first.
     passphrases: Vec<Passphrase>,
@@ -47,16 +49,23 @@ impl Keyring {
         let passphrase_path = passphrase_path
             .or(variable.map(PathBuf::from))
             .or_else(|| source::find_credential(PASSPHRASE_CREDENTIAL));
-        let state = State { passphrase_path, may_prompt, passphrases: Vec::new(), fallback: None };
+        let state = State {
+            passphrase_path,
+            own_path: None,
+            may_prompt,
+            passphrases: Vec::new(),
+            fallback: None,
+        };
         Self(Arc::new(Mutex::new(state)))
     }
 
-    /// Creates the keyring of another owner, which never prompts. Without a `passphrase_path`, it takes
+    /// Creates the keyring of another owner, which never prompts. While no file is at `own_path`, it takes
     /// this keyring's passphrase file, or else its last passphrase, once a file needs one.
-    pub fn create_sibling(&self, passphrase_path: Option<PathBuf>) -> Self {
+    pub fn create_sibling(&self, own_path: Option<PathBuf>) -> Self {
         let state = self.lock_state();
         Self(Arc::new(Mutex::new(State {
-            passphrase_path: passphrase_path.or(state.passphrase_path.clone()),
+            passphrase_path: state.passphrase_path.clone(),
+            own_path,
             may_prompt: false,
             passphrases: Vec::new(),
             fallback: state.fallback.as_ref().or(state.passphrases.first()).cloned(),
@@ -82,6 +91,17 @@ impl Keyring {
         let known = passphrases.extract_if(.., |known| *known == passphrase).next();
         let shared = fallback.clone().filter(|shared| *shared == passphrase);
         passphrases.insert(0, known.or(shared).unwrap_or(passphrase));
+    }
+
+    /// Returns the equal passphrase that this keyring tries, and adds it as the last one if there is none.
+    pub(crate) fn intern_passphrase(&self, passphrase: Passphrase) -> Passphrase {
+        let State { passphrases, fallback, .. } = &mut *self.lock_state();
+        passphrases.iter().find(|known| **known == passphrase).cloned().unwrap_or_else(|| {
+            let shared =
+                fallback.clone().filter(|shared| *shared == passphrase).unwrap_or(passphrase);
+            passphrases.push(shared.clone());
+            shared
+        })
     }
 
     /// Makes a missing passphrase an error from now on, for a process that runs unattended.
@@ -118,7 +138,7 @@ impl Keyring {
 
     /// Returns whether the option, the variable or the credential names a passphrase file.
     pub fn has_passphrase_file(&self) -> bool {
-        self.lock_state().passphrase_path.is_some()
+        self.find_passphrase_path().is_some()
     }
 
     pub(crate) fn may_prompt(&self) -> bool {
@@ -186,8 +206,13 @@ impl Keyring {
 
     /// Returns the passphrase in the file that the option, the variable or the credential names.
     pub fn read_passphrase_file(&self) -> Result<Option<Passphrase>, FileError> {
-        let path = self.lock_state().passphrase_path.clone();
-        path.as_deref().map(Passphrase::read_file).transpose()
+        self.find_passphrase_path().as_deref().map(Passphrase::read_file).transpose()
+    }
+
+    fn find_passphrase_path(&self) -> Option<PathBuf> {
+        let own_path = self.lock_state().own_path.clone();
+        (own_path.filter(|path| path.symlink_metadata().is_ok()))
+            .or_else(|| self.lock_state().passphrase_path.clone())
     }
 
     fn lock_state(&self) -> MutexGuard<'_, State> {

@@ -113,3 +113,22 @@ fn two_owners_with_different_passphrases_share_a_directory() {
         );
     }
 }
+
+#[test]
+fn a_copy_stays_readable_after_its_directory_was_deleted_or_replaced() {
+    let (parent, keyring, key) =
+        (tempfile::tempdir().unwrap(), create_keyring("correct"), SecretKey::generate());
+    let open_directory = |name| SecretDirectory::new(parent.path().join(name), keyring.clone());
+    let (directory, other) = (open_directory("models"), open_directory("other"));
+    directory.unlock::<SecretKey>().unwrap();
+    other.unlock::<SecretKey>().unwrap();
+    for is_replaced in [false, true] {
+        fs::remove_dir_all(directory.get_path()).unwrap();
+        if is_replaced {
+            fs::rename(other.get_path(), directory.get_path()).unwrap();
+        }
+        directory.write_file("copy", &key).unwrap();
+        let actual: SecretKey = open_directory("models").read_file("copy").unwrap();
+        assert_eq!(actual.get_public_key(), key.get_public_key());
+    }
+}
