@@ -33,7 +33,7 @@ use self::history_files::{load_history, store_history};
 use self::member_files::MemberFiles;
 use crate::bank_directories::{BankDirectories, find_bank_id};
 use crate::connection::ProxyConnector;
-use crate::files::create_directory;
+use crate::files::{create_directory, get_directory};
 use crate::records::RecordHashes;
 use crate::tasks::spawn_blocking_task;
 use crate::{
@@ -383,8 +383,11 @@ impl Session {
             return Ok(benchmark);
         }
         let benchmark = self.get_reader().fetch_benchmark(digest).await?;
-        self.store_file(&self.get_benchmark_path(digest), &benchmark)?;
-        self.remove_old_benchmarks();
+        let is_cached = |path: &Path, extension: &str| {
+            extension == "zkb" && !self.config.benchmarks.iter().any(|own| own == path)
+        };
+        let path = self.get_benchmark_path(digest);
+        store_cached_file(&path, is_cached, || self.store_file(&path, &benchmark));
         Ok(benchmark)
     }
 
@@ -405,18 +408,12 @@ impl Session {
             return Ok(table);
         }
         let table = obtain_table(self.get_reader(), benchmark, kind).await?;
-        // The file only saves time, so a failed write must not cost a round.
-        let _ = create_directory(&directory, Access::OwnerOnly).and_then(|()| {
+        let is_cached = |_: &Path, extension: &str| extension.parse::<TableKind>().is_ok();
+        store_cached_file(&path, is_cached, || {
+            create_directory(&directory, Access::OwnerOnly)?;
             write_atomically(&path, &table.encode(), Access::OwnerOnly, IfExists::Replace)
         });
-        remove_old_files(&directory, |_, extension| extension.parse::<TableKind>().is_ok());
         Ok(table)
-    }
-
-    fn remove_old_benchmarks(&self) {
-        remove_old_files(&self.shared_files.directory.join("benchmarks"), |path, extension| {
-            extension == "zkb" && !self.config.benchmarks.iter().any(|own| own == path)
-        });
     }
 
     fn get_benchmark_path(&self, digest: BenchmarkDigest) -> PathBuf {
@@ -424,9 +421,22 @@ impl Session {
     }
 }
 
-/// Keeps the newest [`CACHED_BENCHMARK_COUNT`] of the files in `directory` that are named by a digest,
-/// and whose path and extension `is_cached` accepts. After a failure, the next download tries again.
-fn remove_old_files(directory: &Path, is_cached: impl Fn(&Path, &str) -> bool) {
+/// Stores the file at `path` with `write_file`, after it has removed old ones. The file only saves time, so a
+/// failed write must not cost a round. On a full disk, the other cached files give their space up.
+fn store_cached_file(
+    path: &Path,
+    is_cached: impl Fn(&Path, &str) -> bool,
+    write_file: impl Fn() -> Result<(), FileError>,
+) {
+    let _ = [CACHED_BENCHMARK_COUNT - 1, 0].into_iter().any(|kept_count| {
+        remove_old_files(get_directory(path), kept_count, &is_cached);
+        write_file().is_ok()
+    });
+}
+
+/// Keeps the newest `kept_count` of the files in `directory` that are named by a digest, and whose path and
+/// extension `is_cached` accepts. After a failure, the next download tries again.
+fn remove_old_files(directory: &Path, kept_count: usize, is_cached: impl Fn(&Path, &str) -> bool) {
     let is_selected = |path: &Path| {
         let (stem, extension) = path.file_name()?.to_str()?.split_once('.')?;
         let digest: BenchmarkDigest = stem.parse().ok()?;
@@ -437,7 +447,7 @@ fn remove_old_files(directory: &Path, is_cached: impl Fn(&Path, &str) -> bool) {
         .filter(|(_, path)| is_selected(path) == Some(true))
         .collect();
     files.sort_unstable();
-    for (_, path) in files.into_iter().rev().skip(CACHED_BENCHMARK_COUNT) {
+    for (_, path) in files.into_iter().rev().skip(kept_count) {
         let _ = fs::remove_file(path);
     }
 }
