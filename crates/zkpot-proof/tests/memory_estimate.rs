@@ -23,6 +23,14 @@ fn estimate_is_within_30_percent_of_the_peak_and_has_the_exact_length() {
     });
     let benchmark = generate_benchmark(30_000, 10, distribution, 1);
     let network = (generate_model(benchmark.get_schema(), &[48], distribution, 2), benchmark);
+    // Each thread holds 256 rows of 1,000 inputs.
+    let benchmark = generate_benchmark(8_000, 1_000, distribution, 1);
+    let wide = (generate_model(benchmark.get_schema(), &[], distribution, 2), benchmark);
+    let [few_bytes, many_bytes] = [1, 17].map(|thread_count| {
+        let pool = rayon::ThreadPoolBuilder::new().num_threads(thread_count).build().unwrap();
+        pool.install(|| estimate_proof(&wide.0.model, &wide.1, version).memory_bytes)
+    });
+    assert!(many_bytes >= few_bytes + 16 * (2 << 20), "{few_bytes} and {many_bytes} bytes");
     let pool = rayon::ThreadPoolBuilder::new().num_threads(2).build().unwrap();
     for (model, benchmark) in forests.into_iter().chain([network]) {
         let shape = model.model.get_shape();

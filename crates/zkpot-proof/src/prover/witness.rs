@@ -6,7 +6,7 @@ use zkpot_model::{Benchmark, ConfusionMatrix, IntegerLayer, IntegerModel, Networ
 use crate::layout::{LANE_COUNT, LayerLayout, Layout, SLOTS_PER_PLANE};
 
 /// The number of rows that one task evaluates.
-const BLOCK_LENGTH: usize = 256;
+pub(crate) const BLOCK_LENGTH: usize = 256;
 
 /// The digits of each sample, by lane.
 pub(crate) type Plane = Vec<[u8; LANE_COUNT]>;

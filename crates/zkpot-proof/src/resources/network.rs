@@ -6,11 +6,14 @@ use super::Term;
 use crate::benchmark_table::InputCache;
 use crate::format::ProofFormat;
 use crate::layout::Layout;
+use crate::prover::witness::BLOCK_LENGTH;
 
 /// The digits of 16 lanes, their field element of five limbs, and a share of a gate's table.
 const BYTES_PER_SAMPLE: usize = 60;
 /// The tables that all planes share.
 const BYTES_PER_ROW: usize = 200;
+/// Each thread evaluates a block of rows, whose inputs it holds as `i32` and as `i64`.
+const BYTES_PER_BLOCK_INPUT: usize = 12;
 
 /// Returns the operations of a proof. `experiments/proof-estimate` fits their prices.
 pub(super) fn list_terms(layout: &Layout) -> Vec<Term> {
@@ -39,5 +42,7 @@ pub(super) fn estimate_memory(
         (layout.sample_count, layout.plane_count - layout.model_plane_count);
     let input_bytes =
         if format.has_table { InputCache::bound_bytes(architecture, row_count) } else { 0 };
-    row_count * (value_plane_count * BYTES_PER_SAMPLE + BYTES_PER_ROW) + input_bytes
+    let block_row_count = row_count.min(rayon::current_num_threads() * BLOCK_LENGTH);
+    let block_bytes = block_row_count * layout.layers[0].shape.input_count * BYTES_PER_BLOCK_INPUT;
+    row_count * (value_plane_count * BYTES_PER_SAMPLE + BYTES_PER_ROW) + input_bytes + block_bytes
 }
