@@ -10,5 +10,5 @@
 
 **Test.** `registers_again_if_the_record_lacks_its_saved_registration`.
 
-**Cost.** One small read for each registration and start. Python's `submit` still learns of such a loss only from the holdout's refusal.
-`register_and_submit_registers_again_if_the_record_lacks_its_saved_registration` is the expected failure, for the function that Python calls.
+**Cost.** One small read for each registration and start. Python's `submit` at first learned of such a loss only from the holdout's refusal.
+It now makes the same lookup before it waits for a holdout, which `register_and_submit_registers_again_if_the_record_lacks_its_saved_registration` tests.

@@ -16,3 +16,6 @@
 **A regression.** The first fix counted every stored registration. An independent, model-run test found that one that was refused, with a
 clock a day ahead, then let this directory's registrations beat later ones from another for a day. Now only those count that may be recorded,
 up to the next round. The test is `a_registration_that_cannot_compete_does_not_raise_the_sequence_number`.
+
+**Since then** an agent, and Python's waiting `submit`, [notice](bug-replaced-registration.md) that their registration does not stand, and repeat it in a later round, which takes precedence.
+A single `model register` still cannot know: the other registration is in no record yet, and no answer to a vote request names its number.

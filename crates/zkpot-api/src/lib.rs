@@ -26,9 +26,9 @@ pub use manifest::{ChunkLayout, DownloadQuery, DownloadSize, Manifest};
 pub use members::{MembersQuery, MembersUpdate};
 pub use proposals::ProposalStatus;
 pub use reads::{
-    AdjacentEntries, BalancesResponse, CONFIGURATION_PAGE_LENGTH, ConfigurationQuery, EntryQuery,
-    EntrySelection, HeaderQuery, MAX_INDEX_COUNT, MAX_PAGE_LENGTH, MAX_WAIT_MS, PageQuery,
-    TRANSACTION_PAGE_LENGTH, TransactionQuery, WaitQuery,
+    AdjacentEntries, BalancesResponse, CONFIGURATION_PAGE_LENGTH, CommitmentQuery,
+    ConfigurationQuery, EntryQuery, EntrySelection, HeaderQuery, MAX_INDEX_COUNT, MAX_PAGE_LENGTH,
+    MAX_WAIT_MS, PageQuery, TRANSACTION_PAGE_LENGTH, TransactionQuery, WaitQuery,
 };
 pub use status::{
     Availability, GatewayStatus, HistoryMargin, HistoryStatus, LowLimit, PeerStatus, Status,

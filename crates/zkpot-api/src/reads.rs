@@ -44,6 +44,15 @@ impl From<RangeInclusive<Round>> for PageQuery {
     }
 }
 
+/// Which of a bank's registered commitments to list.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+#[serde(default)]
+pub struct CommitmentQuery {
+    /// Whether to list only the one that a cut-off would take now. Releases up to 0.5 ignore it.
+    pub current_only: bool,
+}
+
 /// What a header, or a page of them, includes.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize, IntoParams)]
 #[into_params(parameter_in = Query)]

@@ -21,6 +21,8 @@ use crate::model_store::ModelStore;
 use crate::participation::AdmissionAnswer;
 use crate::phases::PhaseLog;
 use crate::proving::TimedSubmission;
+use crate::registration_check::RegistrationChecks;
+use crate::round_choice::compute_remaining_time;
 use crate::shared::SharedState;
 use crate::{BankError, SendOptions};
 
@@ -68,6 +70,7 @@ pub struct Bank {
     pub(crate) prepared_submissions: Arc<Mutex<BTreeMap<Round, TimedSubmission>>>,
     /// The validators' last answer about the model that a holdout admits for a hosted bank.
     pub(crate) admitted_commitment: Arc<Mutex<Option<AdmissionAnswer>>>,
+    pub(crate) registration_checks: Arc<RegistrationChecks>,
     pub(crate) phases: Arc<PhaseLog>,
     /// The submissions up to this round have been pruned.
     pub(crate) pruned_round: Arc<AtomicU64>,
@@ -105,6 +108,7 @@ impl Bank {
             commitments: Arc::default(),
             prepared_submissions: Arc::default(),
             admitted_commitment: Arc::default(),
+            registration_checks: Arc::default(),
             phases: Arc::default(),
             pruned_round: Arc::default(),
         })
@@ -185,6 +189,11 @@ impl Bank {
         model: &PrivateModel,
     ) -> Result<Commitment, BankError> {
         Ok(self.commitments.get_or_compute(self.get_id(round)?, model))
+    }
+
+    /// Returns the time until the deadline of `round`, or zero if that has passed.
+    pub(crate) fn compute_remaining_time(&self, round: Round) -> Duration {
+        compute_remaining_time(self.get_reader(), round)
     }
 
     pub(crate) fn get_id(&self, round: Round) -> Result<BankId, BankError> {

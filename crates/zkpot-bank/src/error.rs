@@ -42,7 +42,7 @@ pub enum BankError {
     )]
     SchemaChange(ScheduledSchema),
     #[error(
-        "at cut-off round {0} the ledger held another registration for this bank, made from another \
+        "after round {0} the ledger held another registration for this bank, made from another \
          state directory or by someone else who had the key; registering again"
     )]
     ReplacedRegistration(Round),
@@ -99,6 +99,11 @@ pub enum BankError {
     Panic,
     #[error("a file operation or lock has not returned for {} s", .0.as_secs())]
     HungOperation(std::time::Duration),
+    #[error(
+        "key {key} of the key file is not a member bank's in round {round}, so the agent uses the \
+         previous key until it is, or until a restart"
+    )]
+    PreviousKeyInUse { key: PublicKey, round: Round },
     #[error("the configured key is not a member's, so the connections use the key of {0:?}")]
     BorrowedKey(String),
     #[error(

@@ -36,6 +36,7 @@ mod pruning;
 mod receipt_archive;
 mod receipt_report;
 mod registration;
+mod registration_check;
 mod round_choice;
 mod round_range;
 mod score_report;

@@ -11,7 +11,9 @@ use std::time::Duration;
 use zkpot_api::ErrorCode;
 use zkpot_client::{ReadError, SessionError, TransactionKind, get_time_ms};
 use zkpot_files::{Access, IfExists, lock_path, write_atomically};
-use zkpot_ledger::{BankId, Commitment, Header, Round, RoundBenchmark, Transaction};
+use zkpot_ledger::{
+    ACTIVATION_DELAY, BankId, Commitment, Header, Round, RoundBenchmark, Transaction,
+};
 use zkpot_model::PrivateModel;
 use zkpot_train::ModelFile;
 
@@ -24,6 +26,9 @@ use crate::{Bank, BankError, OutcomeName, ProgressEvent, SendOptions, SendReport
 const SEED_LOCK_NAME: &str = "seeds";
 /// How long a wait for a holdout pauses after a failed read.
 const OUTAGE_RETRY_DELAY: Duration = Duration::from_secs(1);
+/// A hosted bank waits for the admitted commitment for this fraction of the time until the deadline.
+const READ_TIME_DIVISOR: u32 = 8;
+const MIN_READ_DURATION: Duration = Duration::from_secs(1);
 
 /// A holdout, a bank, and its [`PlanInputs::refused_cutoff_round`].
 pub(crate) type AdmissionQuery = (RoundBenchmark, BankId, Option<Round>);
@@ -102,7 +107,7 @@ impl Bank {
     ) -> Result<SendReport, BankError> {
         let (model, mut is_first_step) = (model_file.get_private_model(), true);
         let (mut refused_cutoff_round, mut has_registered) = (None, false);
-        let mut has_waited = false;
+        let (mut has_waited, mut has_refuted) = (false, false);
         self.wait_for_deadline(0).await?;
         loop {
             let (round, outage) = (self.session.get_next_round(), outage.take());
@@ -160,6 +165,17 @@ impl Bank {
                     }
                 }
                 _ => {
+                    // A competing process that keeps registering must not prolong this call.
+                    if !has_refuted {
+                        let final_round = round.saturating_sub(ACTIVATION_DELAY);
+                        let check = Box::pin(self.refute_registration(final_round));
+                        let check = tokio::time::timeout(self.compute_remaining_time(round), check);
+                        if let Ok(refuted_round @ Some(_)) = check.await {
+                            refused_cutoff_round = refused_cutoff_round.max(refuted_round);
+                            has_refuted = true;
+                            continue;
+                        }
+                    }
                     (self.report_progress)(ProgressEvent::AwaitingHoldout { round });
                     self.wait_for_deadline(round).await?;
                     has_waited = true;
@@ -232,17 +248,28 @@ impl Bank {
         let saved = self.find_registration(cutoff_round).await?;
         let unrefuted = saved.filter(|saved| Some(saved.round) > inputs.refused_cutoff_round);
         // The answer to the submission confirms or refutes this, without a read before the proof.
-        // A processor relies on it for earlier models too, because it would need a read for each bank.
-        if let Some(SavedRegistration { commitment, has_current_key: true, .. }) = unrefuted
-            && (commitment == inputs.commitment
-                || (self.shared.is_processor && self.has_stored_model(commitment)))
+        // A processor relies on it for earlier models and keys too, because it would need a read for each bank.
+        if let Some(SavedRegistration { commitment, has_current_key, .. }) = unrefuted
+            && match self.shared.is_processor {
+                true => commitment == inputs.commitment || self.has_stored_model(commitment),
+                false => commitment == inputs.commitment && has_current_key,
+            }
         {
             return admit(commitment);
         }
         // This state directory may be old, restored or one of several.
         let (round, bank_id) = (inputs.round, self.get_id(inputs.round)?);
         let query = (benchmark, bank_id, inputs.refused_cutoff_round);
-        match (self.fetch_admitted_commitment(round, query).await, unrefuted) {
+        // Behind many other banks' reads, the submission of the present model gets the answer sooner.
+        let max_duration = match self.shared.is_processor
+            && inputs.refused_cutoff_round < Some(cutoff_round)
+        {
+            true => (self.compute_remaining_time(round) / READ_TIME_DIVISOR).max(MIN_READ_DURATION),
+            false => Duration::MAX,
+        };
+        let read = tokio::time::timeout(max_duration, self.fetch_admitted_commitment(round, query));
+        let Ok(result) = read.await else { return Ok(AdmittedModel::Unknown) };
+        match (result, unrefuted) {
             (Ok(Some(commitment)), _) => admit(commitment),
             (Ok(None), _) => Ok(AdmittedModel::Unregistered { cutoff_round }),
             // The outcome of that submission is the answer, also while no validator is reachable.

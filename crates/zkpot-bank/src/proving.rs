@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use tokio::time::{Instant, sleep_until, timeout_at};
 use zkpot_api::ErrorCode;
-use zkpot_client::{ReadError, SessionError, TransactionKind, get_time_ms, prove_submission};
+use zkpot_client::{ReadError, SessionError, TransactionKind, prove_submission};
 use zkpot_ledger::{
     BenchmarkDigest, Commitment, Header, PublicKey, RecordHash, Round, RoundBenchmark, Signer,
     Submission, Transaction,
@@ -146,9 +146,8 @@ impl Bank {
 
     /// Returns the time `margin_ms` before the deadline of `round`, or the present if that has passed.
     fn get_deadline(&self, round: Round, margin_ms: u64) -> Instant {
-        let timing = self.get_reader().get_configuration(round).timing;
-        let time_ms = timing.get_deadline_ms(round).saturating_sub(margin_ms);
-        Instant::now() + Duration::from_millis(time_ms.saturating_sub(get_time_ms()))
+        let margin = Duration::from_millis(margin_ms);
+        Instant::now() + self.compute_remaining_time(round).saturating_sub(margin)
     }
 
     /// Stores and returns `transaction`, unless another thread or process has stored a submission of

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use zkpot_api::ErrorCode;
-use zkpot_client::{ReadError, SessionError, get_time_ms};
+use zkpot_client::{LedgerReader, ReadError, SessionError, get_time_ms};
 use zkpot_ledger::{Round, Timing};
 
 use crate::{BankError, ProgressEvent};
@@ -51,6 +51,20 @@ pub(crate) async fn prove_before_deadline<T, F: Future<Output = Result<T, BankEr
 fn is_not_final(error: &BankError) -> bool {
     matches!(error, BankError::Session(SessionError::Read(ReadError::Absent { cause, .. }))
         if cause.get_code() == Some(ErrorCode::NotFinal))
+}
+
+/// Returns the time until the deadline of `round`, or zero if that has passed.
+pub(crate) fn compute_remaining_time(reader: &LedgerReader, round: Round) -> Duration {
+    let deadline_ms = reader.get_configuration(round).timing.get_deadline_ms(round);
+    Duration::from_millis(deadline_ms.saturating_sub(get_time_ms()))
+}
+
+/// Returns how long a transaction for `round` waits for a synchronization, before it is sent under the stored
+/// configuration. Silent validators can still admit it after the deadline, but only if it was sent in time.
+pub(crate) fn compute_synchronization_timeout(reader: &LedgerReader, round: Round) -> Duration {
+    const TIME_DIVISOR: u32 = 4;
+    const MIN_TIMEOUT: Duration = Duration::from_secs(2);
+    (compute_remaining_time(reader, round) / TIME_DIVISOR).max(MIN_TIMEOUT)
 }
 
 #[cfg(test)]

@@ -6,6 +6,7 @@ use zkpot_api::{ApiError, ErrorCode};
 use zkpot_client::{ReadError, RequestError, Session, SessionError, SubmitOptions, get_time_ms};
 use zkpot_ledger::{Body, Header, Round, Transaction, get_quorum_size};
 
+use crate::round_choice::compute_synchronization_timeout;
 use crate::{Bank, BankError, PhaseDurations, SendReport};
 
 /// How long after `retry_timeout` the last retry's answer is awaited.
@@ -92,12 +93,17 @@ impl SendOptions {
         self.retry_timeout.map(|timeout| MIN_TIMEOUT.max(timeout + LAST_ANSWER_TIMEOUT))
     }
 
-    /// Gives [`Bank::attempt_synchronization`] as long as a transaction.
+    /// Gives [`Bank::attempt_synchronization`] as long as a transaction. If the stored configuration lets the
+    /// bank send, it also leaves most of the open round for that.
     pub(crate) async fn limit_synchronization(
         &self,
         bank: &Bank,
     ) -> Result<Result<(), ReadError>, BankError> {
-        let timeout = self.get_timeout().unwrap_or(Duration::MAX);
+        let (mut timeout, round) =
+            (self.get_timeout().unwrap_or(Duration::MAX), bank.session.get_next_round());
+        if bank.get_id(round).is_ok() {
+            timeout = timeout.min(compute_synchronization_timeout(bank.get_reader(), round));
+        }
         tokio::time::timeout(timeout, bank.attempt_synchronization()).await.unwrap_or_else(|_| {
             let cause = ApiError::new(ErrorCode::NoQuorum, format!("no answer within {timeout:?}"));
             Ok(Err(ReadError::Failed {

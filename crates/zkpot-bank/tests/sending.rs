@@ -353,9 +353,7 @@ async fn one_refusal_in_an_exact_quorum_shows_the_limit_in_another_state_directo
     }
 }
 
-/// Expected to fail in its second case: see `journal/bug-lost-registration.md`.
 #[tokio::test]
-#[should_panic(expected = "with the lost receipt, the first step is AwaitingHoldout")]
 async fn register_and_submit_registers_again_if_the_record_lacks_its_saved_registration() {
     let fixture = Fixture::with_settings(10, |settings| {
         let curator = settings.validators[0].operator_key;

@@ -19,8 +19,8 @@ use serde::Serialize;
 use tokio::sync::Semaphore;
 use zkpot_api::{
     AdjacentEntries, BalancesResponse, BenchmarkRelease, CONFIGURATION_PAGE_LENGTH,
-    ConfigurationQuery, DownloadQuery, DownloadSize, EntryQuery, GatewayStatus, HeaderQuery,
-    Manifest, MembersQuery, MembersUpdate, PageQuery, RoundTimeline, Status,
+    CommitmentQuery, ConfigurationQuery, DownloadQuery, DownloadSize, EntryQuery, GatewayStatus,
+    HeaderQuery, Manifest, MembersQuery, MembersUpdate, PageQuery, RoundTimeline, Status,
     TRANSACTION_PAGE_LENGTH, TransactionQuery, WaitQuery, open_original, paths,
 };
 use zkpot_files::FileFormat;
@@ -360,9 +360,10 @@ impl Endpoint {
         &self,
         final_round: Round,
         bank_id: BankId,
+        query: CommitmentQuery,
     ) -> Result<Vec<Commitment>, RequestError> {
         let request = self.build_get(paths::ADMISSIBLE_COMMITMENTS, &[&final_round, &bank_id]);
-        self.fetch_value(request, SMALL_RESPONSE).await
+        self.fetch_value(request.query(&query), SMALL_RESPONSE).await
     }
 
     /// Returns a recorded transaction with its signature and proof.

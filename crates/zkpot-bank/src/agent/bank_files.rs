@@ -18,6 +18,7 @@ use zkpot_train::ModelFile;
 
 use super::Step;
 use super::bank_tasks::BankTasks;
+use super::hosting::{CONFIG_FILE, read_state_directory};
 use super::state::AgentState;
 use super::unchecked_rounds::load_unchecked_rounds;
 use crate::shared::acquire_expiring_permit;
@@ -189,7 +190,7 @@ impl KeyWatcher {
         let session =
             self.session.create_sibling((key, location), state_directory, keyring.clone());
         let session = Arc::new(session);
-        tasks.state.identities.set_key(&tasks.name, &session)?;
+        tasks.state.identities.set_key(tasks, &session)?;
         tasks.state.wakeup.notify_one();
         Ok(Some(session))
     }
@@ -209,6 +210,8 @@ pub(super) struct FileWatcher {
     bank: Bank,
     model_path: VersionedPath,
     directory: Option<HostedDirectory>,
+    /// A hosted bank's configuration file, when it last named the state directory in use.
+    config_path: Option<VersionedPath>,
     is_model_valid: bool,
     /// The key and id for which the stored copies have been unlocked.
     unlocked: Option<(PublicKey, Option<BankId>)>,
@@ -222,15 +225,26 @@ impl FileWatcher {
         directory: Option<HostedDirectory>,
     ) -> Self {
         let key = KeyWatcher::new(Arc::clone(&bank.session));
-        Self { tasks, key, bank, model_path, directory, is_model_valid: true, unlocked: None }
+        Self {
+            tasks,
+            key,
+            bank,
+            model_path,
+            directory,
+            config_path: None,
+            is_model_valid: true,
+            unlocked: None,
+        }
     }
 
-    /// Runs until a hosted bank's key or model is gone, or the receiver of `changes` is dropped.
+    /// Runs until a hosted bank's key or model is gone, it has another state directory, or the receiver of
+    /// `changes` is dropped.
     pub async fn watch_files(mut self, changes: Sender<FileChange>) -> Option<()> {
         loop {
             let (key_path, model_path) = (self.key.read_path(), self.model_path.read_again());
             if self.tasks.name.is_some()
-                && key_path.iter().chain([&model_path]).any(|p| p.is_absent())
+                && (key_path.iter().chain([&model_path]).any(|p| p.is_absent())
+                    || self.has_other_state_directory())
             {
                 return None;
             }
@@ -250,6 +264,25 @@ impl FileWatcher {
                 changes.send(change).await.ok()?;
             }
             sleep(self.tasks.state.get_step_interval()).await;
+        }
+    }
+
+    /// Reports a damaged configuration file, and keeps the state directory meanwhile.
+    fn has_other_state_directory(&mut self) -> bool {
+        let Some(HostedDirectory { path: directory, .. }) = &self.directory else { return false };
+        let path = VersionedPath::read_version(directory.join(CONFIG_FILE));
+        if self.config_path.as_ref() == Some(&path) {
+            return false;
+        }
+        match path.check_type().and_then(|()| Ok(read_state_directory(directory)?)) {
+            Ok(configured) => {
+                self.config_path = Some(path);
+                configured != self.bank.session.get_config().state_directory
+            }
+            Err(error) => {
+                self.tasks.report_error(Step::ReadKey, &error);
+                false
+            }
         }
     }
 

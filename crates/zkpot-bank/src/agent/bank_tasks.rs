@@ -1,5 +1,6 @@
 //! Runs one bank's tasks, and notices those that hang.
 
+use std::sync::atomic::AtomicBool;
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
 
@@ -22,6 +23,8 @@ pub(super) struct BankTasks {
     pub name: Option<Arc<str>>,
     /// Wakes the bank's agent.
     pub wakeup: Notify,
+    /// Whether a hosted bank has released its keys.
+    pub has_ended: AtomicBool,
     /// The polls that have blocked for a while, with the time at which that was noticed.
     slow_polls: Mutex<Vec<(Step, Instant)>>,
     reported_failures: Mutex<ReportedFailures>,
@@ -39,8 +42,15 @@ impl Drop for SlowPoll {
 
 impl BankTasks {
     pub fn new(state: &Arc<AgentState>, name: Option<Arc<str>>) -> Arc<Self> {
-        let (wakeup, slow_polls, reported_failures) = Default::default();
-        Arc::new(Self { state: Arc::clone(state), name, wakeup, slow_polls, reported_failures })
+        let (wakeup, has_ended, slow_polls, reported_failures) = Default::default();
+        Arc::new(Self {
+            state: Arc::clone(state),
+            name,
+            wakeup,
+            has_ended,
+            slow_polls,
+            reported_failures,
+        })
     }
 
     /// Runs `future`, which is a part of `step`, on threads that may block.

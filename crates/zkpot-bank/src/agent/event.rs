@@ -33,6 +33,17 @@ pub enum Step {
     ListBanks,
 }
 
+impl Step {
+    /// Returns whether this step for `round` can only have started while the clock was ahead of `open_round`.
+    pub(super) fn is_early(self, round: Round, open_round: Round) -> bool {
+        match self {
+            Self::Prepare => round > open_round + 1,
+            Self::CheckInclusion => round >= open_round,
+            _ => round > open_round,
+        }
+    }
+}
+
 /// One line of the agent's JSON output.
 #[derive(Debug, Serialize)]
 pub struct BankEvent {

@@ -28,7 +28,7 @@ const MODEL_FILE: &str = "model.zkm";
 /// The bank's own passphrase, which replaces the agent's.
 const PASSPHRASE_FILE: &str = "passphrase";
 /// The bank's configuration for other commands. The agent takes only its `state_directory`.
-const CONFIG_FILE: &str = "bank.toml";
+pub(super) const CONFIG_FILE: &str = "bank.toml";
 /// The cache of file keys is stored after this time without a new key, and otherwise at the interval below.
 const KEY_CACHE_IDLE_TIME: Duration = Duration::from_secs(2);
 const KEY_CACHE_INTERVAL: Duration = Duration::from_secs(60);
@@ -43,6 +43,14 @@ pub(super) fn list_names(directory: &Path) -> Result<BTreeSet<OsString>, FileErr
     let mut names = names.map_err(describe_io(directory))?;
     names.retain(|name| !name.as_encoded_bytes().starts_with(b"."));
     Ok(names)
+}
+
+/// Returns the state directory of the bank in `directory`.
+pub(super) fn read_state_directory(directory: &Path) -> Result<PathBuf, FileError> {
+    Ok(match directory.join(CONFIG_FILE) {
+        path if path.exists() => ClientConfig::read_file(&path)?.state_directory,
+        _ => directory.join(ClientConfig::new("", None).state_directory),
+    })
 }
 
 /// Stores `cache` whenever its keys have stopped growing, and at intervals while they grow.
@@ -66,7 +74,7 @@ struct Membership(Arc<BankTasks>);
 impl Membership {
     fn add_bank(tasks: &Arc<BankTasks>, bank: &Bank) -> Result<Self, BankError> {
         let public_key = bank.session.get_key()?.get_public_key();
-        tasks.state.identities.set_key(&tasks.name, &bank.session)?;
+        tasks.state.identities.set_key(tasks, &bank.session)?;
         tasks.state.shared.bank_count.fetch_add(1, Ordering::Relaxed);
         tasks.report_event(Event::BankAdded { public_key });
         // The supervisor may be waiting for a key.
@@ -78,7 +86,7 @@ impl Membership {
 impl Drop for Membership {
     fn drop(&mut self) {
         self.0.state.shared.bank_count.fetch_sub(1, Ordering::Relaxed);
-        self.0.name.iter().for_each(|name| self.0.state.identities.remove_key(name));
+        self.0.state.identities.remove_keys(&self.0);
     }
 }
 
@@ -86,8 +94,8 @@ impl Drop for Membership {
 pub(super) struct Subdirectory {
     tasks: Arc<BankTasks>,
     path: PathBuf,
-    /// It remembers its key derivations between attempts at one directory, with or without a passphrase file.
-    keyring: Option<((HostedDirectory, bool), Keyring)>,
+    /// It remembers its key derivations between attempts at one directory.
+    keyring: Option<(HostedDirectory, Keyring)>,
 }
 
 impl Subdirectory {
@@ -156,10 +164,7 @@ impl Subdirectory {
         let state = &self.tasks.state;
         let location = KeyLocation::File(key_path.to_owned());
         let key = location.open_key(&keyring).map_err(SessionError::from)?;
-        let state_directory = match self.path.join(CONFIG_FILE) {
-            path if path.exists() => ClientConfig::read_file(&path)?.state_directory,
-            _ => self.path.join(ClientConfig::new("", None).state_directory),
-        };
+        let state_directory = read_state_directory(&self.path)?;
         let session = state.session.create_sibling((key, location), state_directory, keyring);
         let bank = Bank::from_session(session, Arc::clone(&state.shared))?;
         Ok(Bank { name: self.tasks.name.clone(), ..bank })
@@ -167,12 +172,10 @@ impl Subdirectory {
 
     /// Returns the bank's own keyring, so that no other bank's passphrase is tried or used for its files.
     fn load_keyring(&mut self, directory: &HostedDirectory) -> Keyring {
-        let own_path =
-            Some(self.path.join(PASSPHRASE_FILE)).filter(|p| p.symlink_metadata().is_ok());
-        let source = (directory.clone(), own_path.is_some());
-        self.keyring.take_if(|(known_source, _)| *known_source != source);
-        let agent_keyring = self.tasks.state.session.get_keyring();
-        let create_keyring = || (source, agent_keyring.create_sibling(own_path));
+        self.keyring.take_if(|(known, _)| known != directory);
+        let (agent_keyring, own_path) =
+            (self.tasks.state.session.get_keyring(), self.path.join(PASSPHRASE_FILE));
+        let create_keyring = || (directory.clone(), agent_keyring.create_sibling(Some(own_path)));
         self.keyring.get_or_insert_with(create_keyring).1.clone()
     }
 }

@@ -56,6 +56,7 @@ pub(super) async fn synchronize_configuration(
             (read, _) => break read?,
         }
     };
+    state.identities.end_search();
     if state.shared.is_processor {
         // The answer may have changed the validators, or shown that another key is better.
         state.identities.select_key()?;

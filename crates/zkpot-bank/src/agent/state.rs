@@ -24,6 +24,8 @@ const STEP_INTERVAL_DIVISOR: u64 = 8;
 pub(super) struct LedgerProgress {
     /// The last round in which a synchronization has ended, successfully or not.
     pub attempted_round: Round,
+    /// The last round whose first synchronization has taken too long to wait for.
+    pub overdue_round: Round,
     /// The last round in which a quorum has answered one.
     pub answered_round: Round,
     /// The last round whose configuration a quorum has confirmed.

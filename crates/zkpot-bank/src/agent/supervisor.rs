@@ -8,9 +8,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tokio::sync::mpsc::UnboundedReceiver;
-use tokio::task::JoinSet;
+use tokio::task::{AbortHandle, JoinSet};
 use tokio::time::{Instant, sleep, sleep_until};
-use zkpot_client::get_time_ms;
 use zkpot_files::FileError;
 use zkpot_ledger::{Digest, PublicKey, Round};
 use zkpot_secrets::KeyCache;
@@ -23,6 +22,7 @@ use super::ledger_steps::{prefetch_benchmark, synchronize_configuration};
 use super::state::{AgentState, LedgerProgress, STEP_INTERVAL};
 use super::{BankEvent, Event, Step};
 use crate::BankError;
+use crate::round_choice::{compute_remaining_time, compute_synchronization_timeout};
 use crate::shared::BlockingExecutor;
 
 /// How often the end of a run checks whether its last events are written.
@@ -55,7 +55,9 @@ pub(super) struct Supervisor {
     /// By the name of the subdirectory, which is empty for a lone bank.
     banks: BTreeMap<OsString, Arc<BankTasks>>,
     tasks: JoinSet<Completion>,
-    running_steps: BTreeSet<(Step, Round)>,
+    running_steps: BTreeMap<(Step, Round), AbortHandle>,
+    /// The round of the last synchronization, and when the banks stop waiting for its first one.
+    overdue_time: Option<(Round, Instant)>,
     /// The last round whose download has started.
     prefetching_round: Round,
     /// The round and the key of the last synchronization that has started.
@@ -75,7 +77,8 @@ impl Supervisor {
             directory,
             banks: BTreeMap::new(),
             tasks: JoinSet::new(),
-            running_steps: BTreeSet::new(),
+            running_steps: BTreeMap::new(),
+            overdue_time: None,
             prefetching_round: 0,
             last_attempt: (0, None),
             warning_times: BTreeMap::new(),
@@ -129,9 +132,10 @@ impl Supervisor {
             tokio::select! {
                 () = sleep_until(next_step_time) => next_step_time = self.start_steps(),
                 () = state.wakeup.notified() => self.start_synchronization(false),
-                Some(result) = self.tasks.join_next() => {
-                    self.finish_task(result.unwrap_or_else(|error| resume_unwind(error.into_panic())));
-                }
+                Some(result) = self.tasks.join_next() => match result {
+                    Ok(completion) => self.finish_task(completion),
+                    Err(error) => error.try_into_panic().into_iter().for_each(|payload| resume_unwind(payload)),
+                },
                 Some(event) = events.recv() => report_event(event)?,
             }
         }
@@ -165,16 +169,37 @@ impl Supervisor {
 
     /// Starts the steps that are due, and returns when to do so again.
     fn start_steps(&mut self) -> Instant {
+        self.cancel_early_steps();
         self.start_listing();
         self.start_synchronization(true);
+        let overdue_time = self.update_overdue_round();
         self.start_prefetch();
         self.wake_banks();
         self.report_problems();
         let reader = self.state.get_reader();
-        let deadline_ms =
-            reader.get_chain().get_newest().timing.get_deadline_ms(reader.get_open_round());
-        let remaining = Duration::from_millis(deadline_ms.saturating_sub(get_time_ms()));
-        Instant::now() + STEP_INTERVAL.min(remaining)
+        let remaining = compute_remaining_time(reader, reader.get_open_round());
+        let next_time = Instant::now() + STEP_INTERVAL.min(remaining);
+        overdue_time.map_or(next_time, |time| time.min(next_time))
+    }
+
+    /// Cancels the steps that started while the clock was ahead.
+    fn cancel_early_steps(&mut self) {
+        let open_round = self.state.session.get_next_round();
+        let early =
+            self.running_steps.extract_if(.., |&(step, round), _| step.is_early(round, open_round));
+        early.for_each(|(_, handle)| handle.abort());
+    }
+
+    /// Lets the banks send if the round's first synchronization is overdue, or else returns when it will be.
+    fn update_overdue_round(&self) -> Option<Instant> {
+        let ((round, time), mut progress) = (self.overdue_time?, self.state.lock_progress());
+        if progress.attempted_round == round {
+            return None;
+        } else if time <= Instant::now() {
+            progress.overdue_round = round;
+            return None;
+        }
+        Some(time)
     }
 
     fn start_listing(&mut self) {
@@ -194,12 +219,13 @@ impl Supervisor {
         let progress = state.get_progress();
         if (round > state.last_round && progress.requested_round != round)
             || self.is_key_pending()
-            || self.running_steps.contains(&(Step::Synchronize, round))
+            || self.running_steps.contains_key(&(Step::Synchronize, round))
         {
             return;
         }
         if self.last_attempt.0 != round {
-            state.identities.clear_refused_keys();
+            let timeout = compute_synchronization_timeout(state.get_reader(), round);
+            self.overdue_time = Some((round, Instant::now() + timeout));
         }
         if let Err(error) = state.identities.select_key() {
             self.own_tasks.report_error(Step::ReadKey, &error);
@@ -225,7 +251,7 @@ impl Supervisor {
         if self.prefetching_round != open_round + 1
             && open_round < state.last_round
             && state.get_progress().attempted_round == open_round.max(1)
-            && !self.running_steps.contains(&(Step::Prepare, open_round))
+            && !self.running_steps.contains_key(&(Step::Prepare, open_round))
         {
             self.prefetching_round = open_round + 1;
             self.start_step(
@@ -242,9 +268,9 @@ impl Supervisor {
         round: Round,
         future: impl Future<Output = Result<(), BankError>> + Send + 'static,
     ) {
-        self.running_steps.insert((step, round));
         let future = self.executor.clone().run_future(future, || ());
-        self.tasks.spawn(async move { Completion::Step(step, round, future.await) });
+        let handle = self.tasks.spawn(async move { Completion::Step(step, round, future.await) });
+        self.running_steps.insert((step, round), handle);
     }
 
     fn finish_task(&mut self, completion: Completion) {

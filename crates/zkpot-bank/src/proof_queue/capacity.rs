@@ -28,8 +28,8 @@ impl Capacity {
         self.limit_thread_count(share.min(bound.as_nanos() / MIN_BOUND_PER_THREAD.as_nanos()) as _)
     }
 
-    /// Returns the class of a proof whose CPU time has `bound`. A lower class precedes even an earlier round,
-    /// or a model that is too large for any round would keep the others from proving ahead.
+    /// Returns the class of a proof whose CPU time has `bound`. A lower class precedes even a late proof of an
+    /// earlier round, or a model that is too large for any round would keep the others from proving ahead.
     pub fn classify_bound(self, bound: Duration) -> u32 {
         if self.is_divided { bound.as_millis().max(1).ilog(CLASS_RATIO) } else { 0 }
     }

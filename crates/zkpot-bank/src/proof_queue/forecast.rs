@@ -8,7 +8,7 @@ use serde::Serialize;
 use tokio::time::Instant;
 use zkpot_ledger::Round;
 
-use super::{QueueState, get_cpu_time};
+use super::{JobOrder, Priority, QueueState, get_cpu_time};
 
 /// A measurement has this fraction of the weight in the mean.
 const MEASUREMENT_DIVISOR: f64 = 8.0;
@@ -51,17 +51,24 @@ impl Measurements {
 }
 
 impl QueueState {
+    /// Returns the CPU time that a queued proof still needs, and its duration if nothing precedes it.
+    pub(super) fn forecast_job(&self, priority: &Priority, now: Instant) -> (Duration, Duration) {
+        let (execution, ratio) =
+            (self.executions.get(priority), self.measurements.get_ratio(priority.bound));
+        let remaining = (self.jobs[priority].cpu_time.mul_f64(ratio))
+            .saturating_sub(execution.map_or(Duration::ZERO, |e| get_cpu_time(e, now)));
+        let thread_count = execution.map_or(usize::MAX, |execution| execution.thread_count);
+        (remaining, remaining / self.capacity.limit_thread_count(thread_count) as u32)
+    }
+
     /// Returns a warning for each round that is expected to have a late proof.
     pub(super) fn list_warnings(&self, now: Instant) -> Vec<DeadlineWarning> {
         let mut busy_time = now;
         // Each warning has the time that its round's late proofs lack.
         let mut warnings = BTreeMap::<Round, (DeadlineWarning, Duration)>::new();
-        for (priority, job) in self.jobs.iter().filter(|(_, job)| job.result_sender.is_some()) {
-            let execution = self.executions.get(priority);
-            let remaining = (job.cpu_time.mul_f64(self.measurements.get_ratio(priority.bound)))
-                .saturating_sub(execution.map_or(Duration::ZERO, |e| get_cpu_time(e, now)));
-            let thread_count = execution.map_or(usize::MAX, |execution| execution.thread_count);
-            let own_time = remaining / self.capacity.limit_thread_count(thread_count) as u32;
+        let jobs = JobOrder::new(self, now).iterate_jobs(self);
+        for (priority, job) in jobs.filter(|(_, job)| job.result_sender.is_some()) {
+            let (remaining, own_time) = self.forecast_job(priority, now);
             let (start_time, shared_time) = (busy_time, remaining / self.capacity.get_throughput());
             // A late proof is cancelled.
             busy_time = (start_time + shared_time).min(job.deadline).max(start_time);

@@ -1,11 +1,13 @@
 //! Runs a process's proofs within its cores and memory.
 //!
-//! The class of the smallest models comes first, in a class the earliest round, and in a round the cheapest
-//! proof, so that as many banks as possible are on time. A running proof is paused for one that precedes it, and is cancelled and queued again if
-//! that one needs its memory. So a large model delays no smaller one.
+//! The proofs of the earliest round that can still end in time come first. Then comes the class of the smallest
+//! models, in a class the earliest round, and in a round the cheapest proof, so that as many banks as possible
+//! are on time. A running proof is paused for one that precedes it, and is cancelled and queued again if that
+//! one needs its memory. So a large model costs no smaller one its round.
 
 mod capacity;
 mod forecast;
+mod order;
 mod release_time;
 mod size;
 #[cfg(test)]
@@ -28,10 +30,11 @@ use self::capacity::Capacity;
 pub(crate) use self::capacity::count_lone_threads;
 pub use self::forecast::DeadlineWarning;
 use self::forecast::Measurements;
+use self::order::JobOrder;
 use self::release_time::{ProofHistory, QueuedProof};
 pub(crate) use self::size::ProofSize;
 use crate::BankError;
-use crate::memory::read_available_memory;
+use crate::memory::{fix_allocator_thresholds, read_available_memory};
 
 /// The available memory is read at most this often, and only while no proof holds any.
 const MEMORY_READ_INTERVAL: Duration = Duration::from_secs(1);
@@ -146,6 +149,7 @@ impl Drop for JobHandle<'_> {
 impl ProofQueue {
     /// Creates a queue that divides the cores among many banks if `is_divided`.
     pub fn new(is_divided: bool) -> Self {
+        fix_allocator_thresholds();
         Self::with_limits(0, is_divided, read_available_memory)
     }
 
@@ -257,7 +261,8 @@ impl ProofQueue {
         let (mut thread_count, mut blocked) = (0, None);
         let limit_bytes = state.memory_limit.map_or(u64::MAX, |(bytes, _)| bytes);
         let mut used_bytes: u64 = state.executions.keys().map(|p| state.jobs[p].memory_bytes).sum();
-        for (&priority, job) in &state.jobs {
+        let order = JobOrder::new(state, Instant::now());
+        for (&priority, job) in order.iterate_jobs(state) {
             if thread_count >= state.capacity.core_count {
                 break;
             }
@@ -282,7 +287,7 @@ impl ProofQueue {
             self.start_job(state, priority, thread_count);
         }
         if let Some(priority) = blocked {
-            state.free_memory(priority, limit_bytes);
+            state.free_memory(order, priority, limit_bytes);
         }
         let now = Instant::now();
         for (priority, execution) in &mut state.executions {
@@ -369,13 +374,18 @@ impl QueueState {
     }
 
     /// Cancels the last executions, if that lets the job at `blocked` fit in `limit_bytes`.
-    fn free_memory(&mut self, blocked: Priority, limit_bytes: u64) {
+    fn free_memory(&mut self, order: JobOrder, blocked: Priority, limit_bytes: u64) {
+        let mut priorities = Vec::from_iter(self.executions.keys().copied().chain([blocked]));
+        priorities.sort_by_cached_key(|priority| (!order.is_urgent(self, priority), *priority));
+        let blocked_index = priorities.iter().position(|priority| *priority == blocked);
+        let (required, following) = priorities.split_at(blocked_index.unwrap_or_default() + 1);
         let get_bytes = |priority: &Priority| self.jobs[priority].memory_bytes;
-        let preceding = self.executions.range(..blocked).filter(|(_, e)| e.guard.is_some());
-        let required_bytes =
-            get_bytes(&blocked) + preceding.map(|(priority, _)| get_bytes(priority)).sum::<u64>();
+        let is_live =
+            |priority: &&Priority| self.executions.get(priority).is_none_or(|e| e.guard.is_some());
+        let required_bytes: u64 = required.iter().filter(is_live).map(get_bytes).sum();
         let Some(mut free_bytes) = limit_bytes.checked_sub(required_bytes) else { return };
-        for (priority, execution) in self.executions.range_mut(blocked..) {
+        for priority in following {
+            let execution = self.executions.get_mut(priority).expect("only `blocked` has none");
             match free_bytes.checked_sub(get_bytes(priority)) {
                 Some(bytes) if execution.guard.is_some() => free_bytes = bytes,
                 _ => execution.guard = None,

@@ -67,7 +67,10 @@ impl ProofHistory {
             let is_earlier = other.priority.round < round;
             if is_earlier { end_time.min(other.deadline).max(start_time) } else { end_time }
         };
-        let list_preceding = || others().filter(|other| other.priority < own.priority);
+        // Whether a larger proof of an earlier round goes first depends on its secret estimate.
+        let list_preceding = || {
+            others().filter(|other| other.priority < own.priority || other.priority.round < round)
+        };
         let first_time = self.0.first().map_or(own.queue_time, |first| first.queue_time);
         let earlier = list_preceding().filter(|other| other.priority.index < index);
         let mut busy_time = earlier.fold(first_time, append_proof).max(own.queue_time)

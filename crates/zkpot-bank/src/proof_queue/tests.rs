@@ -81,7 +81,9 @@ async fn a_proof_is_paused_for_a_smaller_one_and_for_a_similar_one_of_an_earlier
         ["first running 1", "second running 1", "large paused 2"]
     );
     let urgent = TestProof::queue(&queue, "urgent", 1, build_size(16, 50_000)).await;
-    let hopeless = TestProof::queue(&queue, "hopeless", 1, build_size(1_024, 50_000)).await;
+    let mut size = build_size(1_024, 50_000);
+    size.estimate.cpu_time = 10 * ROUND_DURATION;
+    let hopeless = TestProof::queue(&queue, "hopeless", 1, size).await;
     let expected = ["urgent running 2", "first paused 1", "second paused 1", "large paused 2"];
     assert_eq!(describe_executions(&queue), expected);
     urgent.finish().await;
@@ -92,6 +94,16 @@ async fn a_proof_is_paused_for_a_smaller_one_and_for_a_similar_one_of_an_earlier
     assert_eq!(describe_executions(&queue), ["large running 2"]);
     large.finish().await;
     assert!(queue.lock_state().jobs.is_empty());
+}
+
+#[tokio::test]
+async fn a_large_proof_that_can_end_in_time_precedes_smaller_ones_of_the_next_round() {
+    let queue = ProofQueue::with_limits(1, true, || MEMORY_LIMIT);
+    let _next = TestProof::queue(&queue, "next", 2, build_size(16, 50_000)).await;
+    let _large = TestProof::queue(&queue, "large", 1, build_size(1_024, 50_000)).await;
+    assert_eq!(describe_executions(&queue), ["next paused 1", "large running 1"]);
+    let _small = TestProof::queue(&queue, "small", 1, build_size(16, 50_000)).await;
+    assert_eq!(describe_executions(&queue), ["small running 1", "next paused 1", "large paused 1"]);
 }
 
 #[tokio::test]

@@ -31,6 +31,8 @@ const BATCH_RULES_VERSION: u32 = 4;
 const SINGLE_SEND_INTERVAL: Duration = Duration::from_millis(40);
 /// A transaction counts as in flight for this long at most.
 const MAX_SEND_DURATION: Duration = Duration::from_secs(60);
+/// The reads that submissions wait for. Each takes one connection to a third of the validators.
+const MAX_CONCURRENT_READ_COUNT: usize = 8;
 
 /// The state that the banks of a processor share. A lone bank has its own.
 pub(crate) struct SharedState {
@@ -46,7 +48,7 @@ pub(crate) struct SharedState {
     send_permits: Arc<Semaphore>,
     next_send_time: Mutex<Instant>,
     /// Each read needs a connection, so those about one bank take turns.
-    read_permit: Semaphore,
+    read_permits: Semaphore,
     background_read_permit: Semaphore,
 }
 
@@ -61,7 +63,7 @@ impl SharedState {
             replays: SingleFlight::default(),
             send_permits: Arc::new(Semaphore::new(MAX_BATCHED_SEND_COUNT)),
             next_send_time: Mutex::new(Instant::now()),
-            read_permit: Semaphore::new(1),
+            read_permits: Semaphore::new(MAX_CONCURRENT_READ_COUNT),
             background_read_permit: Semaphore::new(1),
         })
     }
@@ -102,7 +104,7 @@ impl SharedState {
     /// Waits for a hosted bank's turn to read something that its submission needs. The holder must not
     /// call the file system.
     pub async fn acquire_read_permit(&self) -> Option<SemaphorePermit<'_>> {
-        self.is_processor.then_some(self.read_permit.acquire())?.await.ok()
+        self.is_processor.then_some(self.read_permits.acquire())?.await.ok()
     }
 
     /// Like [`Self::acquire_read_permit`], for a read that no round waits for.

@@ -39,6 +39,8 @@ pub struct LedgerReader {
     member_cache: Arc<MemberCache>,
     /// Only [`LedgerReader::share_results`] sets it.
     shared_results: Option<Arc<SharedResults>>,
+    /// Only [`LedgerReader::to_background`] sets it.
+    is_background: bool,
 }
 
 impl LedgerReader {
@@ -46,7 +48,13 @@ impl LedgerReader {
     pub fn new(trusted: Arc<Configuration>, connections: ConnectionSet) -> Self {
         let configurations = ConfigurationTracker::new(trusted, connections);
         let records = Arc::new(RecordLinker::new(configurations.clone()));
-        Self { configurations, records, member_cache: Arc::default(), shared_results: None }
+        Self {
+            configurations,
+            records,
+            member_cache: Arc::default(),
+            shared_results: None,
+            is_background: false,
+        }
     }
 
     /// Returns the connections that all reads use.

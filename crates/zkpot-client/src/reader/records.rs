@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tokio::time::{Instant, sleep};
-use zkpot_api::BalancesResponse;
+use zkpot_api::{BalancesResponse, CommitmentQuery};
 use zkpot_ledger::{
     BankId, BodyKind, ChainError, Commitment, Configuration, ConfigurationChain, Ed25519,
     FinalHeader, FinalRecord, Header, InclusionProof, LedgerState, RecordHash, RecordHeader, Round,
@@ -12,6 +12,7 @@ use zkpot_ledger::{
 };
 
 use super::LedgerReader;
+use super::round_results::EntrySource;
 use crate::endpoint::REPORT_WAIT;
 use crate::query::{BULK_HEDGE_DELAY, HEDGE_DELAY};
 use crate::read_error::{check_answer, is_absence, is_denial};
@@ -138,9 +139,10 @@ impl LedgerReader {
         round: Round,
         id: TransactionId,
     ) -> Result<Option<Verified<InclusionProof>>, ReadError> {
-        if let Some(results) = Box::pin(self.fetch_shared_results(round)).await? {
-            return Ok(results.prove_inclusion(id));
-        }
+        let _permit = match Box::pin(self.choose_entry_source(round)).await? {
+            EntrySource::Record(results) => return Ok(results.prove_inclusion(id)),
+            EntrySource::Validator(permit) => permit,
+        };
         let hash = self.fetch_record_hash(round).await?;
         let fetch = |endpoint: Arc<Endpoint>| async move {
             let proof = self.fetch_inclusion_proof_from(&endpoint, round, id, REPORT_WAIT).await?;
@@ -242,11 +244,33 @@ impl LedgerReader {
         bank_id: BankId,
     ) -> Result<Vec<Commitment>, ReadError> {
         let fetch = |endpoint: Arc<Endpoint>| async move {
-            endpoint.fetch_admissible_commitments(final_round, bank_id).await
+            endpoint
+                .fetch_admissible_commitments(final_round, bank_id, CommitmentQuery::default())
+                .await
         };
         self.get_validators()
             .query_agreement(format!("the registrations after round {final_round}"), fetch)
             .await
+    }
+
+    /// Returns whether f + 1 validators say that `commitment` is not the registration of `bank_id`, as of
+    /// `final_round` or a later round. Every bank asks this in every round, so one validator can deny it.
+    pub async fn is_registration_replaced(
+        &self,
+        final_round: Round,
+        bank_id: BankId,
+        commitment: Commitment,
+    ) -> Result<bool, ReadError> {
+        let fetch = |endpoint: Arc<Endpoint>| async move {
+            let query = CommitmentQuery { current_only: true };
+            let current =
+                endpoint.fetch_admissible_commitments(final_round, bank_id, query).await?;
+            Ok(!current.contains(&commitment))
+        };
+        let (validators, resource) =
+            (self.get_validators(), format!("the registration after round {final_round}"));
+        Ok(validators.query_any(resource.clone(), BULK_HEDGE_DELAY, fetch).await?
+            && validators.query_agreement(resource, fetch).await?)
     }
 
     /// Returns a state at the end of a period up to `round`, normally the last one, or else the genesis.

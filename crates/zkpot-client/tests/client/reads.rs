@@ -261,6 +261,39 @@ async fn hosted_banks_share_one_wait_and_one_record() {
 }
 
 #[tokio::test]
+async fn many_hosted_banks_share_an_old_record_and_one_reads_only_its_entry() {
+    let cluster = MockCluster::start(20).await;
+    let consortium = cluster.get_consortium();
+    let [single, shared] = [(1, 1), (2, 24)].map(|(round, count)| {
+        let sign =
+            |index| consortium.sign_submission(index as usize % 3, round, index, Bytes::new());
+        let transactions = Vec::from_iter((0..count).map(sign));
+        cluster.lock_ledger().append_round(&transactions);
+        transactions
+    });
+    let reader = cluster.create_reader().share_results();
+    assert!(reader.wait_for_result(single[0].get_header()).await.unwrap().is_some());
+    let reads = shared.iter().map(|transaction| reader.wait_for_result(transaction.get_header()));
+    assert!(futures::future::try_join_all(reads).await.unwrap().iter().all(Option::is_some));
+    let ledger = cluster.lock_ledger();
+    let ids = ledger.read_uris.iter().filter_map(|uri| uri.strip_prefix("/v1/records/2/entries/"));
+    let ids = std::collections::BTreeSet::from_iter(ids);
+    assert!(ids.len() <= 2, "{ids:?}");
+    assert_eq!(Vec::from_iter(&ledger.read_records), [&2]);
+}
+
+#[tokio::test]
+async fn a_downloaded_benchmark_is_used_although_it_cannot_be_stored() {
+    let (cluster, directory) = (MockCluster::start(1).await, tempfile::tempdir().unwrap());
+    let benchmark = SyntheticPopulation::new(1, 4).unwrap().generate_benchmark(0, 200, [0; 32]);
+    let digest = BenchmarkDigest(benchmark.as_ref().unwrap().get_digest());
+    cluster.lock_ledger().benchmark = Some(benchmark.unwrap().into());
+    let session = cluster.open_session(&directory);
+    std::fs::create_dir_all(session.get_state_path(format!("benchmarks/{digest}.zkb"))).unwrap();
+    assert_eq!(session.load_benchmark(digest).await.unwrap().get_digest(), digest.0);
+}
+
+#[tokio::test]
 async fn hosted_banks_share_the_read_of_an_earlier_header() {
     let cluster = start_cluster().await;
     let reader = cluster.create_reader().share_results();

@@ -2,10 +2,10 @@
 
 use axum::extract::State;
 use axum::response::Response;
-use zkpot_api::{ApiError, ErrorCode, paths};
+use zkpot_api::{ApiError, CommitmentQuery, ErrorCode, paths};
 use zkpot_ledger::{BankId, Commitment, Ed25519, Round};
 
-use super::request::PathParameters;
+use super::request::{PathParameters, QueryParameters};
 use super::response::{ApiResult, Failure, Responder};
 use super::{ApiState, check_recovered};
 
@@ -37,12 +37,13 @@ pub(super) async fn get_admitted_commitment(
 #[utoipa::path(
     get,
     path = paths::ADMISSIBLE_COMMITMENTS,
-    params(("round" = u64, Path), ("bank_id" = u32, Path)),
+    params(("round" = u64, Path), ("bank_id" = u32, Path), CommitmentQuery),
     responses((status = 200, body = Vec<Commitment>), (status = "default", body = ApiError))
 )]
 pub(super) async fn list_admissible_commitments(
     State(api): ApiState,
     PathParameters((round, bank_id)): PathParameters<(Round, BankId)>,
+    QueryParameters(query): QueryParameters<CommitmentQuery>,
     responder: Responder,
 ) -> ApiResult<Response> {
     let view = api.view.get_ledger_view();
@@ -50,5 +51,11 @@ pub(super) async fn list_admissible_commitments(
     if view.ledger.get_round() < round {
         return Err(Failure::new(ErrorCode::NotFinal, format!("round {round} is not final")));
     }
-    Ok(responder.build_response(&Vec::from_iter(view.ledger.list_admissible_commitments(bank_id))))
+    let commitments = match query.current_only {
+        true => {
+            Vec::from_iter(view.ledger.get_registration(bank_id).map(|(_, body)| body.commitment))
+        }
+        false => Vec::from_iter(view.ledger.list_admissible_commitments(bank_id)),
+    };
+    Ok(responder.build_response(&commitments))
 }

@@ -72,9 +72,7 @@ fn an_agent_registers_again_in_the_first_round_of_a_new_key() {
     assert_eq!(saved.count(), 2);
 }
 
-/// Expected to fail: the agent learns of the other registration only when a holdout refuses its model.
 #[test]
-#[should_panic(expected = "the agent has not registered its model again")]
 fn an_agent_registers_again_after_another_registration_under_its_key() {
     let cluster = start_cluster(1, 2000, 0);
     let agent = cluster.spawn_command(format!("agent {} --model model-0", select_bank(0)));
@@ -82,12 +80,8 @@ fn an_agent_registers_again_after_another_registration_under_its_key() {
     cluster.write_text("other.toml", "genesis = 'genesis.zkc'\nkey = 'bank-0/bank.key'");
     let other = cluster.run_command("model register model-1 --config other.toml").unwrap();
     let round = other["round"].as_u64().unwrap();
-    cluster.read_record(round + 3);
-    let is_later = |event: &Value| event["round"].as_u64() > Some(round);
-    assert!(
-        list_events(&agent, "registration").iter().any(is_later),
-        "the agent has not registered its model again"
-    );
+    // No holdout ever refuses the model.
+    wait_for_event(&agent, "registration", round + 1);
 }
 
 /// Expected to fail: the validators deny a frozen key as they do an unknown one.

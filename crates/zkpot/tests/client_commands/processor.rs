@@ -14,7 +14,7 @@ use crate::cluster::{AUDITOR, Cluster, Process, Workspace, select_bank, wait_unt
 use crate::rolling::{is_ranked, list_events, spawn_curator, start_cluster};
 
 /// Replaces `target` with a copy of `source`, atomically.
-fn copy_file(workspace: &Workspace, source: &str, target: &str) {
+pub fn copy_file(workspace: &Workspace, source: &str, target: &str) {
     let target = workspace.get_path(target);
     fs::create_dir_all(target.parent().unwrap()).unwrap();
     fs::copy(workspace.get_path(source), workspace.get_path("next")).unwrap();
@@ -22,7 +22,7 @@ fn copy_file(workspace: &Workspace, source: &str, target: &str) {
 }
 
 /// Creates the subdirectory `path` with the key of a bank.
-fn host_bank(workspace: &Workspace, path: &str, bank_index: usize, model: &str) {
+pub fn host_bank(workspace: &Workspace, path: &str, bank_index: usize, model: &str) {
     copy_file(workspace, &format!("bank-{bank_index}/bank.key"), &format!("{path}/bank.key"));
     copy_file(workspace, model, &format!("{path}/model.zkm"));
 }
@@ -32,7 +32,7 @@ fn wait_for_event(agent: &Process, description: &str, is_match: impl Fn(&Value) 
     agent.read_lines().into_iter().find(is_match).unwrap()
 }
 
-fn wait_for_result(agent: &Process, bank: &str, min_round: u64) -> Value {
+pub fn wait_for_result(agent: &Process, bank: &str, min_round: u64) -> Value {
     wait_for_event(agent, &format!("{bank} has a result"), |event| {
         event["status"] == "included"
             && event["bank"] == bank
@@ -40,7 +40,7 @@ fn wait_for_result(agent: &Process, bank: &str, min_round: u64) -> Value {
     })
 }
 
-fn wait_for_error(agent: &Process, bank: &str, text: &str) {
+pub fn wait_for_error(agent: &Process, bank: &str, text: &str) {
     wait_for_event(agent, &format!("{bank} has the error {text:?}"), |event| {
         event["bank"] == bank && event["message"].as_str().is_some_and(|m| m.contains(text))
     });

@@ -10,25 +10,40 @@ use std::sync::Arc;
 use futures::FutureExt;
 use futures::future::OptionFuture;
 use tokio::sync::mpsc::channel;
+use tokio::sync::watch;
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, sleep_until};
 use zkpot_client::tasks::spawn_task;
-use zkpot_client::{ReadError, SessionError};
-use zkpot_ledger::{BankId, ConfigurationHash, PublicKey, Round, TransactionId};
+use zkpot_client::{ReadError, Session, SessionError};
+use zkpot_ledger::{
+    ACTIVATION_DELAY, BankId, ConfigurationHash, PublicKey, Round, Signer, TransactionId,
+};
 
 use super::bank_files::{FileChange, FileWatcher, OpenedBank};
 use super::bank_tasks::BankTasks;
 use super::event_sink::EventNumber;
 use super::missed_rounds::{BenchmarkLookup, MissedRounds};
 use super::state::LedgerProgress;
-use super::steps::{StepContext, StepReport};
+use super::steps::{BankKeys, StepContext, StepInputs, StepReport};
 use super::supervisor::OUTPUT_POLL_INTERVAL;
 use super::unchecked_rounds::{load_unchecked_rounds, store_first_unchecked_round};
 use super::{Event, Step};
-use crate::{BankError, OutcomeName, Status};
+use crate::{Bank, BankError, OutcomeName, Status};
 
 /// Counts the changes of the key, the model and the configuration.
 type InputVersion = u64;
+
+/// The newest configuration, the key for the open round, and the id under which that key can send in it.
+type LedgerInputs = (ConfigurationHash, Option<PublicKey>, Option<BankId>);
+
+fn read_ledger_inputs(bank: &Bank, round: Round) -> LedgerInputs {
+    let hash = bank.get_reader().get_chain().get_newest().get_hash();
+    (hash, find_public_key(&bank.session), bank.get_id(round).ok())
+}
+
+fn find_public_key(session: &Session) -> Option<PublicKey> {
+    session.get_key().ok().map(Signer::get_public_key)
+}
 
 /// Why a bank's agent has ended.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -62,11 +77,16 @@ struct RoundActivity {
 /// Takes part in every round with the model in one file.
 pub(super) struct BankAgent {
     tasks: Arc<BankTasks>,
+    /// It has the key for the open round.
     context: StepContext,
+    keys: BankKeys,
+    /// Tells the running steps of a change of the inputs or of the open round.
+    input_sender: watch::Sender<StepInputs>,
     /// The supervisor's, when the steps were last started.
     progress: LedgerProgress,
-    /// The newest configuration, and the id under which the key can send in the open round.
-    ledger_inputs: (ConfigurationHash, Option<BankId>),
+    ledger_inputs: LedgerInputs,
+    /// The key for the round after the open one.
+    next_key: Option<PublicKey>,
     input_version: InputVersion,
     open_round: RoundActivity,
     /// The round and the inputs of the last preparation that has started.
@@ -98,14 +118,19 @@ impl BankAgent {
     pub fn new(tasks: Arc<BankTasks>, opened: OpenedBank) -> Self {
         let OpenedBank { bank, model_file, model_path, unchecked_rounds, directory } = opened;
         let mut missed_rounds = MissedRounds::default();
-        missed_rounds.open_round(bank.session.get_next_round());
+        let open_round = bank.session.get_next_round();
+        missed_rounds.open_round(open_round);
+        let keys = BankKeys { current: Arc::clone(&bank.session), previous: None };
+        let context = StepContext { directory, ..StepContext::new(bank, model_file, model_path) };
+        let inputs = StepInputs { open_round, context: context.clone(), keys: keys.clone() };
+        let bank = &context.bank;
         Self {
             tasks,
             progress: LedgerProgress::default(),
-            ledger_inputs: (
-                bank.get_reader().get_chain().get_newest().get_hash(),
-                bank.get_id(bank.session.get_next_round()).ok(),
-            ),
+            ledger_inputs: read_ledger_inputs(bank, open_round),
+            next_key: find_public_key(&bank.session),
+            keys,
+            input_sender: watch::Sender::new(inputs),
             input_version: 0,
             open_round: RoundActivity::default(),
             last_preparation: (0, 0),
@@ -122,7 +147,7 @@ impl BankAgent {
             wake_time: None,
             unreported_events: Vec::new(),
             last_event_number: 0,
-            context: StepContext { directory, ..StepContext::new(bank, model_file, model_path) },
+            context,
         }
     }
 
@@ -133,6 +158,7 @@ impl BankAgent {
         let watch =
             FileWatcher::new(Arc::clone(&tasks), bank, model_path, directory).watch_files(sender);
         let watcher = spawn_task(tasks.run_blocking(Step::ReadModel, watch));
+        self.update_inputs();
         self.resend_submissions();
         loop {
             self.wake_time = None;
@@ -256,30 +282,71 @@ impl BankAgent {
         // The progress is read first, so that the configurations are at least as new.
         self.progress = self.tasks.state.get_progress();
         let round = self.context.bank.session.get_next_round();
-        if round != self.open_round.round {
+        let is_new_round = round != self.open_round.round;
+        if is_new_round {
             self.open_round = RoundActivity { round, ..RoundActivity::default() };
             self.missed_rounds.open_round(round);
         }
-        let hash = self.context.bank.get_reader().get_chain().get_newest().get_hash();
+        self.update_keys();
         // Edits of other banks change no input.
-        let inputs = (hash, self.context.bank.get_id(round).ok());
+        let inputs = read_ledger_inputs(&self.context.bank, round);
         if std::mem::replace(&mut self.ledger_inputs, inputs) != inputs {
             self.change_inputs();
+        } else if is_new_round {
+            self.publish_inputs();
         }
         self.update_bank_id();
+    }
+
+    /// Selects the keys for the open round and the next one.
+    fn update_keys(&mut self) {
+        let round = self.open_round.round;
+        self.context.bank.session = Arc::clone(self.keys.select_session(round));
+        let next_key = find_public_key(self.keys.select_session(round + 1));
+        if std::mem::replace(&mut self.next_key, next_key) != next_key {
+            // Only the preparation is due again.
+            self.last_preparation.1 = InputVersion::MAX;
+            self.publish_inputs();
+        }
+        if Arc::ptr_eq(&self.context.bank.session, &self.keys.current) {
+            // Otherwise the clock or the stored members may be wrong.
+            if self.progress.synchronized_round == round
+                && self.keys.previous.take().is_some()
+                && let Some(key) = find_public_key(&self.keys.current)
+            {
+                self.tasks.state.identities.remove_previous_key(&self.tasks, key);
+            }
+        } else if let Some((_, replacement_round)) = self.keys.previous
+            && round > replacement_round + ACTIVATION_DELAY
+            && self.progress.synchronized_round == round
+            && let Some(key) = find_public_key(&self.keys.current)
+        {
+            self.report_error(Step::ReadKey, round, BankError::PreviousKeyInUse { key, round });
+        }
+    }
+
+    fn publish_inputs(&self) {
+        let (context, keys) = (self.context.clone(), self.keys.clone());
+        self.input_sender.send_replace(StepInputs {
+            open_round: self.open_round.round,
+            context,
+            keys,
+        });
     }
 
     /// Makes the open round's steps due again.
     fn change_inputs(&mut self) {
         self.input_version += 1;
         self.open_round.retry_times.clear();
+        self.publish_inputs();
     }
 
     fn apply_change(&mut self, change: FileChange) {
         match change {
             FileChange::Key(session) => {
-                self.context.bank.session = session;
-                self.change_inputs();
+                let previous =
+                    Some((Arc::clone(&self.context.bank.session), self.open_round.round));
+                self.keys = BankKeys { current: session, previous };
             }
             FileChange::Model(path, model_file) => {
                 self.context.model_path = path;

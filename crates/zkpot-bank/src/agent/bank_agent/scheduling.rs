@@ -1,10 +1,12 @@
 //! Starts the steps of a bank that are due.
 
+use std::sync::Arc;
+
 use tokio::time::Instant;
 use zkpot_ledger::{PublicKey, Round, Signer};
 
 use super::{BankAgent, Completion};
-use crate::agent::steps::{StepContext, StepReport};
+use crate::agent::steps::{InputReceiver, StepContext, StepReport};
 use crate::agent::{Event, Step};
 use crate::{BankError, Phase};
 
@@ -17,7 +19,9 @@ impl BankAgent {
     pub(super) fn resend_submissions(&mut self) {
         for round in self.unchecked_rounds.clone() {
             if (round..=round.saturating_add(1)).contains(&self.context.start_round) {
-                self.start_step(Step::Submit, round, |context| context.resend_submissions(round));
+                self.start_step(Step::Submit, round, |context, _| {
+                    context.resend_submissions(round)
+                });
             }
         }
     }
@@ -36,7 +40,7 @@ impl BankAgent {
         if !self.is_running(Step::Prune)
             && let Some((round, has_submission)) = self.unpruned_round.take()
         {
-            self.start_step(Step::Prune, round, |context| {
+            self.start_step(Step::Prune, round, |context, _| {
                 context.prune_round(round, has_submission)
             });
         }
@@ -91,8 +95,10 @@ impl BankAgent {
     /// Starts the open round's registration and submission, unless they are complete.
     fn start_sending(&mut self) {
         let round = self.open_round.round;
+        let may_send = self.progress.attempted_round == round
+            || (self.progress.overdue_round == round && self.context.bank.get_id(round).is_ok());
         if self.context.bank.get_reader().get_open_round() == 0
-            || self.progress.attempted_round != round
+            || !may_send
             || self.report_frozen_key()
         {
             return;
@@ -101,13 +107,13 @@ impl BankAgent {
             .map(|step| self.open_round.completed_steps.get(&step) != Some(&self.input_version));
         // A registration that misses its round is sent again in the next one.
         if needs_registration && !self.is_running(Step::Register) {
-            self.start_step(Step::Register, round, |context| context.register_model(round));
+            self.start_step(Step::Register, round, |context, _| context.register_model(round));
         }
         // The preparation is making the same proof.
         if needs_submission && !self.running_steps.contains(&(Step::Prepare, round)) {
             let reported_ids = self.open_round.reported_ids.clone();
-            self.start_step(Step::Submit, round, |context| {
-                context.submit_model(round, reported_ids)
+            self.start_step(Step::Submit, round, |context, inputs| {
+                context.submit_model(round, reported_ids, inputs)
             });
             self.unchecked_rounds.insert(round);
         }
@@ -129,7 +135,9 @@ impl BankAgent {
             phases.update_round(round, |phases| phases.add_duration(Phase::Download, time));
         }
         self.last_preparation = (round, self.input_version);
-        self.start_step(Step::Prepare, round, |context| context.prepare_round(round));
+        self.start_step(Step::Prepare, round, |context, inputs| {
+            context.prepare_round(round, inputs)
+        });
     }
 
     fn start_check(&mut self) {
@@ -141,7 +149,7 @@ impl BankAgent {
         if state.events.count_unwritten_events() >= max_count {
             self.wake_later();
         } else if !self.running_steps.contains(&(Step::Submit, round)) {
-            self.start_step(Step::CheckInclusion, round, |c| c.check_inclusion(round, bank_id));
+            self.start_step(Step::CheckInclusion, round, |c, _| c.check_inclusion(round, bank_id));
         }
     }
 
@@ -150,7 +158,7 @@ impl BankAgent {
         &mut self,
         step: Step,
         round: Round,
-        create_future: impl FnOnce(StepContext) -> F,
+        create_future: impl FnOnce(StepContext, InputReceiver) -> F,
     ) {
         if self.running_steps.contains(&(step, round)) {
             return;
@@ -161,9 +169,18 @@ impl BankAgent {
             _ => {}
         }
         self.running_steps.insert((step, round));
-        let future = self.tasks.run_blocking(step, create_future(self.context.clone()));
+        let (inputs, mut context) =
+            (InputReceiver(self.input_sender.subscribe()), self.context.clone());
+        if step == Step::Prepare {
+            context.bank.session = Arc::clone(self.keys.select_session(round));
+        }
+        let future = self.tasks.run_blocking(step, create_future(context, inputs.clone()));
+        // A cancelled send stays unanswered in the send log.
+        let future = inputs.run_until_obsolete(move |open| step.is_early(round, open), future);
         let input_version = self.input_version;
-        self.steps
-            .spawn(async move { Completion { step, round, input_version, result: future.await } });
+        self.steps.spawn(async move {
+            let result = future.await.unwrap_or_else(|| Ok(StepReport::default()));
+            Completion { step, round, input_version, result }
+        });
     }
 }

@@ -1,6 +1,7 @@
 //! A bank's steps that use the network. Each derives what is left to do from the state
 //! directory, so a restart neither loses a receipt nor sends a second submission of one model.
 
+mod inputs;
 mod model_selection;
 mod pruning;
 mod registration;
@@ -9,12 +10,11 @@ mod submission;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::sync::atomic::AtomicU64;
 
-use tokio::sync::Mutex;
 use zkpot_ledger::{BankId, Configuration, Digest, Round};
 use zkpot_train::ModelFile;
 
+pub(super) use self::inputs::{BankKeys, InputReceiver, StepInputs};
 use super::Event;
 use super::bank_files::{HostedDirectory, VersionedPath};
 use crate::next_step::Goal;
@@ -59,18 +59,12 @@ pub(super) struct StepContext {
     pub directory: Option<HostedDirectory>,
     /// The stored last models of feature schemas, as far as this process has written or read them.
     pub schema_models: Arc<std::sync::Mutex<BTreeMap<Digest, Arc<ModelFile>>>>,
-    /// Held from a submission's start until it is proved, so that slow rounds do not accumulate.
-    pub preparation_lock: Arc<Mutex<()>>,
     /// The round that was open when the agent started, or 0 before the ledger's start.
     pub start_round: Round,
     /// The greatest [`StepReport::refused_cutoff_round`] so far.
     pub refused_cutoff_round: Option<Round>,
     /// The round that was open when that was learned.
     pub refusal_round: Round,
-    /// The last round whose saved registrations this process has looked up in its record.
-    pub checked_registration_round: Arc<AtomicU64>,
-    /// The last such round whose record lacked one.
-    pub lost_registration_round: Arc<AtomicU64>,
 }
 
 impl StepContext {
@@ -82,11 +76,8 @@ impl StepContext {
             model_path,
             directory: None,
             schema_models: Arc::default(),
-            preparation_lock: Arc::default(),
             refused_cutoff_round: None,
             refusal_round: 0,
-            checked_registration_round: Arc::default(),
-            lost_registration_round: Arc::default(),
         }
     }
 

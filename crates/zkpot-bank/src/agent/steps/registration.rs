@@ -1,8 +1,6 @@
 //! Keeps the bank's model registered.
 
-use std::sync::atomic::Ordering;
-
-use zkpot_ledger::{Commitment, Round};
+use zkpot_ledger::{Commitment, Entry, Outcome, Round};
 
 use super::{StepContext, StepReport};
 use crate::agent::{Event, Step};
@@ -45,7 +43,7 @@ impl StepContext {
         let is_replaced = saved.is_some_and(|(_, commitment)| commitment == inputs.commitment);
         let cause =
             self.refused_cutoff_round.filter(|_| is_replaced).map(|cutoff_round| {
-                match self.lost_registration_round.load(Ordering::Relaxed) == cutoff_round {
+                match self.bank.registration_checks.is_lost(cutoff_round) {
                     true => BankError::LostRegistration(cutoff_round),
                     false => BankError::ReplacedRegistration(cutoff_round),
                 }
@@ -79,8 +77,8 @@ impl StepContext {
         Ok(step_report)
     }
 
-    /// Returns whether the round before `round` has a submission of this bank with another commitment than
-    /// `own`. Its sender is then an agent that still runs, and that would replace the registration in turn.
+    /// Returns whether the round before `round` has a submission of this bank from another state directory,
+    /// with another commitment than `own`. Its sender is then an agent that still runs, and that would replace the registration in turn.
     async fn is_other_model_in_use(
         &self,
         round: Round,
@@ -88,9 +86,14 @@ impl StepContext {
     ) -> Result<bool, BankError> {
         let (reader, bank_id) = (self.bank.get_reader(), self.bank.get_id(round)?);
         let results = reader.wait_for_record(round - 1).await?;
-        let mut entries = results.get_record().record.entries.iter();
-        let ranked = entries.find(|entry| entry.is_ranked_for(bank_id));
-        let submission = ranked.and_then(|entry| entry.header.get_submission());
-        Ok(submission.is_some_and(|submission| submission.commitment != own))
+        for Entry { header, outcome } in &results.get_record().record.entries {
+            if matches!(outcome, Outcome::Scored { bank, .. } if *bank == bank_id)
+                && header.get_submission().is_some_and(|submission| submission.commitment != own)
+                && !self.bank.session.get_send_log().may_be_recorded(header)?
+            {
+                return Ok(true);
+            }
+        }
+        Ok(false)
     }
 }

@@ -2,7 +2,6 @@
 
 use std::time::Duration;
 
-use tokio::sync::SemaphorePermit;
 use zkpot_client::{TransactionKind, get_time_ms};
 use zkpot_ledger::{BankId, Round, Signer};
 
@@ -24,9 +23,7 @@ impl StepContext {
         let (headers, mut events) =
             (send_log.list_headers(TransactionKind::Submission, round)?, Vec::new());
         for header in &headers {
-            let permit = self.acquire_result_permit(round).await?;
             let mut explanation = explain_result(reader, header).await?;
-            drop(permit);
             if round >= self.start_round {
                 let deadline_ms = reader.get_configuration(round).timing.get_deadline_ms(round);
                 let duration = Duration::from_millis(get_time_ms().saturating_sub(deadline_ms));
@@ -52,22 +49,10 @@ impl StepContext {
                 events.push(Event::from_error(round, Step::CheckInclusion, &error.into()));
             }
         }
-        Ok(StepReport { has_submission: !headers.is_empty(), ..StepReport::complete(events) })
-    }
-
-    /// A processor's reader shares only the records of recent rounds. For an earlier `round`, this waits
-    /// until it is final, and then for the bank's turn to read its entry.
-    pub(super) async fn acquire_result_permit(
-        &self,
-        round: Round,
-    ) -> Result<Option<SemaphorePermit<'_>>, BankError> {
-        let (reader, shared) = (self.bank.get_reader(), &self.bank.shared);
-        if !shared.is_processor || reader.shares_round(round) {
-            return Ok(None);
-        } else if !reader.is_known_final(round) {
-            reader.wait_for_round(round).await?;
+        if self.bank.shared.is_processor {
+            self.bank.scan_registrations(round);
         }
-        Ok(shared.acquire_background_read_permit().await)
+        Ok(StepReport { has_submission: !headers.is_empty(), ..StepReport::complete(events) })
     }
 
     /// Learns the id of a key that no known configuration has, if the results of `round` can depend on it.

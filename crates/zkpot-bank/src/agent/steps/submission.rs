@@ -1,34 +1,106 @@
 //! Proves and submits the model that a round admits.
 
 use std::collections::BTreeSet;
+use std::sync::Arc;
 
+use futures::future::BoxFuture;
 use zkpot_api::ErrorCode;
 use zkpot_client::TransactionKind;
-use zkpot_ledger::{Round, Signer, Transaction, TransactionId};
-use zkpot_model::ModelShape;
+use zkpot_ledger::{Round, RoundBenchmark, Signer, Transaction, TransactionId};
+use zkpot_model::{ModelShape, PrivateModel};
 
-use super::{StepContext, StepReport};
+use super::{InputReceiver, StepContext, StepReport};
 use crate::agent::{Event, Step};
 use crate::next_step::{AdmittedModel, Goal};
 use crate::participation::Plan;
+use crate::proving::TimedSubmission;
 use crate::{BankError, SendOptions, SendReport};
+
+/// The benchmark and the model of a round's submission.
+type Selection = (RoundBenchmark, PrivateModel);
+
+/// A proof, with what it was made from.
+struct ProvedSubmission {
+    context: StepContext,
+    plan: Plan,
+    submission: TimedSubmission,
+}
 
 impl StepContext {
     /// Proves a forest for `round`, which is the next one, so that the time of the submission does not depend
     /// on the proof's. A hosted network may wait for forests in the queue, so it is proved now too.
-    pub async fn prepare_round(self, round: Round) -> Result<StepReport, BankError> {
+    pub async fn prepare_round(
+        self,
+        round: Round,
+        inputs: InputReceiver,
+    ) -> Result<StepReport, BankError> {
         // `submit_model` reports any other failure, if it persists once the round is open.
-        if let Ok(plan) = self.plan_round(Goal::EnterRound, round).await
-            && let Ok(Some((benchmark, model))) = self.select_model(&plan)
+        let selection = Box::pin(self.plan_submission(round));
+        if let Some(Some((_, selection @ (benchmark, model)))) =
+            &inputs.clone().run_until_obsolete(|open| open > round, selection).await
             && (self.bank.shared.is_processor
                 || matches!(model.model.get_shape(), ModelShape::Forest(_)))
         {
-            let result = self.bank.prove_ahead(round, benchmark, &model).await;
-            if let Err(error @ BankError::ProofAfterDeadline(_)) = result {
-                return Err(error);
+            let proof = Box::pin(self.bank.prove_ahead(round, *benchmark, model));
+            tokio::select! {
+                result = inputs.clone().run_until_obsolete(|open| open > round + 1, proof) => {
+                    if let Some(Err(error @ BankError::ProofAfterDeadline(_))) = result {
+                        return Err(error);
+                    }
+                }
+                _ = self.wait_for_successor(round, selection, inputs) => {}
             }
         }
         Ok(StepReport::complete([]))
+    }
+
+    /// Returns `None` if `round` admits no model, or after any failure.
+    async fn plan_submission(&self, round: Round) -> Option<(Plan, Selection)> {
+        let plan = self.plan_round(Goal::EnterRound, round).await.ok()?;
+        let selection = self.select_model(&plan).ok()??;
+        Some((plan, selection))
+    }
+
+    /// Waits until a change of the inputs gives `round` another key or another `selection`.
+    async fn wait_for_successor(
+        &self,
+        round: Round,
+        selection: &Selection,
+        mut inputs: InputReceiver,
+    ) -> (Self, Plan, Selection, InputReceiver) {
+        loop {
+            let context = inputs.receive_context(round).await;
+            if context.bank.get_reader().get_open_round() <= round
+                && !context.is_removed()
+                && let Some((plan, next)) = Box::pin(context.plan_submission(round)).await
+                && (next != *selection || !Arc::ptr_eq(&context.bank.session, &self.bank.session))
+            {
+                return (context, plan, next, inputs);
+            }
+        }
+    }
+
+    /// Proves `selection` for the open `round`. A successor is proved beside it, and the first proof that
+    /// ends is the result. So neither a slow model nor its slow successor costs the round.
+    fn prove_selection(
+        self,
+        plan: Plan,
+        selection: Selection,
+        inputs: InputReceiver,
+    ) -> BoxFuture<'static, Result<ProvedSubmission, BankError>> {
+        Box::pin(async move {
+            let round = plan.inputs.round;
+            let prove_successor = async {
+                let (context, plan, next, inputs) =
+                    self.wait_for_successor(round, &selection, inputs).await;
+                context.prove_selection(plan, next, inputs).await
+            };
+            let submission = tokio::select! {
+                result = self.bank.find_or_prove(round, selection.0, &selection.1) => result?,
+                Ok(proved) = prove_successor => return Ok(proved),
+            };
+            Ok(ProvedSubmission { context: self, plan, submission })
+        })
     }
 
     /// Submits the model for `round`, unless its submission is among `reported_ids`.
@@ -36,20 +108,22 @@ impl StepContext {
         self,
         round: Round,
         reported_ids: BTreeSet<TransactionId>,
+        inputs: InputReceiver,
     ) -> Result<StepReport, BankError> {
-        let bank = &self.bank;
-        let preparation = self.preparation_lock.lock().await;
-        if bank.get_reader().get_open_round() != round {
+        let is_closed = || self.bank.get_reader().get_open_round() != round;
+        if is_closed() {
             return Ok(StepReport::default());
         }
-        let plan = self.plan_round(Goal::EnterRound, round).await?;
+        let plan = Box::pin(self.plan_round(Goal::EnterRound, round));
+        let Some(plan) = inputs.clone().run_until_obsolete(|open| open != round, plan).await else {
+            return Ok(StepReport::default());
+        };
+        let plan = plan?;
         // The validators do not tell the registration of a round that has become final meanwhile.
-        if plan.inputs.admitted_model == Some(AdmittedModel::Unknown)
-            && bank.get_reader().get_open_round() != round
-        {
+        if plan.inputs.admitted_model == Some(AdmittedModel::Unknown) && is_closed() {
             return Ok(StepReport::default());
         }
-        let (benchmark, model) = match self.select_model(&plan) {
+        let selection = match self.select_model(&plan) {
             Ok(Some(selection)) => selection,
             Ok(None) => return Ok(self.explain_skipped_round(&plan).await),
             Err(error @ BankError::RegisteredModelMissing { .. }) => {
@@ -57,11 +131,27 @@ impl StepContext {
             }
             Err(error) => return Err(error),
         };
-        if !bank.shared.is_processor {
-            bank.get_submitter().open_connections(round);
+        if !self.bank.shared.is_processor {
+            self.bank.get_submitter().open_connections(round);
         }
-        let (transaction, timer) = bank.find_or_prove(round, benchmark, &model).await?;
-        drop((preparation, model));
+        // A proof ends at the deadline. A download goes on until the next round's step can have joined it.
+        let proof = self.prove_selection(plan, selection, inputs.clone());
+        match inputs.run_until_obsolete(|open| open > round + 1, proof).await.transpose()? {
+            Some(ProvedSubmission { context, plan, submission }) => {
+                context.release_submission(&plan, submission, &reported_ids).await
+            }
+            None => Ok(StepReport::default()),
+        }
+    }
+
+    /// Sends the submission of `plan` at its release time, unless it is among `reported_ids`.
+    async fn release_submission(
+        &self,
+        plan: &Plan,
+        (transaction, timer): TimedSubmission,
+        reported_ids: &BTreeSet<TransactionId>,
+    ) -> Result<StepReport, BankError> {
+        let (bank, round) = (&self.bank, plan.inputs.round);
         bank.wait_for_release(round, timer).await;
         if self.is_removed() {
             return Ok(StepReport::default());
@@ -72,7 +162,8 @@ impl StepContext {
         }
         let report = self.send_submission(&transaction).await?;
         let is_unregistered = report.get_error_code() == Some(ErrorCode::UnregisteredCommitment);
-        let cutoff_round = benchmark.scheduled.get_cutoff_round();
+        let cutoff_round =
+            plan.benchmark.and_then(|benchmark| benchmark.scheduled.get_cutoff_round());
         let mut is_round_ineligible =
             is_unregistered && plan.inputs.admitted_model == Some(AdmittedModel::Unknown);
         if is_round_ineligible && let Some(cutoff_round) = cutoff_round {

@@ -85,7 +85,9 @@ impl LedgerReader {
     ) -> Result<Option<Verified<InclusionProof>>, ReadError> {
         let (round, id) = (header.round, header.compute_id());
         if self.shared_results.is_some() {
-            Box::pin(self.wait_for_round(round)).await?;
+            if !self.is_known_final(round) {
+                Box::pin(self.wait_for_round(round)).await?;
+            }
             return Box::pin(self.fetch_inclusion_proof(round, id)).await;
         }
         let poll = |endpoint: Arc<Endpoint>, wait| async move {

@@ -1,0 +1,114 @@
+//! Checks that a saved registration still stands, before a holdout's refusal would show that it does not.
+
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
+
+use zkpot_client::TransactionKind;
+use zkpot_ledger::{Entry, Outcome, Round};
+
+use crate::{Bank, BankError};
+
+/// What a process has checked of one bank's registrations.
+#[derive(Default)]
+pub(crate) struct RegistrationChecks {
+    /// The last round whose saved registrations have been looked up in its record.
+    checked_round: AtomicU64,
+    /// The last such round whose record lacked one.
+    lost_round: AtomicU64,
+    /// Whether the validators have been asked for a hosted bank's registration, and no record has shown
+    /// one of another state directory since. Those records spare it the question in each round.
+    is_confirmed: AtomicBool,
+}
+
+impl RegistrationChecks {
+    /// Returns whether the record of `round` does not count a saved registration.
+    pub fn is_lost(&self, round: Round) -> bool {
+        self.lost_round.load(Ordering::Relaxed) == round
+    }
+}
+
+impl Bank {
+    /// Returns a round up to `final_round`, if no saved registration up to that one stands. After a failed
+    /// read, the next call asks again.
+    pub(crate) async fn refute_registration(&self, final_round: Round) -> Option<Round> {
+        match self.find_lost_registration(final_round).await {
+            Ok(Some(round)) => Some(round),
+            _ => self.is_registration_replaced(final_round).await.ok()?.then_some(final_round),
+        }
+    }
+
+    /// Makes the next [`Bank::refute_registration`] of a hosted bank ask the validators, unless the shared
+    /// record of `round` shows that no other state directory has registered in it.
+    pub(crate) fn scan_registrations(&self, round: Round) {
+        let (bank_id, send_log) = (self.session.find_own_bank_id(), self.session.get_send_log());
+        let is_foreign = |Entry { header, outcome }: &Entry| {
+            matches!(outcome, Outcome::Registered { bank, .. } if Some(*bank) == bank_id)
+                && !send_log.may_be_recorded(header).unwrap_or(false)
+        };
+        let results = self.get_reader().find_shared_results(round);
+        if results.is_none_or(|results| results.get_record().record.entries.iter().any(is_foreign))
+        {
+            self.registration_checks.is_confirmed.store(false, Ordering::Relaxed);
+        }
+    }
+
+    /// Returns the last round up to `final_round` with a saved registration, if its record does not count
+    /// that, after a freeze or a restore of the validators. Each round is looked up once.
+    async fn find_lost_registration(&self, final_round: Round) -> Result<Option<Round>, BankError> {
+        let (reader, send_log) = (self.get_reader().to_background(), self.session.get_send_log());
+        let RegistrationChecks { checked_round, lost_round, .. } = &*self.registration_checks;
+        let first_round = (checked_round.load(Ordering::Relaxed) + 1)
+            .max(reader.get_chain().get_trusted().activation_round);
+        let rounds = send_log.list_rounds(TransactionKind::Registration)?.into_iter().rev();
+        for round in rounds.filter(|round| (first_round..=final_round).contains(round)) {
+            let (mut has_receipt, mut is_lost) = (false, false);
+            for header in send_log.list_headers(TransactionKind::Registration, round)? {
+                if send_log.has_receipt_file(&header)? {
+                    has_receipt = true;
+                    let result = reader.fetch_result(&header).await?;
+                    is_lost |= result
+                        .is_none_or(|proof| matches!(proof.entry.outcome, Outcome::Frozen { .. }));
+                }
+            }
+            if is_lost {
+                lost_round.store(round, Ordering::Relaxed);
+            }
+            if has_receipt {
+                checked_round.store(round, Ordering::Relaxed);
+                return Ok(is_lost.then_some(round));
+            }
+        }
+        Ok(None)
+    }
+
+    /// Returns whether another state directory has replaced the last saved registration, which a later
+    /// holdout would take. A restored chain, or a clock that was ahead, can give that one precedence too.
+    async fn is_registration_replaced(&self, final_round: Round) -> Result<bool, BankError> {
+        let is_confirmed = &self.registration_checks.is_confirmed;
+        if is_confirmed.load(Ordering::Relaxed) {
+            return Ok(false);
+        }
+        let (reader, round) = (self.get_reader(), self.session.get_next_round());
+        let newest = reader.get_chain().get_newest().clone();
+        let has_cutoff = newest.has_curators() || self.find_next_holdout(round).is_some();
+        if !has_cutoff
+            || newest.get_schema_digest(final_round) != newest.get_schema_digest(round + 1)
+        {
+            return Ok(false);
+        }
+        let saved = self.find_registration(round).await?;
+        let Some(saved) = saved.filter(|saved| saved.has_current_key && saved.round <= final_round)
+        else {
+            return Ok(false);
+        };
+        let bank_id = self.get_id(round)?;
+        let permit = self.shared.acquire_background_read_permit().await;
+        // A record that is scanned during the read resets this.
+        is_confirmed.store(self.shared.is_processor, Ordering::Relaxed);
+        let result = reader.is_registration_replaced(final_round, bank_id, saved.commitment).await;
+        drop(permit);
+        let is_replaced = result.inspect_err(|_| is_confirmed.store(false, Ordering::Relaxed))?;
+        // The answer may be for a round in which this directory has registered since.
+        Ok(is_replaced
+            && self.find_registration(self.session.get_next_round()).await? == Some(saved))
+    }
+}

@@ -1,0 +1,98 @@
+//! An agent whose key, passphrase, state directory, registration or clock changes.
+
+use std::fs;
+use std::process::Command;
+
+use crate::agent::wait_for_event;
+use crate::agent_membership::record_edit;
+use crate::cluster::{AUDITOR, Cluster, Workspace, select_bank, wait_until};
+use crate::processor::{copy_file, host_bank, wait_for_error, wait_for_result};
+use crate::rolling::{list_events, spawn_curator, start_cluster};
+
+#[test]
+fn uses_the_previous_key_until_the_new_one_is_a_members() {
+    let cluster = Cluster::start_with(Workspace::with_generated_data(), 1, |_| {});
+    host_bank(&cluster, "hosted/north", 0, "model-0");
+    let agent = cluster.spawn_command(format!("agent {AUDITOR} --bank-directory hosted"));
+    wait_for_result(&agent, "north", 1);
+    let key = cluster.generate_key("new.key");
+    copy_file(&cluster, "new.key", "hosted/north/bank.key");
+    wait_for_error(&agent, "north", "uses the previous key");
+    wait_for_result(&agent, "north", cluster.get_open_round());
+    let edit = format!("rotate_bank_key = {{ name = 'bank-0', public_key = '{key}' }}");
+    wait_for_result(&agent, "north", record_edit(&cluster, &edit));
+}
+
+#[test]
+fn follows_a_passphrase_and_a_configuration_that_are_added_to_a_running_bank() {
+    let cluster = start_cluster(1, 3_000, 0);
+    host_bank(&cluster, "hosted/north", 0, "model-0");
+    let agent = cluster.spawn_command(format!("agent {AUDITOR} --bank-directory hosted"));
+    wait_for_result(&agent, "north", 1);
+    cluster.write_secret("hosted/north/passphrase", "own");
+    cluster.run_command("encrypt model-1 --new-passphrase-file hosted/north/passphrase").unwrap();
+    copy_file(&cluster, "model-1", "hosted/north/model.zkm");
+    wait_until("the new model is registered", || list_events(&agent, "registration").len() > 1);
+
+    cluster.write_text("bank.toml", "genesis = '../../genesis.zkc'\nstate_directory = 'other'");
+    copy_file(&cluster, "bank.toml", "hosted/north/bank.toml");
+    wait_until("the bank uses the other state directory", || {
+        cluster.get_path("hosted/north/other/banks/0/submissions").exists()
+    });
+}
+
+#[test]
+fn registers_its_model_again_after_a_standby_with_the_previous_one_has_stopped() {
+    let cluster = start_cluster(1, 2_000, 40);
+    let command = format!("agent {AUDITOR} --bank-directory hosted");
+    for model in ["model-0", "model-1"] {
+        host_bank(&cluster, "hosted/north", 0, model);
+        let agent = cluster.spawn_command(&command);
+        wait_until("it registers", || {
+            list_events(&agent, "registration").iter().any(|event| event["outcome"] == "saved")
+        });
+    }
+    let registration = cluster.run_command(format!("model register model-0 {}", select_bank(0)));
+    let round = registration.unwrap()["round"].as_u64();
+    let _curator = spawn_curator(&cluster, "");
+    wait_until("a holdout admits the previous model", || {
+        let record = cluster.read_record(cluster.get_open_round());
+        record["benchmark"]["evaluation"]["holdout"]["cutoff_round"].as_u64() >= round
+    });
+    // It submits its copy of the previous model meanwhile, which shows no other agent.
+    wait_for_event(&cluster.spawn_command(&command), "registration", 1);
+}
+
+#[test]
+fn a_hosted_bank_registers_again_after_another_registration_under_its_key() {
+    let cluster = start_cluster(1, 2_000, 0);
+    host_bank(&cluster, "hosted/north", 0, "model-0");
+    let agent = cluster.spawn_command(format!("agent {AUDITOR} --bank-directory hosted"));
+    let first_round = wait_for_event(&agent, "registration", 1)["round"].as_u64().unwrap();
+    wait_for_result(&agent, "north", first_round + 1);
+    let other = cluster.run_command(format!("model register model-1 {}", select_bank(0))).unwrap();
+    wait_for_event(&agent, "registration", other["round"].as_u64().unwrap() + 1);
+}
+
+#[test]
+fn takes_part_in_the_round_in_which_its_clock_is_corrected() {
+    // The round is long enough for the steps of the clock's round to wait beyond the test's timeout.
+    let cluster = start_cluster(1, 600_000, 0);
+    let source_path = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/fixtures/shifted_clock.c");
+    let mut compiler = Command::new("cc");
+    compiler.args(["-shared", "-fPIC", "-o", "clock.so", source_path]);
+    assert!(compiler.current_dir(cluster.get_path("")).status().unwrap().success());
+    cluster.write_text("ahead", "");
+    let variables = [("LD_PRELOAD", "./clock.so"), ("CLOCK_AHEAD_FILE", "ahead")];
+    let command = format!("agent {} --model model-0", select_bank(0));
+    let agent = cluster.spawn_with_environment(command, &variables);
+    wait_until("a registration for a later round is stored", || {
+        cluster.get_path("bank-0/state/banks/0/registrations").exists()
+    });
+    fs::remove_file(cluster.get_path("ahead")).unwrap();
+    for name in ["submission", "registration"] {
+        wait_until(&format!("the {name} is saved"), || {
+            list_events(&agent, name).iter().any(|e| e["round"] == 1 && e["outcome"] == "saved")
+        });
+    }
+}
