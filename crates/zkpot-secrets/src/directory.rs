@@ -98,12 +98,29 @@ impl SecretDirectory {
         let file_bytes = read_bytes()?;
         if known.as_ref().is_none_or(|known| known.file_bytes != file_bytes) {
             // If the file is replaced between the two reads, the next call reads it again.
-            let identity = Arc::new(read_identity(&self.keyring, path)?);
+            let identity = match (read_identity(&self.keyring, path), &known) {
+                // `zkpot encrypt` has given it a passphrase that this process lacks so far.
+                (Err(_), Some(known)) if self.has_copy_for::<T>(&known.identity) => {
+                    Arc::clone(&known.identity)
+                }
+                (identity, _) => Arc::new(identity?),
+            };
             self.encrypt_plain_files::<T>(&identity)?;
             known = Some(LoadedIdentity { identity, file_bytes });
             self.lock_identity().clone_from(&known);
         }
         Ok(known.map(|known| known.identity))
+    }
+
+    /// Returns whether `identity` decrypts any file of type `T` in the directory.
+    fn has_copy_for<T: FileFormat>(&self, identity: &Identity) -> bool {
+        list_directory(&self.path).unwrap_or_default().iter().any(|path| {
+            let bytes = encryption::read_bytes(path, T::MAX_LENGTH);
+            matches!(
+                bytes.and_then(|bytes| encryption::decrypt_bytes(identity, &bytes)),
+                Ok(Some(_))
+            )
+        })
     }
 
     fn lock_identity(&self) -> MutexGuard<'_, Option<LoadedIdentity>> {
@@ -169,7 +186,9 @@ impl SecretDirectory {
             None if self.keyring.has_passphrase() => {
                 self.keyring.read_passphrase_file()?.or(self.keyring.get_last_passphrase())
             }
-            passphrase => passphrase,
+            passphrase => {
+                passphrase.map(|passphrase| self.keyring.follow_passphrase_file(passphrase))
+            }
         })
     }
 

@@ -30,6 +30,8 @@ struct State {
     may_prompt: bool,
     /// The one that was last added or that last matched comes first.
     passphrases: Vec<Passphrase>,
+    /// Those that the passphrase file has held.
+    file_passphrases: Vec<Passphrase>,
     /// The passphrase that siblings share with its keys. It is tried if there is no passphrase file.
     fallback: Option<Passphrase>,
 }
@@ -54,6 +56,7 @@ impl Keyring {
             own_path: None,
             may_prompt,
             passphrases: Vec::new(),
+            file_passphrases: Vec::new(),
             fallback: None,
         };
         Self(Arc::new(Mutex::new(state)))
@@ -68,6 +71,7 @@ impl Keyring {
             own_path,
             may_prompt: false,
             passphrases: Vec::new(),
+            file_passphrases: Vec::new(),
             fallback: state.fallback.as_ref().or(state.passphrases.first()).cloned(),
         })))
     }
@@ -206,7 +210,20 @@ impl Keyring {
 
     /// Returns the passphrase in the file that the option, the variable or the credential names.
     pub fn read_passphrase_file(&self) -> Result<Option<Passphrase>, FileError> {
-        self.find_passphrase_path().as_deref().map(Passphrase::read_file).transpose()
+        let passphrase =
+            self.find_passphrase_path().as_deref().map(Passphrase::read_file).transpose()?;
+        let known = &mut self.lock_state().file_passphrases;
+        known.extend(passphrase.clone().filter(|passphrase| !known.contains(passphrase)));
+        Ok(passphrase)
+    }
+
+    /// Returns the passphrase that has replaced `passphrase` in the passphrase file, or else that one.
+    pub(crate) fn follow_passphrase_file(&self, passphrase: Passphrase) -> Passphrase {
+        let is_from_file = self.lock_state().file_passphrases.contains(&passphrase);
+        // A pipe cannot be read again.
+        let is_readable =
+            is_from_file && self.find_passphrase_path().is_some_and(|path| path.is_file());
+        is_readable.then(|| self.read_passphrase_file().ok()?).flatten().unwrap_or(passphrase)
     }
 
     fn find_passphrase_path(&self) -> Option<PathBuf> {

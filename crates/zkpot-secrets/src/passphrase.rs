@@ -61,7 +61,7 @@ impl Recipient for LimitedRecipient {
 }
 
 /// The salt, the work factor and the wrapped key of one file.
-type StanzaId = (Vec<String>, Vec<u8>);
+pub(crate) type StanzaId = (Vec<String>, Vec<u8>);
 
 pub(crate) type FileKeyEntry = (StanzaId, [u8; FILE_KEY_BYTES]);
 

@@ -132,3 +132,32 @@ fn a_copy_stays_readable_after_its_directory_was_deleted_or_replaced() {
         assert_eq!(actual.get_public_key(), key.get_public_key());
     }
 }
+
+#[test]
+fn a_running_process_follows_a_change_of_its_passphrase() {
+    let parent = tempfile::tempdir().unwrap();
+    let [passphrase_path, key_path, first_path, second_path] =
+        ["passphrase", "key", "first", "second"].map(|name| parent.path().join(name));
+    let write_passphrase = |text: &str| {
+        let access = zkpot_files::Access::OwnerOnly;
+        zkpot_files::write_atomically(&passphrase_path, text.as_bytes(), access, IfExists::Replace)
+            .unwrap();
+    };
+    write_passphrase("correct");
+    let (key, keyring) = (write_key(&key_path), Keyring::new(Some(passphrase_path.clone()), false));
+    keyring.read_file::<SecretKey>(&key_path).unwrap();
+    let first = SecretDirectory::new(first_path.clone(), keyring.clone());
+    first.write_file("before", &key).unwrap();
+    let identity_path = first_path.join(SecretDirectory::IDENTITY_FILE);
+    let identity = keyring.read_bytes(&identity_path, 1_024).unwrap();
+    Passphrase::new("new")
+        .unwrap()
+        .write_bytes(&identity, &identity_path, IfExists::Replace)
+        .unwrap();
+    first.write_file("copy", &key).unwrap();
+    write_passphrase("new");
+    first.with_path(second_path.clone()).write_file("copy", &key).unwrap();
+    for path in [first_path, second_path] {
+        SecretDirectory::new(path, create_keyring("new")).read_file::<SecretKey>("copy").unwrap();
+    }
+}
