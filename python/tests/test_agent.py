@@ -71,6 +71,13 @@ def test_takes_part_for_the_configured_bank(
     assert "bank" not in event
 
 
+def test_refuses_a_metrics_port_that_is_in_use(devnet: Devnet, tmp_path: Path) -> None:
+    with socket.create_server(("127.0.0.1", 0)) as listener:
+        address = f"127.0.0.1:{listener.getsockname()[1]}"
+        with pytest.raises(InputError, match="cannot listen"):
+            Agent(devnet.allocate_config(), bank_directory=tmp_path, metrics_address=address)
+
+
 @pytest.mark.parametrize(
     ("arguments", "message"),
     [

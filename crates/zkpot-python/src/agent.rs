@@ -109,10 +109,11 @@ impl Agent {
             ServiceOptions { last_round, metrics_address, output: Output::JSON },
             unbounded_channel(),
         );
-        let task = get_runtime()?.spawn(async move {
-            let result = options.run_agent(agent, EventStream(sender), io::sink()).await;
-            result.map_err(|error| Error::from_input(format!("{error:#}")))
-        });
+        let convert_error = |error| Error::from_input(format!("{error:#}"));
+        let run = run_async(py, None, move |_| async move {
+            options.start_agent(agent, EventStream(sender), io::sink()).await.map_err(convert_error)
+        })?;
+        let task = get_runtime()?.spawn(async move { run.await.map_err(convert_error) });
         let abort_handle = task.abort_handle();
         let events = EventSource { deliveries, confirmation: None, task: Some(task) };
         Ok(Self { events: Arc::new(Mutex::new(events)), abort_handle })

@@ -32,8 +32,18 @@ impl ServiceOptions {
         self,
         agent: Agent,
         stream: impl Write + Send + 'static,
-        mut warnings: impl Write,
+        warnings: impl Write,
     ) -> anyhow::Result<()> {
+        self.start_agent(agent, stream, warnings).await?.await
+    }
+
+    /// Opens the metrics port, and returns the rest of [`Self::run_agent`].
+    pub async fn start_agent(
+        self,
+        agent: Agent,
+        stream: impl Write + Send + 'static,
+        mut warnings: impl Write,
+    ) -> anyhow::Result<impl Future<Output = anyhow::Result<()>>> {
         for message in zkpot_client::check_sender_settings() {
             let _ = warnings.write_all(format!("warning: {message}\n").as_bytes());
         }
@@ -42,20 +52,23 @@ impl ServiceOptions {
             AgentMetrics::new(agent.is_processor()),
         );
         let agent = agent.with_unwritten_event_count(events.get_unwritten_count());
-        let _server = match self.metrics_address {
+        let server = match self.metrics_address {
             Some(address) => Some(metrics.start_server(address).await?),
             None => None,
         };
-        let report_event = |event: BankEvent| {
-            metrics.observe_event(&event);
-            let capacity = match event.event {
-                // The agent checks no round while many events are queued, which bounds these.
-                Event::Result(_) | Event::BrokenPromise(_) => usize::MAX,
-                _ => MAX_QUEUED_EVENT_COUNT + EVENT_COUNT_PER_BANK * metrics.get_bank_count(),
+        Ok(async move {
+            let _server = server;
+            let report_event = |event: BankEvent| {
+                metrics.observe_event(&event);
+                let capacity = match event.event {
+                    // The agent checks no round while many events are queued, which bounds these.
+                    Event::Result(_) | Event::BrokenPromise(_) => usize::MAX,
+                    _ => MAX_QUEUED_EVENT_COUNT + EVENT_COUNT_PER_BANK * metrics.get_bank_count(),
+                };
+                events.push_with_capacity(&event, capacity)
             };
-            events.push_with_capacity(&event, capacity)
-        };
-        let run = agent.run_banks(self.last_round.unwrap_or(Round::MAX), report_event);
-        events.run_service(run, warnings).await
+            let run = agent.run_banks(self.last_round.unwrap_or(Round::MAX), report_event);
+            events.run_service(run, warnings).await
+        })
     }
 }
