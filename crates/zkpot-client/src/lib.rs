@@ -68,3 +68,10 @@ pub use zkpot_submission::{
     SubmitOutcome, is_invalid,
 };
 pub use zkpot_tls::check_sender_settings;
+
+#[cfg(test)]
+extern crate self as zkpot_client;
+#[cfg(test)]
+#[allow(dead_code, reason = "the integration tests use the other behaviours")]
+#[path = "../tests/client/mock.rs"]
+mod mock;

@@ -361,8 +361,9 @@ impl<'a> SendLog<'a> {
     }
 
     fn store_receipt(&self, header: &Header, proof: &AdmissionProof) -> Result<(), FileError> {
-        // The receipt may be signed under a configuration that was learned with it.
-        self.session.store_transitions(Some(header.round))?;
+        // The receipt may be signed under a configuration that was learned with it. The validators can
+        // supply that again, so a failed write must not discard the receipt. A synchronization reports it.
+        let _ = self.session.store_transitions(Some(header.round));
         self.session.store_file(
             &self.prepare_path(header, RECEIPT_EXTENSION)?,
             &StoredReceipt(proof.clone()),

@@ -366,23 +366,31 @@ impl Session {
         self.shared_files.stored_revision.lock().expect("the lock is never held across a panic")
     }
 
-    /// Returns the benchmark with `digest` from the configured files or earlier downloads.
+    /// Returns the benchmark with `digest` from the configured files or earlier downloads. It fails only if
+    /// none has it, and a configured file cannot be read.
     pub fn find_benchmark(&self, digest: BenchmarkDigest) -> Result<Option<Benchmark>, FileError> {
         let has_digest = |benchmark: &Benchmark| benchmark.get_digest() == digest.0;
+        let mut failure = None;
         for path in &self.config.benchmarks {
-            if let Some(benchmark) = Some(Benchmark::read_file(path)?).filter(has_digest) {
-                return Ok(Some(benchmark));
+            match Benchmark::read_file(path) {
+                Ok(benchmark) if has_digest(&benchmark) => return Ok(Some(benchmark)),
+                result => failure = failure.or(result.err()),
             }
         }
-        Ok(Benchmark::read_file(&self.get_benchmark_path(digest)).ok().filter(has_digest))
+        let cached = Benchmark::read_file(&self.get_benchmark_path(digest)).ok().filter(has_digest);
+        cached.map(Ok).or(failure.map(Err)).transpose()
     }
 
     /// Returns the benchmark with `digest`, which is downloaded and stored unless it is local.
     pub async fn load_benchmark(&self, digest: BenchmarkDigest) -> Result<Benchmark, SessionError> {
-        if let Some(benchmark) = self.find_benchmark(digest)? {
-            return Ok(benchmark);
-        }
-        let benchmark = self.get_reader().fetch_benchmark(digest).await?;
+        let local_failure = match self.find_benchmark(digest) {
+            Ok(Some(benchmark)) => return Ok(benchmark),
+            result => result.err(),
+        };
+        let benchmark = match (self.get_reader().fetch_benchmark(digest).await, local_failure) {
+            (Err(ReadError::Absent { .. }), Some(error)) => return Err(error.into()),
+            (result, _) => result?,
+        };
         let is_cached = |path: &Path, extension: &str| {
             extension == "zkb" && !self.config.benchmarks.iter().any(|own| own == path)
         };

@@ -11,7 +11,7 @@ use std::sync::{Arc, Mutex, OnceLock};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use zkpot_api::FormerMembers;
-use zkpot_files::{FileError, FileFormat, IfExists, list_directory, lock_path};
+use zkpot_files::{FileError, FileFormat, IfExists, describe_io, list_directory, lock_path};
 use zkpot_ledger::{BankId, ConfigurationChain, ConfigurationHash, Header, PublicKey};
 use zkpot_secrets::KeyLocation;
 
@@ -136,6 +136,7 @@ impl BankDirectories {
 
     /// Returns the ids, once the subdirectory of any current one has all of that bank's transactions.
     pub fn migrate_files(&self) -> Result<Arc<BankIds>, FileError> {
+        self.check_presence()?;
         let ids = self.get_ids();
         if let (Some(bank_id), Some(owner), None) =
             (ids.current, &self.owner, ids.is_migrated.get())
@@ -165,6 +166,24 @@ impl BankDirectories {
             let _ = ids.is_migrated.set(());
         }
         Ok(ids)
+    }
+
+    /// Fails if the directory with both the key and the state is gone. It has been moved to another process,
+    /// and a write would create it again.
+    fn check_presence(&self) -> Result<(), FileError> {
+        let key_path = self.owner.as_ref().and_then(|owner| owner.key_path.as_deref());
+        match key_path.and_then(|path| Path::new(path).parent()) {
+            Some(directory) if !self.state_directory.exists() => {
+                let is_inside = std::path::absolute(&self.state_directory)
+                    .is_ok_and(|path| path.starts_with(directory));
+                is_inside
+                    .then(|| directory.metadata())
+                    .transpose()
+                    .map(drop)
+                    .map_err(describe_io(directory))
+            }
+            _ => Ok(()),
+        }
     }
 
     /// Returns the id of the bank that sent `header`, if a known configuration has its key.

@@ -60,8 +60,17 @@ impl LedgerReader {
         if reported_round.is_some() || final_round + ACTIVATION_DELAY >= self.get_open_round() {
             return self.follow_members(final_round.max(reported_round.unwrap_or(0))).await;
         }
-        let _guard = self.member_cache.update_lock.lock().await;
-        self.download_newest_members(final_round).await
+        let guard = self.member_cache.update_lock.lock().await;
+        self.download_newest_members(final_round).await?;
+        drop(guard);
+        // One validator has supplied them, and it may be cut off from the others.
+        let is_outdated =
+            |known: &KnownMembers| known.final_round + ACTIVATION_DELAY < self.get_open_round();
+        if self.get_chain().get_members().is_some_and(is_outdated) {
+            let final_round = Box::pin(self.fetch_final_round()).await?.value;
+            self.follow_members(final_round).await?;
+        }
+        Ok(())
     }
 
     /// Learns the members that the final round `min_round`, or a later one, has scheduled.
@@ -274,4 +283,45 @@ async fn apply_delta(
         .await
         .map(Arc::new)
         .ok_or_else(|| RequestError::from_invalid("members with another hash"))
+}
+
+#[cfg(test)]
+mod tests {
+    use zkpot_ledger::{Body, Edit, Registrar, Signer, Transaction, testing::derive_key};
+
+    use crate::mock::{Behaviour, MockCluster};
+
+    #[tokio::test]
+    async fn a_lagging_validator_does_not_decide_the_members() {
+        let key = derive_key(1, "registrar", 0);
+        let cluster = MockCluster::start_with(6, |consortium| {
+            consortium.settings.registrars =
+                vec![Registrar::new("registrar".into(), key.get_public_key())];
+        })
+        .await;
+        for round in 1..=5 {
+            let public_key = derive_key(1, "added", round as usize).get_public_key();
+            let edits =
+                vec![Edit::AddBank { name: format!("added-{round}"), public_key, delegate: None }];
+            let (body, chain_id) = (Body::MemberEdits(edits.into()), cluster.genesis.chain_id);
+            cluster.lock_ledger().append_round(&[Transaction::sign(
+                &key,
+                chain_id,
+                round,
+                body,
+                Default::default(),
+            )]);
+        }
+        cluster.set_behaviours(&[Behaviour::Stale(1); 2]);
+        let reader = cluster.create_reader();
+        // As after probes on streams, the configuration is known, and no validator has named its last round.
+        let (lagging, hash) = (
+            &reader.get_endpoints()[0],
+            cluster.lock_ledger().states[5].get_newest_configuration().get_hash(),
+        );
+        reader.configurations.follow_configurations(lagging, hash).await.unwrap();
+        lagging.record_report();
+        reader.synchronize_members().await.unwrap();
+        assert_eq!(reader.get_chain().get_newest().banks.len(), cluster.genesis.banks.len() + 5);
+    }
 }

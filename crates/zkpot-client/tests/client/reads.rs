@@ -291,6 +291,12 @@ async fn a_downloaded_benchmark_is_used_although_it_cannot_be_stored() {
     let session = cluster.open_session(&directory);
     std::fs::create_dir_all(session.get_state_path(format!("benchmarks/{digest}.zkb"))).unwrap();
     assert_eq!(session.load_benchmark(digest).await.unwrap().get_digest(), digest.0);
+
+    // Nor does a damaged file of another benchmark prevent the download.
+    let config_path = directory.path().join("damaged.toml");
+    std::fs::write(&config_path, "genesis = 'genesis'\nbenchmarks = ['key']").unwrap();
+    let session = zkpot_client::Session::open(&config_path).unwrap();
+    assert_eq!(session.load_benchmark(digest).await.unwrap().get_digest(), digest.0);
 }
 
 #[tokio::test]

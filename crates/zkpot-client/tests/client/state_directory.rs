@@ -171,3 +171,31 @@ async fn the_record_settles_a_transaction_of_a_retired_key() {
         assert!(matches!(result, Ok(SubmitOutcome::Saved(_))), "{result:?}");
     }
 }
+
+#[tokio::test]
+async fn a_directory_that_was_moved_with_its_key_is_not_created_again() {
+    let (cluster, directory) = (MockCluster::start(1).await, tempfile::tempdir().unwrap());
+    let session = cluster.open_session(&directory);
+    let [first, second] = [1, 2]
+        .map(|score| cluster.get_consortium().sign_submission(0, 1, score, Default::default()));
+    session.get_send_log().store_transaction(&first).unwrap();
+    std::fs::remove_dir_all(directory.path()).unwrap();
+    session.get_send_log().store_transaction(&second).unwrap_err();
+    assert!(!directory.path().exists());
+}
+
+#[tokio::test]
+async fn a_receipt_is_stored_although_its_configuration_cannot_be() {
+    let (cluster, directory) = (MockCluster::start(3).await, tempfile::tempdir().unwrap());
+    let (consortium, session) = (cluster.get_consortium(), cluster.open_session(&directory));
+    let (operators, edits) =
+        (&consortium.validator_keys, vec![zkpot_ledger::Edit::SetMaxHiddenUnits(8)]);
+    let change = crate::mock::sign_change(&cluster.genesis, &operators[0], operators, 1, edits);
+    cluster.lock_ledger().append_round(&[change]);
+    std::fs::create_dir_all(session.get_chain_path("configurations.zkt")).unwrap();
+    session.synchronize().await.unwrap_err();
+    let (transaction, send_log) =
+        (consortium.sign_submission(0, 3, 90, Default::default()), session.get_send_log());
+    send_log.send_transaction(&transaction, &Default::default()).await.unwrap();
+    assert!(send_log.find_receipt(transaction.get_header()).unwrap().is_some());
+}
