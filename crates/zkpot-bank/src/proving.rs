@@ -74,8 +74,13 @@ impl Bank {
         };
         let Some(round) = round else {
             let timing = self.get_reader().get_chain().get_newest().timing;
-            let proof =
-                prove_before_deadline(timing, SUBMIT_MARGIN_MS, &*self.report_progress, prove);
+            let proof = prove_before_deadline(
+                timing,
+                SUBMIT_MARGIN_MS,
+                &*self.report_progress,
+                &self.phases,
+                prove,
+            );
             return self.run_synchronized(proof).await;
         };
         self.run_synchronized(prove(round)).await

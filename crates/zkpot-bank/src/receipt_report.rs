@@ -26,6 +26,11 @@ pub async fn confirm_receipt<'a>(
     session: &Session,
     proof: &'a AdmissionProof,
 ) -> Result<&'a Header, BankError> {
+    if let Err(ChainError::BeforeCheckpoint { .. }) =
+        verify_admission(&session.get_reader().get_chain(), proof)
+    {
+        session.link_genesis().await?;
+    }
     if let Err(ChainError::InvalidCertificate(CertificateError::WrongConfiguration { .. })) =
         verify_admission(&session.get_reader().get_chain(), proof)
     {

@@ -6,21 +6,24 @@ use zkpot_api::ErrorCode;
 use zkpot_client::{LedgerReader, ReadError, SessionError, get_time_ms};
 use zkpot_ledger::{Round, Timing};
 
-use crate::{BankError, ProgressEvent};
+use crate::phases::PhaseLog;
+use crate::{BankError, Phase, ProgressEvent};
 
 const MAX_PROOF_COUNT: usize = 4;
 
 /// Runs `prove` for the round that is open `margin_ms` from now. If less than `margin_ms` of that
 /// round remains afterwards, it proves again for a round that allows for the measured duration,
 /// which can exceed that of a round. It then returns at most `margin_ms` before the round opens.
+/// The first call's download, which `phases` has, is not expected again.
 pub(crate) async fn prove_before_deadline<T, F: Future<Output = Result<T, BankError>>>(
     timing: Timing,
     margin_ms: u64,
     report_progress: &(dyn Fn(ProgressEvent) + Sync),
+    phases: &PhaseLog,
     prove: impl Fn(Round) -> F,
 ) -> Result<T, BankError> {
     let mut expected_duration_ms = 0;
-    for _ in 0..MAX_PROOF_COUNT {
+    for index in 0..MAX_PROOF_COUNT {
         let start_time_ms = get_time_ms();
         let expected_end_ms = start_time_ms + expected_duration_ms;
         let mut round = timing.get_round_at(expected_end_ms + margin_ms).max(1);
@@ -43,7 +46,10 @@ pub(crate) async fn prove_before_deadline<T, F: Future<Output = Result<T, BankEr
             return Ok(result);
         }
         report_progress(ProgressEvent::ProofTooLate { round });
-        expected_duration_ms = end_time_ms.saturating_sub(start_time_ms) * 3 / 2;
+        let download_time =
+            phases.take_round(round).get_duration(Phase::Download).filter(|_| index == 0);
+        let download_ms = download_time.unwrap_or_default().as_millis() as u64;
+        expected_duration_ms = end_time_ms.saturating_sub(start_time_ms + download_ms) * 3 / 2;
     }
     Err(BankError::ProofsTooSlow(MAX_PROOF_COUNT))
 }
@@ -81,7 +87,7 @@ mod tests {
             tokio::time::sleep(Duration::from_millis(duration_ms)).await;
             Ok(round)
         };
-        prove_before_deadline(timing, margin_ms, &drop, prove).await.unwrap()
+        prove_before_deadline(timing, margin_ms, &drop, &PhaseLog::default(), prove).await.unwrap()
     }
 
     #[tokio::test]
@@ -90,6 +96,21 @@ mod tests {
         let round = choose_round(timing, 0, 1_100).await;
         assert!(round >= 5, "round {round} closed before the second proof was ready");
         assert!(timing.get_round_at(get_time_ms()) >= round, "round {round} has not opened");
+    }
+
+    #[tokio::test]
+    async fn a_download_does_not_count_as_proving_time() {
+        // The deadline of round 1 passes during the download.
+        let timing = Timing { start_time_ms: get_time_ms() - 2_000, round_duration_ms: 4_000 };
+        let (phases, rounds) = (&PhaseLog::default(), &RefCell::new(Vec::new()));
+        let prove = |round| async move {
+            let duration = Duration::from_secs(if rounds.borrow().is_empty() { 3 } else { 0 });
+            rounds.borrow_mut().push((round, timing.get_round_at(get_time_ms())));
+            phases.measure_phase(round, Phase::Download, tokio::time::sleep(duration)).await;
+            Ok(())
+        };
+        prove_before_deadline(timing, 0, &drop, phases, prove).await.unwrap();
+        assert_eq!(*rounds.borrow(), [(1, 1), (2, 2)]);
     }
 
     #[tokio::test]
@@ -105,7 +126,8 @@ mod tests {
             Err(ReadError::Absent { resource: "round 1".to_owned(), cause }.into())
         };
         // The margin selects round 3, as a long proof would, and makes each proof too late.
-        let result = prove_before_deadline(timing, 1_200_000, &drop, prove).await;
+        let result =
+            prove_before_deadline(timing, 1_200_000, &drop, &PhaseLog::default(), prove).await;
         assert!(matches!(result, Err(BankError::ProofsTooSlow(_))), "{result:?}");
         assert_eq!(*rounds.borrow(), [3, 2].repeat(MAX_PROOF_COUNT));
     }

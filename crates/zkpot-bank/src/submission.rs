@@ -167,8 +167,15 @@ impl Bank {
             let prove = || self.load_submission(round, benchmark, model);
             options.retry_download(round, deadline_ms, prove).await
         };
-        let prove =
-            || prove_before_deadline(stored.timing, 0, &*self.report_progress, load_submission);
+        let prove = || {
+            prove_before_deadline(
+                stored.timing,
+                0,
+                &*self.report_progress,
+                &self.phases,
+                load_submission,
+            )
+        };
         let mut proof = pin!(maybe_done(prove()));
         let synchronization = match outage {
             Some(error) => Err(error),

@@ -125,7 +125,8 @@ async fn a_hosted_bank_with_a_new_key_submits_its_registered_model_without_a_rea
     // The bank registers in round 1, and the holdout starts in round 3.
     let (cluster, directory) = start_cluster(1, &model, |consortium| {
         let settings = &mut consortium.settings;
-        settings.timing.round_duration_ms = 4_000;
+        // The mock validators take no batches.
+        (settings.rules_version, settings.timing.round_duration_ms) = (3, 5_000);
         let curator = settings.validators[0].operator_key;
         let (evaluation, digest) =
             (Evaluation::Holdout { cutoff_round: 1, curator }, settings.schedule[0].digest);

@@ -54,6 +54,16 @@ enum Banks {
     Hosted(PathBuf, Option<KeyCache>),
 }
 
+/// Starts rayon's global pool, which gets only one attempt. In a round, other threads may have reached the
+/// process's limit, and every later proof would then panic.
+fn start_global_pool() -> Result<(), BankError> {
+    match rayon::ThreadPoolBuilder::new().build_global() {
+        // The error of a pool that has already started has no source.
+        Err(error) if std::error::Error::source(&error).is_some() => Err(error.into()),
+        _ => Ok(()),
+    }
+}
+
 /// Takes part in every round, for one bank or for all those in a directory.
 pub struct Agent {
     session: Arc<Session>,
@@ -65,6 +75,7 @@ pub struct Agent {
 impl Agent {
     /// Creates the agent of `bank`. It reads the model at `model_path`, without connecting.
     pub fn new(bank: Bank, model_path: &Path) -> Result<Self, BankError> {
+        start_global_pool()?;
         let (session, shared) = (Arc::clone(&bank.session), Arc::clone(&bank.shared));
         let banks = Banks::Lone(Box::new(OpenedBank::read_files(bank, model_path)?));
         session.get_keyring().disable_prompt();
@@ -76,6 +87,7 @@ impl Agent {
     /// configurations and benchmarks.
     pub fn for_processor(session: Session, bank_directory: &Path) -> Result<Self, BankError> {
         fs::read_dir(bank_directory).map_err(describe_io(bank_directory))?;
+        start_global_pool()?;
         session.get_keyring().disable_prompt();
         let key_cache =
             KeyCache::open(session.get_keyring(), session.get_state_path(KEY_CACHE_FILE));

@@ -5,7 +5,7 @@ use std::process::Command;
 
 use crate::agent::wait_for_event;
 use crate::agent_membership::record_edit;
-use crate::cluster::{AUDITOR, Cluster, Workspace, select_bank, wait_until};
+use crate::cluster::{AUDITOR, Cluster, PROGRAM, Workspace, select_bank, wait_until};
 use crate::processor::{copy_file, host_bank, wait_for_error, wait_for_result};
 use crate::rolling::{list_events, spawn_curator, start_cluster};
 
@@ -76,7 +76,7 @@ fn a_hosted_bank_registers_again_after_another_registration_under_its_key() {
 
 #[test]
 fn takes_part_in_the_round_in_which_its_clock_is_corrected() {
-    // The round is long enough for the steps of the clock's round to wait beyond the test's timeout.
+    // The clock shows the middle of a round, whose steps would wait beyond the test's timeout.
     let cluster = start_cluster(1, 600_000, 0);
     let source_path = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/fixtures/shifted_clock.c");
     let mut compiler = Command::new("cc");
@@ -87,7 +87,7 @@ fn takes_part_in_the_round_in_which_its_clock_is_corrected() {
     let command = format!("agent {} --model model-0", select_bank(0));
     let agent = cluster.spawn_with_environment(command, &variables);
     wait_until("a registration for a later round is stored", || {
-        cluster.get_path("bank-0/state/banks/0/registrations").exists()
+        cluster.get_path("bank-0/state/banks/0/registrations/7").exists()
     });
     fs::remove_file(cluster.get_path("ahead")).unwrap();
     for name in ["submission", "registration"] {
@@ -95,4 +95,19 @@ fn takes_part_in_the_round_in_which_its_clock_is_corrected() {
             list_events(&agent, name).iter().any(|e| e["round"] == 1 && e["outcome"] == "saved")
         });
     }
+}
+
+#[test]
+fn exits_if_it_cannot_start_the_threads_of_its_proofs() {
+    let cluster = Cluster::create_with(Workspace::with_generated_data(), 1, |_| {});
+    // The threads' stacks exceed the limit.
+    let script = "ulimit -d 1000000; RAYON_NUM_THREADS=1000 exec \"$0\" agent --config bank-0/bank.toml \
+                  --model model-0 --last-round 1";
+    let mut command = Command::new("sh");
+    let output =
+        command.args(["-c", script, PROGRAM]).current_dir(cluster.get_path("")).output().unwrap();
+    assert!(
+        String::from_utf8_lossy(&output.stderr).contains("cannot start the prover's threads"),
+        "{output:?}"
+    );
 }

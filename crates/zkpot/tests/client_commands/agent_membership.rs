@@ -68,8 +68,9 @@ fn an_agent_registers_again_in_the_first_round_of_a_new_key() {
     };
     assert_eq!(get_commitment(&second), get_commitment(&first));
     cluster.read_record(second["round"].as_u64().unwrap() + 1);
+    // It may also have replaced the other registration under the old key.
     let saved = list_events(&agent, "registration").into_iter().filter(|e| e["outcome"] == "saved");
-    assert_eq!(saved.count(), 2);
+    assert_eq!(saved.filter(|event| event["round"].as_u64() >= Some(first_round)).count(), 1);
 }
 
 #[test]

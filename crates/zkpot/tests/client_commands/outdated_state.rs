@@ -391,10 +391,12 @@ fn a_checkpoint_beside_the_genesis_hides_no_earlier_result() {
         "genesis = '../genesis.zkc'\ncheckpoint = '../checkpoint'\nkey = '../bank-0/bank.key'";
     cluster.write_text("bank-0/bank.toml", config);
     cluster.write_text("other.toml", config.replace("../", ""));
+    cluster.write_text("new.toml", config.replace("../", "") + "\nstate_directory = 'new'");
     let path = report["submission_file"].as_str().unwrap();
     for command in [
         format!("agent {bank} --model model-0 --last-round {}", report["round"]),
         format!("submit --config other.toml --submission {path}"),
+        format!("receipt verify --config new.toml {}", path.replace(".transaction", ".receipt")),
     ] {
         assert_eq!(cluster.run_command(command).unwrap()["submission_id"], report["submission_id"]);
     }
