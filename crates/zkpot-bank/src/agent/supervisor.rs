@@ -134,7 +134,8 @@ impl Supervisor {
                 () = state.wakeup.notified() => self.start_synchronization(false),
                 Some(result) = self.tasks.join_next() => match result {
                     Ok(completion) => self.finish_task(completion),
-                    Err(error) => error.try_into_panic().into_iter().for_each(|payload| resume_unwind(payload)),
+                    Err(error) if error.is_cancelled() => {}
+                    Err(error) => resume_unwind(error.into_panic()),
                 },
                 Some(event) = events.recv() => report_event(event)?,
             }
