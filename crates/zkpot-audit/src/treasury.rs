@@ -1,5 +1,6 @@
 //! Statements and payouts as CSV, from verified records.
 
+use std::collections::BTreeSet;
 use std::io::Write;
 use std::ops::RangeInclusive;
 use std::sync::Arc;
@@ -8,7 +9,7 @@ use futures::StreamExt;
 use serde::Serialize;
 use zkpot_client::{BankRound, Downloader, LedgerReader, ReadError, format_time};
 use zkpot_ledger::{
-    BankId, Configuration, Entry, Outcome, Record, RecordHash, RecordHeader, Round,
+    Bank, BankId, Configuration, Entry, Outcome, Record, RecordHash, RecordHeader, Round,
 };
 
 const STATEMENT_COLUMNS: [&str; 7] =
@@ -67,7 +68,11 @@ pub async fn write_report(
     report_progress: impl Fn(Round),
 ) -> Result<Totals, TreasuryError> {
     let mut writer = ReportWriter::new(kind, None, output)?;
-    if let Some(bank_id) = selected_bank {
+    if let Some(bank_id) = selected_bank
+        && let Some(name) = find_reused_name(reader, bank_id, &rounds).await?
+    {
+        writer.selection = Some(BankSelection::Name(name));
+    } else if let Some(bank_id) = selected_bank {
         writer.selection = Some(BankSelection::Id(bank_id));
         let bank_rounds = reader.fetch_bank_rounds(bank_id, rounds, report_progress).await?;
         let Some(last) = bank_rounds.last() else { return writer.finish_report() };
@@ -87,10 +92,30 @@ pub async fn write_report(
     writer.finish_report()
 }
 
+/// Returns the name of `bank_id` if a bank that has since been discarded may have had it in `rounds`.
+async fn find_reused_name(
+    reader: &LedgerReader,
+    bank_id: BankId,
+    rounds: &RangeInclusive<Round>,
+) -> Result<Option<String>, ReadError> {
+    let chain = reader.get_chain();
+    let banks = &chain.get_newest().banks;
+    let earlier_banks = banks.iter().take(bank_id as usize).enumerate();
+    let discarded = Vec::from_iter(earlier_banks.filter(|(_, bank)| bank.is_discarded()));
+    let Some(Bank { name, .. }) = banks.get(bank_id as usize) else { return Ok(None) };
+    if discarded.is_empty() || rounds.is_empty() {
+        return Ok(None);
+    }
+    let header = reader.fetch_header(*rounds.start()).await?.into_inner().header;
+    let first = reader.fetch_header_configuration(&header).await?;
+    let mut first_banks = discarded.iter().map(|(index, _)| first.banks.get(*index));
+    Ok(first_banks.any(|bank| bank.is_none_or(|bank| bank.name == *name)).then(|| name.clone()))
+}
+
 #[derive(Debug)]
 enum BankSelection {
     Id(BankId),
-    /// An offline report learns the id only when the bank joins.
+    /// Each bank that has this name in one of the rounds. `#` and an id selects that bank.
     Name(String),
 }
 
@@ -103,6 +128,8 @@ pub struct ReportWriter<W: Write> {
     totals: Totals,
     /// Indexed by bank id.
     payouts: Vec<u128>,
+    /// The banks that have had the selected name so far. A discarded one keeps its payout.
+    named_ids: BTreeSet<BankId>,
     last_configuration: Option<Arc<Configuration>>,
 }
 
@@ -117,9 +144,9 @@ impl<W: Write> ReportWriter<W> {
         if kind == ReportKind::Statement {
             writer.write_record(STATEMENT_COLUMNS)?;
         }
-        let (totals, payouts, last_configuration) = Default::default();
+        let (totals, payouts, named_ids, last_configuration) = Default::default();
         let selection = bank_name.map(BankSelection::Name);
-        Ok(Self { kind, selection, writer, totals, payouts, last_configuration })
+        Ok(Self { kind, selection, writer, totals, payouts, named_ids, last_configuration })
     }
 
     /// Adds the next round, which `configuration` governs.
@@ -144,11 +171,15 @@ impl<W: Write> ReportWriter<W> {
         let deadline = format_time(configuration.timing.get_deadline_ms(round));
         self.payouts.resize(configuration.banks.len(), 0);
         self.last_configuration = Some(Arc::clone(configuration));
+        if let Some(BankSelection::Name(name)) = &self.selection {
+            let parse_id = || name.strip_prefix('#')?.parse().ok();
+            self.named_ids.extend(configuration.find_bank_by_name(name).or_else(parse_id));
+        }
         let mut entries: Vec<_> = entries.into_iter().collect();
         entries.sort_by_key(|entry| entry.outcome);
         for entry in entries {
             if let Outcome::Scored { bank, rank: Some(rank), reward } = entry.outcome
-                && self.is_selected(bank, &configuration.banks[bank as usize].name)
+                && self.is_selected(bank)
             {
                 self.payouts[bank as usize] += u128::from(reward);
                 if self.kind == ReportKind::Statement {
@@ -184,7 +215,7 @@ impl<W: Write> ReportWriter<W> {
         self.writer
             .write_record(PAYOUT_COLUMNS.iter().chain(&MEMBERSHIP_COLUMNS).take(column_count))?;
         for ((id, bank), payout) in (0..).zip(&configuration.banks).zip(&self.payouts) {
-            if self.is_selected(id, &bank.name) {
+            if self.is_selected(id) {
                 let status = match (bank.is_frozen, bank.public_key) {
                     (true, _) => "frozen",
                     (false, Some(_)) => "member",
@@ -201,10 +232,10 @@ impl<W: Write> ReportWriter<W> {
         Ok(())
     }
 
-    fn is_selected(&self, bank_id: BankId, bank_name: &str) -> bool {
+    fn is_selected(&self, bank_id: BankId) -> bool {
         self.selection.as_ref().is_none_or(|selection| match selection {
             BankSelection::Id(id) => *id == bank_id,
-            BankSelection::Name(name) => name == bank_name,
+            BankSelection::Name(_) => self.named_ids.contains(&bank_id),
         })
     }
 }

@@ -68,6 +68,11 @@ pub struct Departure {
 }
 
 impl Bank {
+    /// Returns whether operators have discarded it, which frees its name.
+    pub fn is_discarded(&self) -> bool {
+        self.public_key.is_none() && self.name.starts_with(crate::draft::DISCARDED_NAME_PREFIX)
+    }
+
     /// Returns a member without a delegate, a recovery key, a registrar or a group.
     pub fn new(name: String, public_key: PublicKey) -> Self {
         Self { name, public_key: Some(public_key), ..Self::default() }
