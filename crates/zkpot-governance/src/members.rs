@@ -72,7 +72,12 @@ fn iterate_curating_banks(
 
 fn iterate_names(settings: &Settings) -> impl Iterator<Item = (&'static str, &str)> {
     let validators = settings.validators.iter().map(|entry| ("validator", entry.name.as_str()));
-    let banks = settings.banks.iter().map(|entry| ("bank", entry.name.as_str()));
+    // A registrar could otherwise block a repair with a look-alike of the name of a discarded bank.
+    let banks = settings
+        .banks
+        .iter()
+        .filter(|bank| !bank.is_discarded())
+        .map(|entry| ("bank", entry.name.as_str()));
     let auditors = settings.auditors.iter().map(|entry| ("auditor", entry.name.as_str()));
     let curators = settings.curators.iter().map(|entry| ("curator", entry.name.as_str()));
     let registrars = settings.registrars.iter().map(|entry| ("registrar", entry.name.as_str()));

@@ -110,6 +110,15 @@ pub enum ChangeError {
     ForbiddenEdit { role: &'static str, edit: &'static str },
     #[error("this {role} has no authority over {name:?}")]
     NoAuthority { role: &'static str, name: String },
+    #[error(
+        "group {0:?} has only banks that this registrar does not manage; add the bank without it, and \
+         ask the operators for `set_group`"
+    )]
+    ForeignGroup(String),
+    #[error(
+        "the bank's registrar {0:?} is frozen, so only operators can lift a freeze of the bank"
+    )]
+    FrozenRegistrar(String),
     #[error("key {0} already has a role in the configuration; generate a new key")]
     KeyInUse(PublicKey),
     #[error("bank name {0:?} starts with `#`, which is reserved for discarded banks")]

@@ -1,5 +1,6 @@
 //! A configuration while edits are applied to it.
 
+use std::cell::OnceCell;
 use std::collections::{BTreeMap, BTreeSet};
 
 use crate::bank_index::BankIndex;
@@ -26,13 +27,28 @@ pub(crate) struct Draft<'a> {
     pub frozen_ids: BTreeSet<BankId>,
     /// The banks that were added since `index` was derived.
     added_ids: BTreeMap<String, BankId>,
+    /// Whether the round that records the edits has rules version 5, which `parent` has a round earlier.
+    pub has_version_5_rules: bool,
+    /// The registrars of each group's banks, once a registrar's edit has needed them.
+    pub group_registrars: OnceCell<BTreeMap<String, BTreeSet<Option<String>>>>,
+    /// The highest `recovery_count` of a discarded bank, once an addition has needed it.
+    first_recovery_count: OnceCell<u32>,
 }
 
 impl<'a> Draft<'a> {
     pub fn new(parent: &'a Configuration, activation_round: Round) -> Self {
         let (settings, index) = (Settings::clone(parent), parent.get_bank_index().clone());
-        let (frozen_ids, added_ids) = Default::default();
-        Self { parent, activation_round, settings, index, frozen_ids, added_ids }
+        Self {
+            parent,
+            activation_round,
+            settings,
+            index,
+            frozen_ids: BTreeSet::new(),
+            added_ids: BTreeMap::new(),
+            has_version_5_rules: parent.has_version_5_rules(),
+            group_registrars: OnceCell::new(),
+            first_recovery_count: OnceCell::new(),
+        }
     }
 
     pub fn without_members(parent: &'a Configuration, activation_round: Round) -> Self {
@@ -124,6 +140,12 @@ impl<'a> Draft<'a> {
         if let Edit::RemoveBank { name } = &edit {
             self.set_registrar(self.find_bank_id(name)?, None);
         }
+        // The bank may have installed the same key while a proposal to freeze and replace it was open.
+        if let Edit::RotateBankKey { name, .. } = &edit
+            && self.has_version_5_rules
+        {
+            self.find_bank(name)?.is_frozen = false;
+        }
         self.apply_edit(edit)
     }
 
@@ -146,7 +168,14 @@ impl<'a> Draft<'a> {
         Ok(self.list_bank_ids(|bank| bank.registrar.as_deref() == Some(name)))
     }
 
-    fn add_bank(&mut self, bank: Bank) {
+    fn add_bank(&mut self, mut bank: Bank) {
+        // It may have the name and the keys of a discarded bank, whose applied requests must stay void.
+        if self.has_version_5_rules {
+            bank.recovery_count = *self.first_recovery_count.get_or_init(|| {
+                let discarded = self.settings.banks.iter().filter(|bank| bank.is_discarded());
+                discarded.map(|bank| bank.recovery_count).max().unwrap_or(0)
+            });
+        }
         self.added_ids.entry(bank.name.clone()).or_insert(self.settings.banks.len() as BankId);
         self.settings.banks.push(bank);
     }
@@ -170,7 +199,9 @@ impl<'a> Draft<'a> {
         let is_name_free = self.find_bank_id(&name).is_err();
         let bank = &mut self.settings.banks[id as usize];
         let name = if is_name_free { name } else { bank.name.clone() };
-        *bank = Bank { name, ..Bank::default() };
+        let recovery_count = if self.has_version_5_rules { bank.recovery_count } else { 0 };
+        *bank = Bank { name, recovery_count, ..Bank::default() };
+        self.first_recovery_count.take();
         self.freeze_bank(id);
     }
 

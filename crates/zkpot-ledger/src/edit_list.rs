@@ -42,14 +42,22 @@ impl EditList {
 
     /// Cuts `edits` into the fewest lists that each fit a [`Body::MemberEdits`](crate::Body).
     pub fn split(edits: impl IntoIterator<Item = Edit>) -> Vec<Self> {
+        Self::split_groups(edits.into_iter().map(|edit| [edit]))
+    }
+
+    /// Like [`Self::split`], but it keeps the edits of each of the small `groups` in one list.
+    pub fn split_groups(groups: impl IntoIterator<Item = impl AsRef<[Edit]>>) -> Vec<Self> {
         let mut lists = Vec::<Self>::new();
-        for edit in edits {
-            let length = borsh::object_length(&edit).expect("an edit has a total Borsh encoding");
+        for group in groups {
+            let group = Self::from_iter(group.as_ref().iter().cloned());
             match lists.last_mut() {
-                Some(last) if last.encoding.len() + length <= MAX_MEMBER_EDITS_LENGTH => {
-                    last.push_edit(&edit);
+                Some(last)
+                    if last.encoding.len() + group.encoding.len() <= MAX_MEMBER_EDITS_LENGTH =>
+                {
+                    last.encoding.extend(group.encoding);
+                    last.edit_count += group.edit_count;
                 }
-                _ => lists.push(Self::from_iter([edit])),
+                _ => lists.push(group),
             }
         }
         lists

@@ -5,6 +5,7 @@
 
 mod error;
 mod listing;
+mod pending;
 mod plan;
 mod recovery;
 mod report;

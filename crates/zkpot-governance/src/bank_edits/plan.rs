@@ -1,7 +1,6 @@
 //! Turns a request into the edits that a configuration lacks. It does no I/O.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::sync::Arc;
 
 use unicode_normalization::UnicodeNormalization;
 use zkpot_ledger::{
@@ -9,7 +8,9 @@ use zkpot_ledger::{
     Round, Settings, SignedRecovery,
 };
 
+use super::pending::PendingEdits;
 use super::{BankEditError, BankRow, RowError, RowLabel};
+use crate::RegistrarHistory;
 use crate::members::normalize_name;
 use crate::registrar_repair::list_repairing_edits;
 
@@ -43,8 +44,8 @@ pub enum BankRequest {
         /// Whether the registrar's own key is frozen too, which only operators can undo.
         freezes_registrar: bool,
     },
-    /// The keys and delegates that the registrar's banks had in an earlier configuration.
-    Restore(Arc<Configuration>),
+    /// The keys and delegates that the registrar's banks would have without its edits in this history.
+    Restore(Box<RegistrarHistory>),
     /// What an offline recovery key has signed. Any member can send it.
     Recovery(Box<SignedRecovery>),
 }
@@ -82,8 +83,8 @@ impl BankRequest {
         if let Self::Recovery(signed) = self {
             return vec![Body::Recovery(signed.clone())];
         }
-        let edits = plan.iter().flat_map(|planned| planned.edits.iter().cloned());
-        EditList::split(edits).into_iter().map(Body::MemberEdits).collect()
+        let lists = EditList::split_groups(plan.iter().map(|planned| &planned.edits));
+        lists.into_iter().map(Body::MemberEdits).collect()
     }
 }
 
@@ -174,15 +175,54 @@ impl<'a> Editor<'a> {
         Ok(())
     }
 
-    /// Returns the edits that the configuration lacks, once the ledger's rules have accepted them all.
-    pub fn plan_edits(&self, request: &BankRequest) -> Result<Vec<PlannedEdits>, BankEditError> {
-        let mut plan = self.list_edits(request).into_iter().collect::<Result<Vec<_>, _>>()?;
+    /// Returns the names of the banks of `request` that must wait for a round, because `pending` edits of
+    /// the open round could overwrite their edits or invalidate their plan. A freeze never waits.
+    pub fn list_deferred_names(
+        &self,
+        request: &BankRequest,
+        pending: &PendingEdits,
+    ) -> BTreeSet<String> {
+        if request.is_freeze() || pending.is_empty() {
+            return BTreeSet::new();
+        }
+        let names =
+            self.list_edits(request).into_iter().enumerate().filter_map(|(index, result)| {
+                let (label, edits) = match result {
+                    Ok(PlannedEdits { label, edits }) => (label, edits),
+                    Err(BankEditError::Row { label, .. }) => (label, Vec::new()),
+                    Err(_) => return None,
+                };
+                let row = match request {
+                    BankRequest::Banks(operation, rows) => Some((*operation, &rows[index])),
+                    _ => None,
+                };
+                let registrar =
+                    self.find_bank(&label.name).and_then(|(_, bank)| bank.registrar.as_ref());
+                pending.has_conflict(&label.name, registrar, &edits, row).then_some(label.name)
+            });
+        names.collect()
+    }
+
+    /// Returns the edits that the configuration lacks, once the ledger's rules have accepted them all. It
+    /// omits the banks with `deferred_names`.
+    pub fn plan_edits(
+        &self,
+        request: &BankRequest,
+        deferred_names: &BTreeSet<String>,
+    ) -> Result<Vec<PlannedEdits>, BankEditError> {
+        let results = self.list_edits(request).into_iter().filter(|result| match result {
+            Ok(PlannedEdits { label, .. }) | Err(BankEditError::Row { label, .. }) => {
+                !deferred_names.contains(&label.name)
+            }
+            Err(_) => true,
+        });
+        let mut plan = results.collect::<Result<Vec<_>, _>>()?;
         plan.retain(|planned| !planned.edits.is_empty());
         if plan.is_empty() {
             return Ok(plan);
         }
         let edits = plan.iter().flat_map(|planned| planned.edits.iter().cloned()).collect();
-        match self.configuration.check_member_edits(&self.key, &edits) {
+        match self.configuration.check_edit_sequence(&self.role, &edits) {
             Err(ChangeError::InvalidEdit { index, cause }) => {
                 let mut labels =
                     plan.iter().flat_map(|planned| planned.edits.iter().map(|_| &planned.label));
@@ -204,6 +244,29 @@ impl<'a> Editor<'a> {
 
     /// Returns the banks of `request` that do not have its result.
     pub fn list_unfinished_banks(&self, request: &BankRequest) -> Vec<RowLabel> {
+        let list_own_banks = |is_unfinished: &dyn Fn(usize, &Bank) -> bool| {
+            let banks = (0..).zip(&self.configuration.banks);
+            let banks = banks.filter(|(id, bank)| {
+                self.role.controls_bank(*id, bank) && is_unfinished(*id as usize, bank)
+            });
+            banks.map(|(_, bank)| RowLabel { name: bank.name.clone(), line: None }).collect()
+        };
+        match request {
+            BankRequest::FreezeAll { .. } => {
+                return list_own_banks(&|_, bank| bank.get_active_key().is_some());
+            }
+            // This includes the banks that it removes because it cannot restore them.
+            BankRequest::Restore(history) => {
+                let get_keys = |bank: &Bank| {
+                    bank.public_key.map(|key| (key, bank.recovery_key, bank.is_frozen))
+                };
+                let targets = history.get_target_banks();
+                return list_own_banks(&|index, bank| {
+                    targets.get(index).is_some_and(|target| get_keys(target) != get_keys(bank))
+                });
+            }
+            _ => {}
+        }
         let labels = self.list_edits(request).into_iter().filter_map(|result| match result {
             Ok(planned) if planned.edits.iter().all(|edit| self.is_in_effect(edit)) => None,
             Ok(PlannedEdits { label, .. }) | Err(BankEditError::Row { label, .. }) => Some(label),
@@ -217,10 +280,28 @@ impl<'a> Editor<'a> {
         let bank = edit.get_bank_name().and_then(|name| self.find_bank(name));
         bank.is_some_and(|(_, bank)| match edit {
             Edit::FreezeBank { .. } => bank.is_frozen,
-            Edit::RotateBankKey { public_key, .. } => bank.get_active_key() == Some(*public_key),
+            Edit::RotateBankKey { public_key, .. } => {
+                bank.public_key == Some(*public_key)
+                    && (!bank.is_frozen || self.is_freeze_locked(bank))
+            }
             Edit::SetRecoveryKey { recovery_key, .. } => bank.recovery_key == *recovery_key,
             _ => false,
         })
+    }
+
+    /// Returns whether this editor is the recovery key of `bank`, and cannot lift its freeze even with a
+    /// new key.
+    fn is_freeze_locked(&self, bank: &Bank) -> bool {
+        matches!(self.role, MemberRole::RecoveryKey(_))
+            && self.configuration.has_version_5_rules()
+            && self.configuration.find_frozen_registrar(bank).is_some()
+    }
+
+    /// Returns the bank of this recovery key if it is frozen until its registrar is repaired.
+    pub fn find_locked_bank(&self) -> Option<&Bank> {
+        let MemberRole::RecoveryKey(id) = self.role else { return None };
+        let bank = &self.configuration.banks[id as usize];
+        (bank.is_frozen && self.is_freeze_locked(bank)).then_some(bank)
     }
 
     fn list_edits(&self, request: &BankRequest) -> Vec<Result<PlannedEdits, BankEditError>> {
@@ -251,8 +332,8 @@ impl<'a> Editor<'a> {
                     .extend(freezes_registrar.then(|| Edit::FreezeRegistrar { name: name.into() }));
                 vec![plan_bank(name, edits)]
             }
-            (BankRequest::Restore(earlier), Ok(name)) => {
-                let edits = list_repairing_edits(self.configuration, earlier, name);
+            (BankRequest::Restore(history), Ok(name)) => {
+                let edits = list_repairing_edits(self.configuration, history);
                 let banks =
                     edits.chunk_by(|left, right| left.get_bank_name() == right.get_bank_name());
                 let plan = banks.map(|edits| {
@@ -320,7 +401,7 @@ impl<'a> Editor<'a> {
                     let needs_freeze = !keeps_old_key && !bank.is_frozen;
                     edits.extend(needs_freeze.then(|| Edit::FreezeBank { name: name() }));
                     edits.push(Edit::RotateBankKey { name: name(), public_key });
-                } else if bank.is_frozen {
+                } else if bank.is_frozen && !self.is_freeze_locked(bank) {
                     return Err(RowError::FrozenKey);
                 }
                 edits.extend(recovery_edit);

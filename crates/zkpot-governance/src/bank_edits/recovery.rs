@@ -32,7 +32,7 @@ pub async fn prepare_recovery(
     let reject = |cause| BankEditError::Row { label: label.clone(), cause };
     let (bank_key, recovery_key, recovery_count) = keys.map_err(reject)?;
     let plan = Editor::new(configuration, recovery_key)?
-        .plan_edits(&BankRequest::Banks(operation, vec![row]))?;
+        .plan_edits(&BankRequest::Banks(operation, vec![row]), &Default::default())?;
     let mut edits = plan.into_iter().next().ok_or_else(|| reject(RowError::Unchanged))?.edits;
     // The key may be frozen now, and unfrozen by the time that the request is sent.
     if operation == (BankOperation::ReplaceKey { keeps_old_key: false })

@@ -9,14 +9,15 @@ use zkpot_api::ErrorCode;
 use zkpot_bank::{OutcomeName, SendOptions, SendReport, sign_body};
 use zkpot_client::{Session, SessionError, TransactionKind, get_time_ms};
 use zkpot_ledger::{
-    ACTIVATION_DELAY, Body, ChangeError, Configuration, Edit, EditList, MAX_SENDER_WEIGHT, Outcome,
-    Round, Signer,
+    ACTIVATION_DELAY, Body, ChangeError, Configuration, Edit, EditList, MAX_SENDER_WEIGHT,
+    PublicKey, Round, Signer,
 };
 
+use super::pending::PendingEdits;
 use super::plan::{Editor, PlannedEdits};
-use super::{BankEditError, BankEditReport, BankRequest, EditResult};
+use super::{BankEditError, BankEditReport, BankRequest, BankRow, EditResult, RowLabel};
 
-/// The most rounds in which a request's transactions are refused as late or over the sender's limit.
+/// The most consecutive rounds in which a request's transactions are refused as late or over the sender's limit.
 const MAX_DEFERRAL_COUNT: usize = 3;
 /// The second pass of a restoration assigns the keys that the first one has freed.
 const MAX_RESTORATION_PASS_COUNT: usize = 2;
@@ -113,79 +114,153 @@ impl EditSender<'_> {
         let first_configuration = reader.get_chain().get_newest().clone();
         let editor = Editor::new(&first_configuration, key)?;
         let bank_count = editor.complete_request(request)?;
-        let mut plan = editor.plan_edits(request)?;
-        let unchanged_count = match request {
-            BankRequest::FreezeAll { .. } => 0,
-            _ => bank_count.saturating_sub(plan.len()),
-        };
-        let (mut remainder, mut deferral_count, mut pass_count) = (request.clone(), 0, 1);
-        while !plan.is_empty() {
-            let mut bodies = request.create_bodies(&plan);
-            let is_complete = bodies.len() <= MAX_SENDER_WEIGHT;
+        let (mut edited_names, mut remainder) = (BTreeSet::new(), request.clone());
+        let mut is_repeated = false;
+        loop {
+            round = self.send_edits(key, &mut remainder, round, sent, &mut edited_names).await?;
+            let unchanged_count = match request {
+                BankRequest::FreezeAll { .. } => 0,
+                _ => bank_count.saturating_sub(edited_names.len()),
+            };
+            let mut report = BankEditReport::new(sent, round, bank_count, unchanged_count);
+            if !self.waits_for_record || !report.is_success() {
+                return Ok(report);
+            }
+            // Even if nothing was sent, another machine may have edited the banks in the open round.
+            self.wait_for_records(round, sent).await?;
+            self.session.synchronize().await?;
+            let result = reader.fetch_configuration(round + ACTIVATION_DELAY).await?;
+            if let BankRequest::Restore(history) = request {
+                history.follow_records(reader, round).await?;
+            }
+            let result_editor = editor.with_configuration(&result);
+            report.skipped_banks = result_editor.list_unfinished_banks(request);
+            // A conflicting edit in the send log is newer than this request, and must not be undone.
+            let later_names =
+                result_editor.list_deferred_names(request, &self.read_pending_edits(round)?);
+            let missing_names = BTreeSet::from_iter(
+                (report.skipped_banks.iter().map(|label| &label.name))
+                    .filter(|name| !edited_names.contains(*name) && !later_names.contains(*name)),
+            );
+            if let BankRequest::Banks(operation, rows) = request
+                && !missing_names.is_empty()
+                && !std::mem::replace(&mut is_repeated, true)
+            {
+                let rows = rows.iter().filter(|row| missing_names.contains(&row.label.name));
+                remainder = BankRequest::Banks(*operation, rows.cloned().collect());
+                round = self.synchronize_round(&mut remainder).await?;
+                continue;
+            }
+            if let Some(bank) = result_editor.find_locked_bank().filter(|_| !request.is_freeze()) {
+                (self.report_progress)(format!(
+                    "Bank {:?} stays frozen until the operators have repaired its frozen registrar",
+                    bank.name
+                ));
+            }
+            let is_applied = report.skipped_banks.is_empty();
+            report.result =
+                Some(if is_applied { EditResult::Applied } else { EditResult::Skipped });
+            report.activation_round = Some(match sent.last() {
+                Some(last) => last.header.round + ACTIVATION_DELAY,
+                None => self.find_first_round(&editor, request, round).await?,
+            });
+            return Ok(report);
+        }
+    }
+
+    /// Sends what the ledger lacks of `remainder`, from `round` on. Returns the last round that it was
+    /// planned for, and adds the banks with sent edits to `edited_names`.
+    async fn send_edits(
+        &self,
+        key: PublicKey,
+        remainder: &mut BankRequest,
+        mut round: Round,
+        sent: &mut Vec<SendReport>,
+        edited_names: &mut BTreeSet<String>,
+    ) -> Result<Round, BankEditError> {
+        let (mut deferral_count, mut pass_count) = (0, 1);
+        loop {
+            let newest = self.session.get_reader().get_chain().get_newest().clone();
+            let editor = Editor::new(&newest, key)?;
+            let deferred_names =
+                editor.list_deferred_names(remainder, &self.read_pending_edits(round)?);
+            let plan = editor.plan_edits(remainder, &deferred_names)?;
+            if plan.is_empty() && deferred_names.is_empty() {
+                return Ok(round);
+            }
+            let mut bodies =
+                if plan.is_empty() { Vec::new() } else { remainder.create_bodies(&plan) };
+            let is_complete = bodies.len() <= MAX_SENDER_WEIGHT && deferred_names.is_empty();
             bodies.truncate(MAX_SENDER_WEIGHT);
             if self.is_admissible(&editor, round, &bodies)? {
                 let reports = self.send_bodies(round, bodies).await?;
-                remove_saved_rows(&mut remainder, &plan, &reports);
+                let saved_names = list_saved_names(&plan, &reports);
+                if let BankRequest::Banks(_, rows) = remainder {
+                    let planned_names =
+                        BTreeSet::from_iter(plan.iter().map(|each| &each.label.name));
+                    rows.retain(|BankRow { label: RowLabel { name, .. }, .. }| {
+                        deferred_names.contains(name)
+                            || (planned_names.contains(name) && !saved_names.contains(name))
+                    });
+                }
+                edited_names.extend(saved_names);
                 let is_saved = |report: &SendReport| report.outcome == OutcomeName::Saved;
                 let is_deferrable = |report: &SendReport| {
                     report.has_missed_deadline(self.session)
                         || report.get_error_code() == Some(ErrorCode::SubmissionLimit)
                 };
                 let is_accepted = reports.iter().all(is_saved);
-                deferral_count += usize::from(!is_accepted);
+                deferral_count = if is_accepted { 0 } else { deferral_count + 1 };
                 let may_continue = deferral_count <= MAX_DEFERRAL_COUNT
                     && reports.iter().all(|report| is_saved(report) || is_deferrable(report));
                 sent.extend(reports.into_iter().filter(|report| !may_continue || is_saved(report)));
                 if !may_continue {
-                    break;
+                    return Ok(round);
                 } else if is_accepted && is_complete {
-                    if pass_count == MAX_RESTORATION_PASS_COUNT || !frees_keys(request, &plan) {
-                        break;
+                    if pass_count == MAX_RESTORATION_PASS_COUNT || !frees_keys(remainder, &plan) {
+                        return Ok(round);
                     }
                     pass_count += 1;
                 }
             }
             wait_for_next_round(self.session, round, self.report_progress).await;
-            round = self.synchronize_round(request).await?;
-            plan = Editor::new(reader.get_chain().get_newest(), key)?.plan_edits(&remainder)?;
+            round = self.synchronize_round(remainder).await?;
         }
-        let mut report = BankEditReport::new(sent, round, bank_count, unchanged_count);
-        if self.waits_for_record && report.is_success() {
-            let has_skipped_edits = self.wait_for_records(sent).await?;
-            let activation_round = match sent.last() {
-                Some(last) => last.header.round + ACTIVATION_DELAY,
-                None if *reader.get_chain().get_newest() == reader.get_configuration(round) => {
-                    round
-                }
-                None => round + 1,
-            };
-            if has_skipped_edits {
-                self.session.synchronize().await?;
-                let result = reader.fetch_configuration(activation_round).await?;
-                report.skipped_banks =
-                    editor.with_configuration(&result).list_unfinished_banks(request);
-            }
-            let is_applied = report.skipped_banks.is_empty();
-            report.result =
-                Some(if is_applied { EditResult::Applied } else { EditResult::Skipped });
-            report.activation_round = Some(activation_round);
-        }
-        Ok(report)
+    }
+
+    fn read_pending_edits(&self, round: Round) -> Result<PendingEdits, SessionError> {
+        Ok(PendingEdits::new(&list_sent_bodies(self.session, round)?))
+    }
+
+    /// Returns the first of `round` and its successor that has the result of `request`.
+    async fn find_first_round(
+        &self,
+        editor: &Editor<'_>,
+        request: &BankRequest,
+        round: Round,
+    ) -> Result<Round, BankEditError> {
+        let current = self.session.get_reader().fetch_configuration(round).await?;
+        let is_finished =
+            editor.with_configuration(&current).list_unfinished_banks(request).is_empty();
+        Ok(if is_finished { round } else { round + 1 })
     }
 
     /// Returns the round to send `request` in, once the configuration that it will edit is known.
-    async fn synchronize_round(&self, request: &BankRequest) -> Result<Round, BankEditError> {
+    async fn synchronize_round(&self, request: &mut BankRequest) -> Result<Round, BankEditError> {
         if request.is_freeze() {
             self.session.confirm_configuration().await?;
             return Ok(self.session.get_next_round());
         }
         // A freeze with a replacement that the previous round already has would freeze the new key.
-        match settle_previous_round(self.session, self.options.retry_timeout.unwrap_or_default())
-            .await?
-        {
-            (round, true) => Ok(round),
-            (round, false) => Err(BankEditError::UnsettledRound(round - 1)),
+        let retry_timeout = self.options.retry_timeout.unwrap_or_default();
+        let (round, is_settled) = settle_previous_round(self.session, retry_timeout).await?;
+        if !is_settled {
+            return Err(BankEditError::UnsettledRound(round - 1));
         }
+        if let BankRequest::Restore(history) = request {
+            history.follow_records(self.session.get_reader(), round - 1).await?;
+        }
+        Ok(round)
     }
 
     /// Validators admit edits by the configuration of `round`, which may precede the newest one.
@@ -219,19 +294,20 @@ impl EditSender<'_> {
         join_all(sends).await.into_iter().collect()
     }
 
-    async fn wait_for_records(&self, sent: &[SendReport]) -> Result<bool, BankEditError> {
-        let Some(last_round) = sent.last().map(|last| last.header.round) else { return Ok(false) };
-        (self.report_progress)(format!(
-            "The edits are saved. Waiting until round {last_round} is final"
-        ));
-        self.session.get_reader().wait_for_round(last_round).await?;
-        let mut has_skipped_edits = false;
+    /// Waits until `round` is final, and checks that the records have the `sent` transactions.
+    async fn wait_for_records(
+        &self,
+        round: Round,
+        sent: &[SendReport],
+    ) -> Result<(), BankEditError> {
+        let progress = if sent.is_empty() { "No edit is missing" } else { "The edits are saved" };
+        (self.report_progress)(format!("{progress}. Waiting until round {round} is final"));
+        self.session.get_reader().wait_for_round(round).await?;
         for SendReport { header, .. } in sent {
             let inclusion = self.session.get_send_log().settle_transaction(header).await?;
-            let entry = inclusion.ok_or(BankEditError::BrokenPromise(header.round))?.entry;
-            has_skipped_edits |= !matches!(entry.outcome, Outcome::Edited { skipped_count: 0, .. });
+            inclusion.ok_or(BankEditError::BrokenPromise(header.round))?;
         }
-        Ok(has_skipped_edits)
+        Ok(())
     }
 }
 
@@ -246,16 +322,13 @@ fn frees_keys(request: &BankRequest, plan: &[PlannedEdits]) -> bool {
         && edits.any(|edit| matches!(edit, Edit::RemoveBank { .. }))
 }
 
-/// Removes the rows of `request` whose edits are all saved. `reports` have the edits of `plan` in order.
-fn remove_saved_rows(request: &mut BankRequest, plan: &[PlannedEdits], reports: &[SendReport]) {
-    let BankRequest::Banks(_, rows) = request else { return };
+/// Returns the names of the banks whose edits are saved. `reports` have the edits of `plan` in order, and
+/// those of one bank are in one of them.
+fn list_saved_names(plan: &[PlannedEdits], reports: &[SendReport]) -> BTreeSet<String> {
     let mut saved_flags = reports.iter().flat_map(|report| {
         std::iter::repeat_n(report.outcome == OutcomeName::Saved, count_edits(&report.header.body))
     });
-    let unsaved = plan.iter().filter(|planned| {
-        let flags = saved_flags.by_ref().take(planned.edits.len());
-        flags.filter(|is_saved| *is_saved).count() < planned.edits.len()
-    });
-    let names = BTreeSet::from_iter(unsaved.map(|planned| &planned.label.name));
-    rows.retain(|row| names.contains(&row.label.name));
+    let saved =
+        plan.iter().filter(|planned| saved_flags.nth(planned.edits.len() - 1) == Some(true));
+    saved.map(|planned| planned.label.name.clone()).collect()
 }

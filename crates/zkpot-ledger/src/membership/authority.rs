@@ -1,6 +1,6 @@
 //! Which edits a registrar, a recovery key and a bank's key may send, and whose edits win in a record.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use crate::bank_index::BankIndex;
 use crate::draft::{DISCARDED_NAME_PREFIX, Draft};
@@ -76,8 +76,33 @@ impl Settings {
         Some(MemberRole::RecoveryKey(id))
     }
 
+    /// Returns whether `key` is that of a validator, an operator, an auditor, a curator or a registrar.
+    pub fn has_non_bank_role(&self, key: &PublicKey) -> bool {
+        self.iterate_non_bank_keys().any(|other| other == *key)
+    }
+
+    /// Returns the registrar of `bank` if that is frozen. From rules version 5 on, the bank's recovery key
+    /// then lifts no freeze, because the registrar's thief may have set it.
+    pub fn find_frozen_registrar<'a>(&self, bank: &'a Bank) -> Option<&'a String> {
+        let is_frozen = |name: &&String| self.find_registrar(name).is_some_and(|r| r.is_frozen);
+        bank.registrar.as_ref().filter(is_frozen)
+    }
+
+    /// Returns the registrars of each group's banks. A registrar counts for its own `group` too.
+    fn list_group_registrars(&self) -> BTreeMap<String, BTreeSet<Option<String>>> {
+        let banks =
+            (0..).zip(&self.banks).map(|(id, b)| (self.get_group(id), b.registrar.as_ref()));
+        let registrars = self.registrars.iter().map(|r| (r.group.as_deref(), Some(&r.name)));
+        let pairs = banks.chain(registrars).filter_map(|(group, name)| Some((group?, name)));
+        let mut groups = BTreeMap::<_, BTreeSet<_>>::new();
+        for (group, name) in BTreeSet::from_iter(pairs) {
+            groups.entry(group.to_owned()).or_default().insert(name.cloned());
+        }
+        groups
+    }
+
     pub(super) fn is_key_in_use(&self, index: &BankIndex, key: &PublicKey) -> bool {
-        index.find_by_key(key).is_some() || self.iterate_non_bank_keys().any(|other| other == *key)
+        index.find_by_key(key).is_some() || self.has_non_bank_role(key)
     }
 }
 
@@ -95,13 +120,22 @@ impl Configuration {
         if !(1..=max).contains(&edits.len()) {
             return Err(ChangeError::InvalidEditCount { actual: edits.len(), max });
         }
+        self.check_edit_sequence(&role, edits)
+    }
+
+    /// Checks that `role` may send `edits`, in as many transactions as they need, and that each applies.
+    pub fn check_edit_sequence(
+        &self,
+        role: &MemberRole,
+        edits: &EditList,
+    ) -> Result<(), ChangeError> {
         edits.check_bulk_edit_count(1)?;
         let mut draft = Draft::new(self, self.activation_round);
         edits.iter().enumerate().try_for_each(|(index, edit)| {
             // No later edit depends on a freeze, and a refused transaction uses none of its sender's limit.
             let result = match edit.is_freeze() {
-                true => draft.authorize_edit(&role, edit).map(drop),
-                false => draft.apply_authorized_edit(&role, edit),
+                true => draft.authorize_edit(role, edit).map(drop),
+                false => draft.apply_authorized_edit(role, edit),
             };
             result.map_err(|cause| ChangeError::locate_edit(index, cause))
         })
@@ -114,7 +148,57 @@ impl Configuration {
 
 impl Draft<'_> {
     fn apply_authorized_edit(&mut self, role: &MemberRole, edit: Edit) -> Result<(), ChangeError> {
-        self.apply_member_edit(self.authorize_edit(role, edit)?)
+        let edit = self.authorize_edit(role, edit)?;
+        match (role, &edit) {
+            _ if !self.has_version_5_rules => self.apply_member_edit(edit),
+            (MemberRole::RecoveryKey(id), _) if !edit.is_freeze() => {
+                self.apply_recovery_edit(*id as usize, edit)
+            }
+            (MemberRole::Registrar(name), Edit::EnrollBank { group: Some(group), .. }) => {
+                self.add_to_group(name, group.clone(), edit)
+            }
+            _ => self.apply_member_edit(edit),
+        }
+    }
+
+    /// Applies an `edit` of the recovery key of the bank at `index`, but lifts no freeze while its
+    /// registrar is frozen.
+    fn apply_recovery_edit(&mut self, index: usize, edit: Edit) -> Result<(), ChangeError> {
+        let bank = &self.settings.banks[index];
+        let Some(registrar) = self.settings.find_frozen_registrar(bank).filter(|_| bank.is_frozen)
+        else {
+            return self.apply_member_edit(edit);
+        };
+        if let Edit::UnfreezeBank { .. } = edit {
+            return Err(ChangeError::FrozenRegistrar(registrar.clone()));
+        }
+        self.apply_member_edit(edit)?;
+        self.settings.banks[index].is_frozen = true;
+        Ok(())
+    }
+
+    /// Applies the `addition` of a bank to `group`, unless that could take the paid positions of a group
+    /// in which `registrar` has no bank.
+    fn add_to_group(
+        &mut self,
+        registrar: &str,
+        group: String,
+        addition: Edit,
+    ) -> Result<(), ChangeError> {
+        // The registrar's own group overrides the bank's.
+        if self.settings.find_registrar(registrar).is_some_and(|entry| entry.group.is_some()) {
+            return self.apply_member_edit(addition);
+        }
+        let groups = self.group_registrars.get_or_init(|| self.settings.list_group_registrars());
+        let own_name = Some(registrar.to_owned());
+        if groups.get(&group).is_some_and(|names| !names.contains(&own_name)) {
+            return Err(ChangeError::ForeignGroup(group));
+        }
+        self.apply_member_edit(addition)?;
+        if let Some(groups) = self.group_registrars.get_mut() {
+            groups.entry(group).or_default().insert(own_name);
+        }
+        Ok(())
     }
 
     /// Returns `edit` as it applies if `role` may send it. A new bank gets its registrar.
@@ -222,15 +306,24 @@ pub(crate) fn apply_member_edits<'a>(
         transactions.push((*id, editor, edits, role, applied_count));
     }
     apply_proposals(draft);
+    let mut recovered_ids = BTreeSet::new();
     for is_registrar_phase in [true, false] {
         let prior_banks = draft.settings.banks.clone();
-        for (_, editor, edits, role, applied_count) in &mut transactions {
+        for (id, editor, edits, role, applied_count) in &mut transactions {
             let Some(role) = role.as_ref().filter(|role| {
                 matches!(role, MemberRole::Registrar(_)) == is_registrar_phase
                     && draft.settings.find_role(&draft.index, editor).as_ref() == Some(*role)
             }) else {
                 continue;
             };
+            // A request voids the bank's other requests, also within its record. Their freezes stay.
+            if let (Body::Recovery(_), MemberRole::RecoveryKey(bank_id)) = (&headers[id].body, role)
+                && draft.has_version_5_rules
+                && edits.iter().any(|edit| !edit.is_freeze())
+                && !recovered_ids.insert(*bank_id)
+            {
+                continue;
+            }
             for edit in edits.iter().filter(|edit| !edit.is_freeze()) {
                 let is_applied = !draft.is_overruled(&edit, &prior_banks)
                     && draft.apply_authorized_edit(role, edit).is_ok();

@@ -1,10 +1,12 @@
 //! Registrars, the groups of their banks, and the repair after a registrar's key was stolen.
 
+use std::collections::BTreeSet;
+
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
-use crate::{Bank, BankId, Configuration, Edit, PublicKey, Settings};
+use crate::{Bank, BankId, Banks, Configuration, Edit, PublicKey, Settings};
 
 /// The largest number of registrars.
 pub const MAX_REGISTRAR_COUNT: usize = 256;
@@ -51,33 +53,43 @@ impl Settings {
 }
 
 impl Configuration {
-    /// Returns the edits with which `registrar` gives its banks the keys, recovery keys and delegates that
-    /// they had in `earlier`. They apply in any order. A bank that was frozen is only frozen again.
+    /// Returns the edits with which `registrar` gives its banks the keys, recovery keys, delegates and
+    /// freezes of `targets`. They apply in any order.
     ///
-    /// A bank whose earlier keys are in other use is removed, which frees its own. So the caller repeats
-    /// this with the resulting configuration, until the list is empty.
-    pub fn list_restoring_edits(&self, earlier: &Self, registrar: &str) -> Vec<Edit> {
+    /// A bank whose target keys are in other use is removed, which frees its own. So the caller repeats
+    /// this with the resulting configuration, until the list is empty. A bank whose target key is frozen
+    /// is removed too, because a registrar cannot set a key without activating it.
+    pub fn list_restoring_edits(&self, targets: &Banks, registrar: &str) -> Vec<Edit> {
         let is_own = |bank: &&Bank| bank.registrar.as_deref() == Some(registrar);
+        let mut assigned_keys = BTreeSet::new();
         let restore_bank = |id: BankId| {
             let current = self.banks.get(id as usize).filter(is_own)?;
-            Some(self.list_edits_between(current, earlier.banks.get(id as usize).filter(is_own)?))
+            Some(self.list_edits_between(current, targets.get(id as usize)?, &mut assigned_keys))
         };
-        let changed_ids = self.banks.list_changed_ids(&earlier.banks).into_iter();
+        let changed_ids = self.banks.list_changed_ids(targets).into_iter();
         changed_ids.filter_map(restore_bank).flatten().collect()
     }
 
-    fn list_edits_between(&self, current: &Bank, target: &Bank) -> Vec<Edit> {
+    fn list_edits_between(
+        &self,
+        current: &Bank,
+        target: &Bank,
+        assigned_keys: &mut BTreeSet<PublicKey>,
+    ) -> Vec<Edit> {
         let (name, mut edits) = (|| current.name.clone(), Vec::new());
         let has_validator =
             |name: &String| self.validators.iter().any(|validator| validator.name == *name);
         if current.delegate != target.delegate && target.delegate.iter().all(has_validator) {
             edits.push(Edit::SetDelegate { name: name(), delegate: target.delegate.clone() });
         }
-        let public_key =
-            target.get_active_key().filter(|public_key| current.public_key != Some(*public_key));
+        let public_key = target.public_key.filter(|key| current.public_key != Some(*key));
         let recovery_key = target.recovery_key.filter(|key| current.recovery_key != Some(*key));
-        let is_in_use = |key: PublicKey| self.is_key_in_use(self.get_bank_index(), &key);
-        if target.public_key.is_none() || public_key.into_iter().chain(recovery_key).any(is_in_use)
+        let is_in_use = |key: PublicKey| {
+            self.is_key_in_use(self.get_bank_index(), &key) || !assigned_keys.insert(key)
+        };
+        if target.public_key.is_none()
+            || (public_key.is_some() && target.is_frozen)
+            || public_key.into_iter().chain(recovery_key).any(is_in_use)
         {
             edits.extend(current.iterate_keys().next().map(|_| Edit::RemoveBank { name: name() }));
             return edits;

@@ -45,6 +45,7 @@ impl LedgerState {
         let (round, parent) = (self.round, Arc::clone(&self.configuration));
         let proposals = &mut self.membership.proposals;
         let mut draft = Draft::new(&parent, round + ACTIVATION_DELAY);
+        draft.has_version_5_rules = configuration.has_version_5_rules();
         let mut effects = Default::default();
         let mut outcomes = apply_member_edits(&mut draft, headers, |draft| {
             effects = proposals.apply_headers(draft, configuration, round, headers);

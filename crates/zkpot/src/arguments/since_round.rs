@@ -1,11 +1,10 @@
 //! The option that names the round from which a registrar's edits are undone.
 
-use std::sync::Arc;
-
 use anyhow::ensure;
 use clap::{Args, value_parser};
 use zkpot_client::Session;
-use zkpot_ledger::{ACTIVATION_DELAY, Configuration, Round};
+use zkpot_governance::RegistrarHistory;
+use zkpot_ledger::{ACTIVATION_DELAY, Round};
 
 #[derive(Args)]
 pub struct SinceRoundArgument {
@@ -15,11 +14,12 @@ pub struct SinceRoundArgument {
 }
 
 impl SinceRoundArgument {
-    /// Returns the configuration that the records before that round have made.
-    pub async fn fetch_configuration(
+    /// Returns the history of `registrar` before that round.
+    pub async fn start_history(
         &self,
         session: &Session,
-    ) -> anyhow::Result<Arc<Configuration>> {
+        registrar: &str,
+    ) -> anyhow::Result<RegistrarHistory> {
         let (since_round, open_round) = (self.since_round, session.get_next_round());
         ensure!(
             since_round <= open_round,
@@ -36,6 +36,6 @@ impl SinceRoundArgument {
         if since_round == open_round && since_round > 1 {
             reader.wait_for_round(since_round - 1).await?;
         }
-        Ok(reader.fetch_configuration(round).await?)
+        Ok(RegistrarHistory::new(registrar, since_round, reader.fetch_configuration(round).await?))
     }
 }

@@ -314,3 +314,81 @@ fn another_spelling_makes_no_second_bank_or_group() {
     apply_command(&cluster, add("--name Z\u{fc}rich --group group-0"));
     assert_eq!(cluster.run_command(add("--name Zu\u{308}rich")).unwrap()["outcome"], "unchanged");
 }
+
+fn start_slow_cluster() -> Cluster {
+    start_cluster(1, |consortium| consortium.settings.timing.round_duration_ms = 5_000)
+}
+
+#[test]
+fn corrections_in_the_round_of_their_mistakes_apply() {
+    let cluster = start_slow_cluster();
+    let [wrong_key, right_key] = ["wrong.key", "right.key"].map(|name| cluster.generate_key(name));
+    let old_keys = list_field(&cluster, "", "public_key");
+    cluster.wait_for_next_round();
+    for mistake in [
+        "freeze --name bank-0".to_owned(),
+        "remove --name bank-1".to_owned(),
+        format!("replace-key --name bank-2 --public-key {wrong_key}"),
+    ] {
+        cluster.run_command(format!("member {mistake} {REGISTRAR}")).unwrap();
+    }
+    let corrections = [
+        "unfreeze --name bank-0".to_owned(),
+        format!("add --name bank-1 --public-key {}", old_keys[1].as_str().unwrap()),
+        format!("replace-key --name bank-2 --public-key {right_key}"),
+    ];
+    let commands = corrections.map(|command| format!("member {command} {REGISTRAR}"));
+    let reports = crate::cluster::run_concurrently(&cluster, commands);
+    cluster
+        .read_record(reports.map(|r| r.unwrap()["round"].as_u64().unwrap()).iter().max().unwrap());
+    let expected = [old_keys[0].clone(), old_keys[1].clone(), json!(right_key)];
+    assert_eq!(list_field(&cluster, "--status active", "public_key"), expected);
+}
+
+#[test]
+fn wait_sends_an_edit_that_another_machine_has_made_necessary_in_the_same_round() {
+    let cluster = start_slow_cluster();
+    cluster.wait_for_next_round();
+    cluster.run_command(format!("member freeze {}", select_bank(0))).unwrap();
+    apply_command(&cluster, format!("member unfreeze {REGISTRAR} --name bank-0"));
+    cluster.read_record(cluster.get_open_round());
+    assert_eq!(list_field(&cluster, "--status active", "name").len(), 3);
+}
+
+#[test]
+fn reports_by_name_include_a_discarded_bank_that_had_the_name() {
+    let cluster = start_cluster(1, |_| {});
+    let since_round = cluster.get_open_round();
+    let [bank_key, registrar_key] =
+        ["new.key", "office.key"].map(|name| cluster.generate_key(name));
+    let addition = format!("member add {REGISTRAR} --name late --public-key {bank_key}");
+    cluster.wait_until_open(apply_command(&cluster, &addition));
+    cluster.write_text("new.toml", "genesis = 'genesis.zkc'\nkey = 'new.key'");
+    cluster.read_record(&submit_model(&cluster, "--config new.toml").unwrap()["round"]);
+    let options =
+        format!("--registrar registrar --since-round {since_round} --public-key {registrar_key}");
+    apply_command(
+        &cluster,
+        format!("change undo-registrar {} {options}", crate::governance::OPERATOR),
+    );
+    cluster.read_record(apply_command(&cluster, format!("{addition} --key office.key")));
+
+    for (index, command) in ["ledger payouts", "ledger payouts --payments-only"].iter().enumerate()
+    {
+        let path = format!("payouts-{index}.csv");
+        let report = cluster
+            .run_command(format!("{command} {AUDITOR} --bank late --output {path}"))
+            .unwrap();
+        let text = fs::read_to_string(cluster.get_path(&path)).unwrap();
+        let amounts = text
+            .lines()
+            .skip(1)
+            .map(|line| line.split(',').nth(2).unwrap().parse::<u64>().unwrap());
+        let total = report["total_rewards"].as_u64().filter(|total| *total > 0);
+        assert_eq!(
+            (Some(amounts.sum()), report["total_reported"].as_u64()),
+            (total, total),
+            "{command}"
+        );
+    }
+}

@@ -8,6 +8,7 @@ mod proposals;
 mod registrars;
 mod snapshots;
 mod succession;
+mod version_5;
 
 use std::sync::Arc;
 

@@ -142,7 +142,7 @@ proptest! {
         let replacement = Edit::ReplaceRegistrar(Registrar::new(name, new_key.get_public_key()));
         ledger.activate_edits(ledger.sign_operator_edits(vec![discard, replacement]));
         for _ in 0..2 {
-            let mut edits = ledger.get_newest().list_restoring_edits(&original, "north");
+            let mut edits = ledger.get_newest().list_restoring_edits(&original.banks, "north");
             edits.reverse();
             if !edits.is_empty() {
                 ledger.activate_edits(ledger.sign_member_edits(&new_key, edits));

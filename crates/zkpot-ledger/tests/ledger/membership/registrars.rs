@@ -198,12 +198,12 @@ fn operators_undo_everything_that_a_stolen_registrar_key_did() {
     let outcome = ledger.activate_edits(ledger.sign_operator_edits(repair));
     assert_eq!(outcome, Outcome::Proposal(ProposalResult::Applied));
     for _ in 0..2 {
-        let edits = ledger.get_newest().list_restoring_edits(&original, "north");
+        let edits = ledger.get_newest().list_restoring_edits(&original.banks, "north");
         ledger.activate_edits(ledger.sign_member_edits(&new_key, edits));
     }
 
     let restored = ledger.get_newest();
-    assert_eq!(restored.list_restoring_edits(&original, "north"), []);
+    assert_eq!(restored.list_restoring_edits(&original.banks, "north"), []);
     assert_eq!(restored.banks.list_changed_ids(&original.banks), [6, 7]);
     assert_eq!(
         restored.banks[6],

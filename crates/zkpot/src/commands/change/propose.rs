@@ -67,9 +67,11 @@ impl EditSource {
             Self::File(path) => return Ok(create_change(path, parent, activation_round)?),
             Self::Repair(arguments) => arguments,
         };
-        let earlier = since.fetch_configuration(session).await?;
-        let repair =
-            RegistrarRepair::new((&earlier, parent), registrar, *public_key, activation_round)?;
+        let (reader, mut history) =
+            (session.get_reader(), since.start_history(session, registrar).await?);
+        let final_round = reader.fetch_final_round().await?.require_quorum()?.value;
+        history.follow_records(reader, final_round).await?;
+        let repair = RegistrarRepair::new(&history, *public_key, activation_round)?;
         let command = format!(
             "the new key must run `zkpot member restore --since-round {}`",
             since.since_round
@@ -85,8 +87,14 @@ impl EditSource {
         }
         for name in &repair.removed_names {
             eprintln!(
-                "warning: an earlier key of bank {name:?} is frozen or has another role, so it stays a former \
+                "warning: an earlier key of bank {name:?} has another role, so it stays a former \
                  member until `zkpot member add` readmits it with a new key"
+            );
+        }
+        for name in &repair.skipped_names {
+            eprintln!(
+                "warning: the registrar has added or edited bank {name:?}, but no longer manages it, so the \
+                 proposal leaves it as it is; check its keys"
             );
         }
         Ok(repair.change)

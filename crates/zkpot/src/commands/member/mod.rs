@@ -12,7 +12,7 @@ use clap::{Args, Subcommand};
 use zkpot_client::Session;
 use zkpot_files::FileFormat;
 use zkpot_governance::{BankOperation, BankRequest, BankRow, EditSender, prepare_recovery};
-use zkpot_ledger::{PublicKey, SignedRecovery};
+use zkpot_ledger::{PublicKey, SignedRecovery, Signer};
 use zkpot_output::{Output, get_exit_code};
 use zkpot_secrets::KeyLocation;
 
@@ -103,7 +103,7 @@ pub enum Arguments {
         #[command(flatten)]
         delivery: DeliveryArguments,
     },
-    /// Give a registrar's banks the keys and delegates that they had before a round.
+    /// Undo the registrar's edits of its banks' keys and delegates since a round.
     Restore {
         #[command(flatten)]
         since: SinceRoundArgument,
@@ -190,7 +190,15 @@ impl Arguments {
             Self::Restore { since, delivery } => {
                 let create_request = async |session: &Session| {
                     session.confirm_configuration().await?;
-                    Ok(BankRequest::Restore(since.fetch_configuration(session).await?))
+                    let (chain, key) =
+                        (session.get_reader().get_chain(), session.get_key()?.get_public_key());
+                    // The request itself reports a key that is no registrar's.
+                    let registrar =
+                        chain.get_newest().registrars.iter().find(|r| r.public_key == key);
+                    let name = registrar.map_or("", |registrar| &registrar.name);
+                    let mut history = since.start_history(session, name).await?;
+                    history.trust_new_key(key);
+                    Ok(BankRequest::Restore(history.into()))
                 };
                 return delivery.send_request(create_request, output);
             }
