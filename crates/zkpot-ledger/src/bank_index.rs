@@ -23,6 +23,11 @@ impl BankIndex {
         self.ids_by_key.get(key).copied()
     }
 
+    /// Returns the number of the banks' keys and recovery keys.
+    pub fn count_keys(&self) -> usize {
+        self.ids_by_key.size()
+    }
+
     pub fn find_by_name(&self, name: &str) -> Option<BankId> {
         self.ids_by_name.get(name).copied()
     }

@@ -51,6 +51,7 @@ mod rules;
 mod schedule;
 mod schema;
 mod scoring;
+mod sender_count;
 mod sender_limit;
 mod settings;
 mod signature_batch;

@@ -40,9 +40,7 @@ pub(super) struct RoundStore {
 
 impl RoundStore {
     pub fn new(scope: &RoundScope, context: &Context) -> Self {
-        // Rule A8: a bank has one limit for submissions and one for registrations.
-        let limit_count =
-            2 * scope.rules.get_configuration().get_member_count() + scope.validators.len();
+        let limit_count = scope.rules.get_configuration().count_sender_limits();
         let own_index = scope.get_committee().find_index(&context.own_key).unwrap_or_default();
         Self {
             id_sets: IdSets::new(
