@@ -90,6 +90,8 @@ pub type ProposalConfirmer = fn(
 /// The surroundings of one validator. The default injects no fault.
 #[derive(Clone)]
 pub struct Environment {
+    /// The most file descriptors that the validator plans to use, if the process allows more.
+    pub max_descriptor_count: usize,
     /// The wall clock. Timeouts use the monotonic clock instead.
     pub clock: Arc<dyn WallClock>,
     /// The decorator of peer connections.
@@ -109,6 +111,7 @@ pub struct Environment {
 impl Default for Environment {
     fn default() -> Self {
         Self {
+            max_descriptor_count: usize::MAX,
             clock: Arc::new(SystemClock),
             stream_decorator: None,
             message_decorator: None,

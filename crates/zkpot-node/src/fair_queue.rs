@@ -1,20 +1,25 @@
 //! One first-in, first-out queue per source, served in turn.
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::cmp::Reverse;
+use std::collections::{BTreeMap, VecDeque};
 use std::ops::Bound::{Excluded, Unbounded};
 
+/// A queue's length, and the number of its oldest item.
+type Rank = (usize, Reverse<u64>);
+
 pub(crate) struct FairQueue<S, T> {
-    /// No queue is empty.
-    queues: BTreeMap<S, VecDeque<T>>,
-    sources_by_length: BTreeSet<(usize, S)>,
+    /// No queue is empty. Each item has the number of the items that were pushed before it.
+    queues: BTreeMap<S, VecDeque<(u64, T)>>,
+    sources_by_rank: BTreeMap<Rank, S>,
+    pushed_count: u64,
     last_served_source: Option<S>,
     length: usize,
 }
 
 impl<S, T> Default for FairQueue<S, T> {
     fn default() -> Self {
-        let (queues, sources_by_length) = Default::default();
-        Self { queues, sources_by_length, last_served_source: None, length: 0 }
+        let (queues, sources_by_rank) = Default::default();
+        Self { queues, sources_by_rank, pushed_count: 0, last_served_source: None, length: 0 }
     }
 }
 
@@ -24,10 +29,9 @@ impl<S: Ord + Copy, T> FairQueue<S, T> {
     }
 
     pub fn push_item(&mut self, source: S, item: T) {
-        let queue = self.queues.entry(source).or_default();
-        self.sources_by_length.remove(&(queue.len(), source));
-        queue.push_back(item);
-        self.sources_by_length.insert((queue.len(), source));
+        let number = self.pushed_count;
+        self.update_queue(source, |queue| queue.push_back((number, item)));
+        self.pushed_count += 1;
         self.length += 1;
     }
 
@@ -39,22 +43,32 @@ impl<S: Ord + Copy, T> FairQueue<S, T> {
         self.pop_from_source(source)
     }
 
-    /// Removes the oldest item of the source that has the most.
+    /// Removes the oldest item of the sources that have the most.
     pub fn pop_from_longest(&mut self) -> Option<T> {
-        self.pop_from_source(self.sources_by_length.last()?.1)
+        self.pop_from_source(*self.sources_by_rank.last_key_value()?.1)
     }
 
     /// Removes the oldest item of `source`.
     pub fn pop_from_source(&mut self, source: S) -> Option<T> {
-        let queue = self.queues.get_mut(&source)?;
-        self.sources_by_length.remove(&(queue.len(), source));
-        let item = queue.pop_front();
-        match queue.len() {
-            0 => drop(self.queues.remove(&source)),
-            length => drop(self.sources_by_length.insert((length, source))),
-        }
+        let (_, item) = self.update_queue(source, VecDeque::pop_front)?;
         self.length -= 1;
-        item
+        Some(item)
+    }
+
+    fn update_queue<R>(
+        &mut self,
+        source: S,
+        update: impl FnOnce(&mut VecDeque<(u64, T)>) -> R,
+    ) -> R {
+        let get_rank = |queue: &VecDeque<(u64, T)>| Some((queue.len(), Reverse(queue.front()?.0)));
+        let queue = self.queues.entry(source).or_default();
+        get_rank(queue).and_then(|rank| self.sources_by_rank.remove(&rank));
+        let result = update(queue);
+        match get_rank(queue) {
+            Some(rank) => drop(self.sources_by_rank.insert(rank, source)),
+            None => drop(self.queues.remove(&source)),
+        }
+        result
     }
 }
 
@@ -80,5 +94,11 @@ mod tests {
     fn evicts_the_oldest_item_of_the_longest_queue() {
         let mut queue = create_queue(&[11, 21, 22, 23, 31]);
         assert_eq!([(); 2].map(|()| queue.pop_from_longest()), [Some(21), Some(22)]);
+    }
+
+    #[test]
+    fn evicts_the_oldest_item_among_equally_long_queues() {
+        let mut queue = create_queue(&[21, 11, 31]);
+        assert_eq!([(); 2].map(|()| queue.pop_from_longest()), [Some(21), Some(11)]);
     }
 }

@@ -27,6 +27,11 @@ macro_rules! define_metrics {
         }
 
         impl Metrics {
+    /// Returns the counter of the evictions from the budget `name`.
+    pub fn get_eviction_counter(&self, name: &'static str) -> Counter {
+        self.evictions.get_or_create_owned(&[("budget", name)])
+    }
+
             pub fn new() -> Self {
                 let mut registry = Registry::with_prefix("zkpot");
                 $(

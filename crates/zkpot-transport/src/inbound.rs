@@ -26,15 +26,14 @@ use super::wire::{
 };
 use super::{Context, Peer, comparison, introduction};
 use crate::ByteStream;
-use crate::budget::{EvictingBudget, Holder};
+use crate::budget::Holder;
 use crate::handlers::ConsensusDelivery;
+use crate::handshake_slots::Direction;
 use crate::listener::accept_connection;
 use crate::messages::PeerMessage;
 use crate::proxy_protocol::read_proxy_header;
 use crate::relay::receive_pieces;
 
-/// Enough for every connection of the largest committee at once.
-const MAX_HANDSHAKE_COUNT: usize = 1024;
 /// The bytes that one connection may have queued for the consensus thread. Then TCP slows the peer.
 const RECEIVE_WINDOW: usize = 4 << 20;
 /// Every message counts as at least this, so a flood delays other peers by at most 32 messages.
@@ -51,13 +50,11 @@ pub(crate) async fn accept_peers(context: Arc<Context>, listener: TcpListener) {
     let mut tls_config = zkpot_tls::create_server_config(&context.identity, policy);
     tls_config.alpn_protocols = list_alpn_protocols();
     tls_config.alpn_protocols.push(zkpot_tls::KEY_PROBE_PROTOCOL.into());
-    let (tls_config, handshakes) = (Arc::new(tls_config), EvictingBudget::new(MAX_HANDSHAKE_COUNT));
+    let tls_config = Arc::new(tls_config);
     loop {
         let (stream, address) = accept_connection(&listener).await;
-        let holder = Holder::new(address.ip());
-        let reservation = handshakes.acquire_reservation(&holder, 1);
+        let (holder, reservation) = context.handshake_slots.acquire_slot(address.ip());
         let (context, tls_config) = (Arc::clone(&context), Arc::clone(&tls_config));
-        let handshakes = handshakes.clone();
         tokio::spawn(async move {
             let source = wait_for_dialer(&context, &stream, address);
             let source = run_with_timeout("handshake", HANDSHAKE_TIMEOUT, source);
@@ -66,14 +63,15 @@ pub(crate) async fn accept_peers(context: Arc<Context>, listener: TcpListener) {
                 return;
             };
             drop(reservation);
-            let holder = Holder::new(address.ip());
-            let reservation = handshakes.acquire_reservation(&holder, 1);
+            let (holder, reservation) = context.handshake_slots.acquire_slot(address.ip());
             let handshake = accept_handshake(&context, tls_config, &holder, stream);
             let handshake = run_with_timeout("handshake", HANDSHAKE_TIMEOUT, handshake);
             let result = holder.evicted.run_until_cancelled(handshake).await;
             drop(reservation);
             match result {
                 Some(Ok(Some((peer, hello, connection)))) => {
+                    let slots = &context.handshake_slots;
+                    slots.record_peer(peer.public_key, Direction::Inbound, address.ip());
                     serve_connection(&context, &peer, hello, connection).await;
                 }
                 Some(Err(error)) => context.report_refusal(address, &error),

@@ -10,6 +10,7 @@ pub mod budget;
 mod comparison;
 mod cpu_share;
 mod handlers;
+mod handshake_slots;
 mod inbound;
 mod introduction;
 mod large_frames;
@@ -139,6 +140,7 @@ struct Context {
     peers: RwLock<BTreeMap<PublicKey, Arc<Peer>>>,
     endpoints: Mutex<Endpoints>,
     large_frames: LargeFrames,
+    handshake_slots: handshake_slots::HandshakeSlots,
     introductions: IntroductionAcceptor,
     comparisons: ComparisonAcceptor,
     last_refusal_log: Mutex<Option<Instant>>,
@@ -233,6 +235,7 @@ impl Transport {
             public_key: PublicKey(settings.identity.get_public_key()),
             introductions: IntroductionAcceptor::new(&settings.identity),
             comparisons: ComparisonAcceptor::new(&settings.identity),
+            handshake_slots: handshake_slots::HandshakeSlots::new(),
             settings,
             peers: RwLock::default(),
             endpoints: Mutex::default(),
@@ -281,6 +284,7 @@ impl Transport {
             links.entry(*key).or_insert_with(create_link).1.insert(endpoint.address.clone());
         }
         links.remove(&self.context.public_key);
+        self.context.handshake_slots.retain_peers(|key| links.contains_key(key));
         let mut peers = self.context.peers.write();
         for (_, peer) in peers.extract_if(.., |key, _| !links.contains_key(key)) {
             peer.removed.cancel();

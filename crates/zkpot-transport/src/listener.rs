@@ -4,19 +4,44 @@ use std::io;
 use std::net::SocketAddr;
 use std::time::Duration;
 
-use tokio::net::{TcpListener, TcpSocket, TcpStream};
+use socket2::{Domain, SockRef, Socket, Type};
+use tokio::net::{TcpListener, TcpStream};
 
 /// Every bank may connect at the same moment. Linux lowers this to `net.core.somaxconn`.
-const BACKLOG: u32 = 65_535;
+const BACKLOG: i32 = 65_535;
 const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(50);
 
 /// Listens on `address`, even if connections of an earlier process linger there. It must be called
 /// inside a Tokio runtime.
 pub fn bind_listener(address: SocketAddr) -> io::Result<TcpListener> {
-    let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
-    socket.set_reuseaddr(true)?;
-    socket.bind(address)?;
-    socket.listen(BACKLOG)
+    TcpListener::from_std(bind_listeners(address, 1)?.remove(0))
+}
+
+/// Returns `count` non-blocking listeners on `address`, among which Linux spreads the connections. It fails
+/// if another process listens there, even with this function.
+pub fn bind_listeners(
+    mut address: SocketAddr,
+    count: usize,
+) -> io::Result<Vec<std::net::TcpListener>> {
+    let bind_socket = |index| {
+        let socket = Socket::new(Domain::for_address(address), Type::STREAM, None)?;
+        socket.set_nonblocking(true)?;
+        socket.set_reuse_address(true)?;
+        // The first socket shares the port only after it has obtained it exclusively.
+        socket.set_reuse_port(index > 0)?;
+        socket.bind(&address.into())?;
+        socket.set_reuse_port(count > 1)?;
+        socket.listen(BACKLOG)?;
+        let listener = std::net::TcpListener::from(socket);
+        address = listener.local_addr()?;
+        Ok(listener)
+    };
+    (0..count).map(bind_socket).collect()
+}
+
+/// Applies the present `net.core.somaxconn`, which Linux reads only at a call of `listen`.
+pub fn renew_backlog(listener: &std::net::TcpListener) -> io::Result<()> {
+    SockRef::from(listener).listen(BACKLOG)
 }
 
 /// Returns the next connection. A failure, such as a lack of file descriptors, is retried.
@@ -34,4 +59,20 @@ pub async fn accept_connection(listener: &TcpListener) -> (TcpStream, SocketAddr
 pub fn report_accept_error(error: &io::Error) -> Duration {
     tracing::warn!(%error, "cannot accept a connection");
     ACCEPT_RETRY_DELAY
+}
+
+#[cfg(all(test, target_os = "linux"))]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_renewal_restores_the_length_of_the_listen_queue() {
+        let listener = bind_listeners(([127, 0, 0, 1], 0).into(), 1).unwrap().remove(0);
+        // This has the effect of an earlier, low `net.core.somaxconn`.
+        SockRef::from(&listener).listen(1).unwrap();
+        renew_backlog(&listener).unwrap();
+        let address = listener.local_addr().unwrap();
+        let connect = |_| std::net::TcpStream::connect_timeout(&address, Duration::from_secs(10));
+        let _streams: Vec<_> = (0..16).map(connect).map(Result::unwrap).collect();
+    }
 }

@@ -24,6 +24,7 @@ use super::wire::{
 };
 use super::{Context, Peer};
 use crate::ByteStream;
+use crate::handshake_slots::Direction;
 use crate::relay::{RELAY_WIRE_VERSION, send_pieces};
 
 /// A starting validator dials one peer per this time on average. Each costs eight handshakes, which
@@ -142,9 +143,12 @@ pub(crate) async fn connect_configured(
     let complete_handshake = |stream: TcpStream| async move {
         set_user_timeout(&stream, WRITE_TIMEOUT)?;
         configure_socket(&stream);
+        let peer_address = stream.peer_addr()?.ip();
         let stream = context.decorate_stream(peer_key, stream);
         run_with_timeout("handshake", HANDSHAKE_TIMEOUT, async {
-            Ok(connector.connect(zkpot_tls::derive_server_name(host), stream).await?)
+            let connection = connector.connect(zkpot_tls::derive_server_name(host), stream).await?;
+            context.handshake_slots.record_peer(peer_key, Direction::Outbound, peer_address);
+            Ok(connection)
         })
         .await
     };

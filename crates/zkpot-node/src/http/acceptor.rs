@@ -2,6 +2,7 @@
 
 use std::io;
 use std::net::IpAddr;
+use std::pin::pin;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -25,26 +26,14 @@ use zkpot_transport::read_proxy_header;
 
 use super::Api;
 use super::client::Client;
+use super::connection_slots::{AcceptStep, Demand, SLOT_CHECK_INTERVAL};
 use super::handshake_queue::{HandshakeQueue, Placement, Priority};
 use super::request::STEP_TIMEOUT;
 use super::server::{ApiListener, BUFFER_LENGTH, serve_connection};
-use crate::intake::arrival::{
-    ClientSocket, ClientStream, LagMonitor, SocketTable, accept_until_stopped,
-};
+use crate::intake::arrival::{ClientSocket, ClientStream, SocketTable, accept_until_stopped};
 use crate::intake::quota::Quota;
-use crate::process::descriptors::{CONNECTIONS_PER_BANK, RESERVED_FILE_DESCRIPTOR_COUNT};
 use crate::{ApiAccess, ByteStream, ClientProtocol};
 
-/// The limit on the background connections, and the least one on the others.
-pub(super) const MIN_CONNECTION_LIMIT: usize = 1_024;
-/// Handshakes in the foreground get the slots that the open connections leave, and at least this many.
-const MIN_HANDSHAKE_LIMIT: usize = 256;
-/// The least limit on the files that requests hold open. It grows by one for two banks.
-pub(super) const MIN_OPEN_FILE_LIMIT: usize = 256;
-/// The part of the reserved descriptors that those files may use.
-const RESERVED_OPEN_FILE_COUNT: usize = 1_024;
-/// At least one in this many of the other descriptors is for the connections that await a handshake.
-const QUEUE_SHARE_DIVISOR: usize = 8;
 /// The longest time for which a validator that is behind postpones the handshake of a spare connection.
 const MAX_SPARE_DELAY: Duration = Duration::from_secs(60);
 const SPARE_CHECK_INTERVAL: Duration = Duration::from_secs(1);
@@ -82,8 +71,6 @@ struct Acceptor {
     queue: Mutex<HandshakeQueue<Incoming>>,
     /// Indexed by [`Priority`].
     connection_queued: [Notify; 2],
-    /// The file descriptors for open and for waiting connections.
-    descriptor_count: usize,
     handshake_turns: Semaphore,
 }
 
@@ -104,10 +91,12 @@ pub(super) async fn accept_clients(api: Arc<Api>, router: Router, listener: ApiL
             .expect("the sampler's descriptors are valid");
     });
     let accepting = spawn_blocking(move || {
-        while let Some((socket, address)) = accept_until_stopped(&acceptor.socket_table, &stop_pipe)
-        {
-            acceptor.identify_source(socket, address.ip());
-        }
+        accept_until_stopped(
+            &acceptor.socket_table,
+            &stop_pipe,
+            || acceptor.prepare_accept(),
+            |socket, address| acceptor.identify_source(socket, address.ip()),
+        );
     });
     let result = tokio::try_join!(sampling, accepting);
     assert!(
@@ -119,9 +108,6 @@ pub(super) async fn accept_clients(api: Arc<Api>, router: Router, listener: ApiL
 impl Acceptor {
     fn new(api: Arc<Api>, router: Router, socket_table: Arc<SocketTable>) -> Self {
         let tls_configs = TlsConfigs::new(&api.identity);
-        let limit = api.limit_monitor.file_descriptor_limit;
-        let descriptor_count = limit.saturating_sub(RESERVED_FILE_DESCRIPTOR_COUNT).max(limit / 4);
-        api.background_connections.set_capacity(MIN_CONNECTION_LIMIT.min(limit / 4));
         Self {
             api,
             router,
@@ -130,19 +116,27 @@ impl Acceptor {
             foreground_runtime: Handle::current(),
             queue: Mutex::new(HandshakeQueue::new(0)),
             connection_queued: Default::default(),
-            descriptor_count,
             handshake_turns: Semaphore::new(MAX_HANDSHAKES_PER_TURN),
         }
     }
 
-    /// Returns the limits on the open and on the waiting connections. As far as the descriptors
-    /// allow, all banks can wait at once without an eviction.
-    fn compute_capacities(&self) -> (usize, usize) {
-        let (bank_count, total) = (self.api.view.count_banks(), self.descriptor_count);
-        let (bank_share, min_waiting) =
-            (CONNECTIONS_PER_BANK * bank_count, total / QUEUE_SHARE_DIVISOR);
-        let open_count = (MIN_CONNECTION_LIMIT + bank_share).min(total - min_waiting);
-        (open_count, bank_share.clamp(min_waiting, total - open_count))
+    fn get_demand(&self) -> Demand {
+        let waiting_count = self.queue.lock().count_connections();
+        Demand { bank_count: self.api.view.count_banks(), waiting_count }
+    }
+
+    /// Frees a descriptor for the next connection, or returns for how long it stays in the listen queue.
+    fn prepare_accept(&self) -> Option<Duration> {
+        loop {
+            match self.api.connection_slots.prepare_accept(self.get_demand()) {
+                AcceptStep::Accept => return None,
+                AcceptStep::Wait => return Some(SLOT_CHECK_INTERVAL),
+                AcceptStep::EvictWaiting => {
+                    let evicted = self.queue.lock().evict_connection();
+                    self.api.metrics.refused_connections.inc_by(evicted.is_some().into());
+                }
+            }
+        }
     }
 
     /// Places a connection from `address`, under the source that a trusted proxy names for it.
@@ -163,7 +157,11 @@ impl Acceptor {
     /// The wait counts as a handshake of `address`. It reads nothing, so it changes no arrival time.
     fn wait_for_proxy_header(self: &Arc<Self>, socket: Arc<ClientSocket>, address: IpAddr) {
         let (acceptor, holder) = (Arc::clone(self), Holder::new(address));
-        let reservation = self.acquire_reservation(&holder, Priority::Foreground, false);
+        let reservation = self.api.connection_slots.acquire_handshake(
+            &holder,
+            &socket,
+            self.api.view.count_banks(),
+        );
         self.foreground_runtime.spawn(async move {
             let waiting = async { ClientStream::new(Arc::clone(&socket))?.wait_for_input().await };
             let waiting = timeout(STEP_TIMEOUT, socket.observe_future(waiting));
@@ -180,26 +178,24 @@ impl Acceptor {
     }
 
     fn place_connection(self: &Arc<Self>, incoming: Incoming) {
-        let (open_count, capacity) = self.compute_capacities();
-        let max_file_count =
-            RESERVED_OPEN_FILE_COUNT.saturating_add(self.descriptor_count - open_count - capacity);
-        let file_count = MIN_OPEN_FILE_LIMIT + self.api.view.count_banks() / 2;
-        self.api.open_files.set_capacity(file_count.min(max_file_count));
+        let bank_count = self.api.view.count_banks();
+        self.api.open_files.set_capacity(self.api.connection_slots.get_file_capacity(bank_count));
         if self.get_tls_configs().is_none() {
             return self.serve_plaintext(incoming);
         }
+        // Its client has given up during a pause, so it must take neither a credit nor a slot.
+        if incoming.0.is_ready(CLOSED_FLAG) {
+            return;
+        }
         let placement = {
             let mut queue = self.queue.lock();
-            queue.set_capacity(capacity);
+            queue.set_capacity(self.api.connection_slots.get_waiting_capacity(bank_count));
             queue.push_connection(incoming.1, incoming)
         };
         match placement {
             Placement::Foreground(incoming) => self.start_task(incoming),
             Placement::Queued { evicted } => {
-                if evicted.is_some() {
-                    self.api.metrics.refused_connections.inc();
-                    self.socket_table.lag.record_overload();
-                }
+                self.api.metrics.refused_connections.inc_by(evicted.is_some().into());
                 self.wake_queue_task();
             }
         }
@@ -210,15 +206,26 @@ impl Acceptor {
     fn serve_plaintext(&self, (socket, source): Incoming) {
         self.socket_table.start_sampling(&socket);
         let _guard = self.foreground_runtime.enter();
-        match ClientStream::new(Arc::clone(&socket)) {
-            Ok(stream) => {
-                let holder = Holder::new(source);
-                let client = Client { public_key: None, holder, quota: Arc::default(), socket };
-                let stream = (Box::new(stream) as _, ClientProtocol::Http);
-                self.start_serving(stream, client, Priority::Foreground);
-            }
-            Err(error) => tracing::debug!(%source, %error, "a client's connection failed"),
+        let holder = Holder::new(source);
+        let client = Client { public_key: None, holder, quota: Arc::default(), socket };
+        if let Err(error) = self.start_plaintext(client, Priority::Foreground) {
+            tracing::debug!(%source, %error, "a client's connection failed");
         }
+    }
+
+    fn start_plaintext(&self, client: Client, priority: Priority) -> io::Result<()> {
+        let stream = ClientStream::new(Arc::clone(&client.socket))?;
+        let (Client { holder, socket, .. }, bank_count) = (&client, self.api.view.count_banks());
+        let reservation = match priority {
+            Priority::Foreground => {
+                self.api.connection_slots.acquire_plaintext_slot(holder, socket, bank_count)
+            }
+            Priority::Background => {
+                self.api.connection_slots.acquire_background_slot(holder, socket)
+            }
+        };
+        self.start_serving((Box::new(stream), ClientProtocol::Http), client, reservation, priority);
+        Ok(())
     }
 
     fn wake_queue_task(&self) {
@@ -231,14 +238,21 @@ impl Acceptor {
     async fn serve_queue(self: Arc<Self>, priority: Priority) {
         let (mut handshakes, replacement_quota) = (FuturesUnordered::new(), Quota::default());
         loop {
-            let incoming = tokio::select! {
-                biased;
-                Some(()) = handshakes.next() => continue,
-                incoming = self.wait_for_connection(priority) => incoming,
+            let mut next_connection = pin!(self.wait_for_turn(priority));
+            let incoming = loop {
+                tokio::select! {
+                    biased;
+                    Some(()) = handshakes.next() => {}
+                    incoming = &mut next_connection => break incoming,
+                }
             };
             // An address that evicts its own connections would repeat their handshakes forever.
             let is_replacement = priority == Priority::Background
-                && self.api.background_connections.is_share_exhausted(Owner::Address(incoming.1));
+                && self
+                    .api
+                    .connection_slots
+                    .background
+                    .is_share_exhausted(Owner::Address(incoming.1));
             if is_replacement && !replacement_quota.charge_connection() {
                 self.api.metrics.refused_connections.inc();
             } else {
@@ -246,6 +260,17 @@ impl Acceptor {
             }
             tokio::task::yield_now().await;
         }
+    }
+
+    /// Returns the next waiting connection of `priority`, once its handshake may start.
+    async fn wait_for_turn(&self, priority: Priority) -> Incoming {
+        let incoming = self.wait_for_connection(priority).await;
+        while priority == Priority::Background
+            && self.api.connection_slots.must_wait_for_background(self.get_demand())
+        {
+            sleep(SLOT_CHECK_INTERVAL).await;
+        }
+        incoming
     }
 
     async fn wait_for_connection(&self, priority: Priority) -> Incoming {
@@ -266,27 +291,6 @@ impl Acceptor {
         }
     }
 
-    /// Returns a slot for a connection that is open, or else for its handshake.
-    fn acquire_reservation(
-        &self,
-        holder: &Holder,
-        priority: Priority,
-        is_open: bool,
-    ) -> Reservation {
-        let api = &self.api;
-        if priority == Priority::Background {
-            return api.background_connections.acquire_reservation(holder, 1);
-        }
-        let (pool, mut capacity) =
-            (if is_open { &api.connections } else { &api.handshakes }, self.compute_capacities().0);
-        if !is_open {
-            capacity =
-                capacity.saturating_sub(api.connections.get_total_cost()).max(MIN_HANDSHAKE_LIMIT);
-        }
-        pool.set_capacity(capacity);
-        pool.acquire_reservation(holder, 1)
-    }
-
     fn start_task(self: &Arc<Self>, incoming: Incoming) {
         self.foreground_runtime.spawn(self.create_handshake(incoming, Priority::Foreground));
     }
@@ -297,11 +301,20 @@ impl Acceptor {
         priority: Priority,
     ) -> impl Future<Output = ()> + use<> {
         let (acceptor, holder) = (Arc::clone(self), Holder::new(source));
-        let (reservation, queue_time) =
-            (self.acquire_reservation(&holder, priority, false), Instant::now());
-        if priority == Priority::Foreground {
-            self.socket_table.start_sampling(&socket);
-        }
+        let queue_time = Instant::now();
+        let reservation = match priority {
+            Priority::Foreground => {
+                self.socket_table.start_sampling(&socket);
+                self.api.connection_slots.acquire_handshake(
+                    &holder,
+                    &socket,
+                    self.api.view.count_banks(),
+                )
+            }
+            Priority::Background => {
+                self.api.connection_slots.acquire_background_handshake(&holder, &socket)
+            }
+        };
         async move {
             let metrics = &acceptor.api.metrics;
             match priority {
@@ -320,8 +333,14 @@ impl Acceptor {
             ));
             match evicted.run_until_cancelled(opening).await {
                 Some(Ok(())) => {}
-                Some(Err(error)) => tracing::debug!(%source, %error, "a client's handshake failed"),
-                None => acceptor.socket_table.lag.record_overload(),
+                Some(Err(error)) => {
+                    tracing::debug!(%source, %error, "a client's handshake failed");
+                    // A correct client gives up too, if the validator is slow.
+                    if error.kind() != io::ErrorKind::ConnectionAborted {
+                        acceptor.api.connection_slots.record_handshake(false);
+                    }
+                }
+                None => acceptor.api.connection_slots.record_handshake(false),
             }
         }
     }
@@ -335,13 +354,7 @@ impl Acceptor {
         handshake_priority: Priority,
     ) -> io::Result<()> {
         let Some(tls_configs) = self.get_tls_configs() else {
-            let stream = ClientStream::new(Arc::clone(&client.socket))?;
-            self.start_serving(
-                (Box::new(stream), ClientProtocol::Http),
-                client,
-                handshake_priority,
-            );
-            return Ok(());
+            return self.start_plaintext(client, handshake_priority);
         };
         // A backlog would otherwise get all its handshakes before any request is read, and none would
         // be answered if the round ended first.
@@ -352,16 +365,20 @@ impl Acceptor {
             };
             client.socket.pause_reading(wait_for_turn).await;
         }
-        let handshake = accept_unless_closed(tls_configs, &client.socket, &self.socket_table.lag);
+        // Strangers can keep a validator behind for good, and a bank may have only its spare.
+        let postpones_spares =
+            || self.socket_table.lag.is_behind() && !self.api.connection_slots.is_flooded();
+        let handshake = accept_unless_closed(tls_configs, &client.socket, postpones_spares);
         let mut stream = client.socket.limit_client_delay(STEP_TIMEOUT, handshake).await??;
-        drop(handshake_reservation);
         let (transport, session) = stream.get_mut();
         session.set_buffer_limit(Some(BUFFER_LENGTH));
         let protocol =
             session.alpn_protocol().map_or(ClientProtocol::Http, |_| ClientProtocol::Frames);
         client.public_key = zkpot_tls::get_peer_key(session).map(PublicKey);
         let mut priority = Priority::Background;
-        if self.charge_member(&mut client) {
+        let is_member = self.charge_member(&mut client);
+        self.api.connection_slots.record_handshake(is_member);
+        if is_member {
             priority = Priority::Foreground;
             let promoted = self.queue.lock().record_authentication(source);
             promoted.into_iter().for_each(|other| self.start_task(other));
@@ -374,7 +391,14 @@ impl Acceptor {
                 self.socket_table.start_sampling(&client.socket);
             }
         }
-        self.start_serving((Box::new(stream), protocol), client, priority);
+        let (Client { holder, socket, .. }, bank_count) = (&client, self.api.view.count_banks());
+        drop(handshake_reservation);
+        let reservation = if is_member {
+            self.api.connection_slots.acquire_member_slot(holder, socket, bank_count)
+        } else {
+            self.api.connection_slots.acquire_background_slot(holder, socket)
+        };
+        self.start_serving((Box::new(stream), protocol), client, reservation, priority);
         Ok(())
     }
 
@@ -395,10 +419,10 @@ impl Acceptor {
         &self,
         stream: (Box<dyn ByteStream>, ClientProtocol),
         client: Client,
+        reservation: Reservation,
         priority: Priority,
     ) {
         let (api, router) = (Arc::clone(&self.api), self.router.clone());
-        let reservation = self.acquire_reservation(&client.holder, priority, true);
         let Holder { owner, evicted } = client.holder.clone();
         let moved_to_background = client.socket.moved_to_background.clone();
         if priority == Priority::Background {
@@ -409,13 +433,7 @@ impl Acceptor {
                 tracing::debug!(?owner, %error, "a client's connection failed");
             }
         });
-        let (lag, background_token) = (self.socket_table.lag.clone(), moved_to_background.clone());
-        let mut connection = Box::pin(async move {
-            let is_evicted = evicted.run_until_cancelled(serving).await.is_none();
-            if is_evicted && !background_token.is_cancelled() {
-                lag.record_overload();
-            }
-        });
+        let mut connection = Box::pin(evicted.run_until_cancelled_owned(serving));
         let background_runtime = self.api.background_runtime.clone();
         self.get_runtime(priority).spawn(async move {
             if moved_to_background.run_until_cancelled(&mut connection).await.is_none() {
@@ -430,7 +448,7 @@ impl Acceptor {
 async fn accept_unless_closed(
     configs: &TlsConfigs,
     socket: &Arc<ClientSocket>,
-    lag: &LagMonitor,
+    postpones_spares: impl Fn() -> bool,
 ) -> io::Result<TlsStream<ClientStream>> {
     let check_open = || match socket.is_ready(CLOSED_FLAG) {
         true => Err(io::Error::from(io::ErrorKind::ConnectionAborted)),
@@ -444,9 +462,9 @@ async fn accept_unless_closed(
     let [offers_frames, is_spare] = [STREAM_PROTOCOL, SPARE_ALPN_ENTRY]
         .map(|entry| client_hello.alpn().into_iter().flatten().any(|name| name == entry));
     // The client's first connection is probably only waiting too, and its answer will end this one.
-    if is_spare && lag.is_behind() {
+    if is_spare && postpones_spares() {
         let wait_until_caught_up = async {
-            while lag.is_behind() {
+            while postpones_spares() {
                 sleep(SPARE_CHECK_INTERVAL).await;
             }
         };
@@ -474,7 +492,7 @@ mod tests {
         let clock = Clock::new(Arc::new(crate::SystemClock));
         let (socket_table, _) =
             SocketTable::new(TcpListener::bind("127.0.0.1:0").unwrap(), clock).unwrap();
-        let listener = socket_table.get_listener();
+        let listener = &socket_table.get_listeners()[0];
         // A handshake reads the bytes, and finds that they are not TLS.
         for (is_closed, expected) in
             [(false, ErrorKind::InvalidData), (true, ErrorKind::ConnectionAborted)]
@@ -482,9 +500,8 @@ mod tests {
             let mut client = std::net::TcpStream::connect(listener.local_addr().unwrap()).unwrap();
             client.write_all(b"not a handshake").unwrap();
             let _open_client = (!is_closed).then_some(client);
-            let (socket, _) = socket_table.accept_socket().unwrap();
-            let error =
-                accept_unless_closed(&configs, &socket, &socket_table.lag).await.err().unwrap();
+            let (socket, _) = socket_table.accept_socket(0).unwrap();
+            let error = accept_unless_closed(&configs, &socket, || false).await.err().unwrap();
             assert_eq!(error.kind(), expected);
         }
     }

@@ -75,8 +75,17 @@ impl<T> HandshakeQueue<T> {
         }
         self.waiting_connections.push_item(source, connection);
         let is_full = self.waiting_connections.len() > self.capacity;
-        let evicted = is_full.then(|| self.waiting_connections.pop_from_longest()).flatten();
+        let evicted = is_full.then(|| self.evict_connection()).flatten();
         Placement::Queued { evicted }
+    }
+
+    pub fn count_connections(&self) -> usize {
+        self.waiting_connections.len()
+    }
+
+    /// Removes the oldest connection of the addresses that have the most.
+    pub fn evict_connection(&mut self) -> Option<T> {
+        self.waiting_connections.pop_from_longest()
     }
 
     /// Returns the priority of the next waiting connection's handshake, if one waits.

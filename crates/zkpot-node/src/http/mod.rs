@@ -5,6 +5,7 @@ mod admission;
 mod backpressure;
 mod benchmarks;
 mod client;
+mod connection_slots;
 mod downloads;
 mod former_members;
 mod handshake_queue;
@@ -13,6 +14,7 @@ mod members;
 mod operations;
 mod parse_failure;
 mod proposals;
+mod reception;
 mod record_indexes;
 mod registrations;
 mod request;
@@ -46,11 +48,12 @@ use zkpot_ledger::{BootId, Configuration, PublicKey, Signer};
 use zkpot_storage::Store;
 use zkpot_tls::Identity;
 use zkpot_transport::Transport;
-use zkpot_transport::budget::EvictingBudget;
+use zkpot_transport::budget::{EvictingBudget, Policy};
 
 use self::backpressure::ReceptionGate;
 use self::benchmarks::ManifestCache;
 use self::client::Client;
+use self::connection_slots::ConnectionSlots;
 use self::downloads::DownloadPacer;
 use self::former_members::{FormerMemberCache, require_present_or_former_member};
 use self::ledger::RecordCache;
@@ -77,6 +80,10 @@ use crate::{ApiAccess, ClientStreamDecorator, StorageError, TrustedProxies};
 /// The bytes of the requests that are being received, for each 2,048 banks. Queued requests and
 /// responses that clients have not received yet each have as many in all.
 const MEMORY_BUDGET: usize = 64 << 20;
+/// The bytes of unsent responses that one download holds.
+const RESPONSE_SHARE: usize = 2 * downloads::FRAME_LENGTH;
+/// A transfer within its client's share gets this time before a newer one can evict it.
+const MIN_TRANSFER_DURATION: std::time::Duration = std::time::Duration::from_secs(30);
 const MAX_CONCURRENT_READ_COUNT: usize = 4;
 const MAX_BACKGROUND_READ_COUNT: usize = 1;
 
@@ -116,12 +123,7 @@ pub(crate) struct ApiSettings {
 struct Api {
     settings: ApiSettings,
     public_key: PublicKey,
-    /// The members' connections, or all of them without TLS.
-    connections: EvictingBudget,
-    /// Those whose handshake runs in the foreground. They cannot evict a member's.
-    handshakes: EvictingBudget,
-    /// Those whose handshake runs in the background, or has proved no member within its quota.
-    background_connections: EvictingBudget,
+    connection_slots: ConnectionSlots,
     /// The bytes of the ordinary and of the background requests that are being received.
     received_request_bytes: [EvictingBudget; 2],
     /// The bytes of the ordinary and of the background requests between the API and the replica.
@@ -154,31 +156,49 @@ type ApiState = State<Arc<Api>>;
 ))]
 struct ApiDocument;
 
+/// Returns the order of eviction among transfers, each of which costs `share`.
+fn create_transfer_policy(share: usize) -> Policy {
+    Policy {
+        share,
+        ordinary_cost: share,
+        min_idle_duration: MIN_TRANSFER_DURATION,
+        evicts_newest: true,
+    }
+}
+
 /// Serves clients until the task is dropped.
 pub(crate) async fn serve_api(settings: ApiSettings, listener: ApiListener) {
-    let evictions = settings.metrics.evictions.clone();
-    let create_budget = |name, capacity| {
-        EvictingBudget::with_counter(capacity, evictions.get_or_create_owned(&[("budget", name)]))
+    let metrics = Arc::clone(&settings.metrics);
+    let create_budget = |name, capacity, policy| {
+        EvictingBudget::with_policy(capacity, policy, metrics.get_eviction_counter(name))
     };
+    let received_request_bytes = ["request_bytes", "background_request_bytes"]
+        .map(|name| create_budget(name, MEMORY_BUDGET, reception::RECEPTION_POLICY));
+    let lag = listener.socket_table.lag.clone();
+    let descriptor_limit = settings.limit_monitor.file_descriptor_limit;
+    let connection_slots = ConnectionSlots::new(descriptor_limit, &metrics, &lag);
+    received_request_bytes[0].set_overload_handler(move || lag.record_overload());
     let api = Arc::new(Api {
         download_pacer: DownloadPacer::new(settings.uplink_mbit_s),
         record_indexes: RecordIndexes::new(settings.record_index_directory.clone()),
         public_key: PublicKey(settings.identity.get_public_key()),
         settings,
-        connections: create_budget("connections", acceptor::MIN_CONNECTION_LIMIT),
-        background_connections: create_budget(
-            "background_connections",
-            acceptor::MIN_CONNECTION_LIMIT,
-        ),
-        handshakes: create_budget("handshakes", acceptor::MIN_CONNECTION_LIMIT),
-        received_request_bytes: ["request_bytes", "background_request_bytes"]
-            .map(|name| create_budget(name, MEMORY_BUDGET)),
+        connection_slots,
+        received_request_bytes,
         queued_request_bytes: [(); 2].map(|()| Arc::new(Semaphore::new(MEMORY_BUDGET))),
         reception_gate: ReceptionGate::default(),
         upload_budgets: UploadBudgets::default(),
-        open_files: create_budget("open_files", acceptor::MIN_OPEN_FILE_LIMIT),
+        open_files: create_budget(
+            "open_files",
+            connection_slots::MIN_OPEN_FILE_LIMIT,
+            create_transfer_policy(1),
+        ),
         disk_gauge_lock: Arc::default(),
-        response_bytes: create_budget("response_bytes", MEMORY_BUDGET),
+        response_bytes: create_budget(
+            "response_bytes",
+            MEMORY_BUDGET,
+            create_transfer_policy(RESPONSE_SHARE),
+        ),
         read_slots: Arc::new(Semaphore::new(MAX_CONCURRENT_READ_COUNT)),
         background_read_slots: Arc::new(Semaphore::new(MAX_BACKGROUND_READ_COUNT)),
         member_quotas: MemberQuotas::new(listener.socket_table.lag.clone()).into(),

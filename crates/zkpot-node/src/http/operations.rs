@@ -229,10 +229,7 @@ pub(super) async fn get_metrics(State(api): ApiState) -> Response {
     set_gauge(&metrics.admitted_transactions, admitted_counts.sum::<usize>());
     set_gauge(&metrics.pending_verifications, status.pending_verification_count);
     set_gauge(&metrics.peer_queued_bytes, api.transport.count_queued_bytes());
-    set_gauge(
-        &metrics.api_connections,
-        api.connections.get_total_cost() + api.background_connections.get_total_cost(),
-    );
+    set_gauge(&metrics.api_connections, api.connection_slots.count_open());
     api.update_alert_gauges(&status, gateway.open_round);
     api.update_history_gauges();
     api.update_peer_gauges(&status);

@@ -12,6 +12,7 @@ use zkpot_api::{ApiError, ErrorCode};
 use zkpot_transport::budget::{EvictingBudget, Reservation};
 
 use super::client::Client;
+use super::reception::ReceptionBuffer;
 use super::response::{ApiResult, Failure};
 
 /// The limit on each step of an exchange: a TLS handshake, a short body, a pause within a long one,
@@ -88,17 +89,17 @@ pub(super) async fn read_body(
         return Err(refuse_length(max_length).into());
     }
     let capacity = declared_length.map_or(max_length, |length| length as usize);
-    let reservation = budget.acquire_reservation(&client.holder, capacity);
+    let mut buffer = ReceptionBuffer::new(capacity, budget, &client.holder);
     let read = async {
-        let (mut chunks, mut bytes) = (body.into_data_stream(), Vec::with_capacity(capacity));
+        let mut chunks = body.into_data_stream();
         while let Some(chunk) = chunks.next().await {
             let chunk = chunk.map_err(refuse_malformed)?;
-            if bytes.len() + chunk.len() > capacity {
+            if chunk.len() > buffer.get_remaining_length() {
                 return Err(refuse_length(max_length).into());
             }
-            bytes.extend_from_slice(&chunk);
+            buffer.append_bytes(&chunk);
         }
-        Ok((bytes, reservation))
+        Ok(buffer.into_parts())
     };
     let timeout = get_body_timeout(capacity);
     client.socket.limit_client_delay(timeout, read).await.unwrap_or_else(|_| {

@@ -16,7 +16,7 @@ use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::time::timeout;
 use zkpot_api::CONFIGURATION_HEADER;
 use zkpot_transport::budget::Reservation;
-use zkpot_transport::listener::bind_listener;
+use zkpot_transport::listener::bind_listeners;
 
 use super::client::Client;
 use super::parse_failure::{ParseFailureFilter, ResponseTracker};
@@ -32,7 +32,11 @@ use crate::{ByteStream, ClientProtocol};
 /// The limit on a request's header, and on what a connection buffers in each direction.
 pub(super) const BUFFER_LENGTH: usize = 16 << 10;
 
-/// A non-blocking listener, with the pipe whose closing stops its threads.
+/// Each has a listen queue of `net.core.somaxconn` connections. During a pause, a bank leaves reads,
+/// their repetitions and spares there beside the connection with its notice.
+const LISTENER_COUNT: usize = if cfg!(target_os = "linux") { 8 } else { 1 };
+
+/// Non-blocking listeners on one port, with the pipe whose closing stops their threads.
 pub(crate) struct ApiListener {
     pub socket_table: Arc<SocketTable>,
     pub sampler_poll: mio::Poll,
@@ -41,11 +45,18 @@ pub(crate) struct ApiListener {
 }
 
 impl ApiListener {
-    /// Listens on `address`. It must be called inside a Tokio runtime.
+    /// Listens on `address`.
     pub fn bind(address: SocketAddr, clock: Clock) -> std::io::Result<Self> {
-        let socket = bind_listener(address)?.into_std()?;
-        // The accepted sockets inherit these options.
-        let options = socket2::SockRef::from(&socket);
+        let listeners = bind_listeners(address, LISTENER_COUNT)?;
+        listeners.iter().try_for_each(Self::set_socket_options)?;
+        let (stop_reader, stop_writer) = std::io::pipe()?;
+        let (socket_table, sampler_poll) = SocketTable::with_listeners(listeners, clock)?;
+        Ok(Self { socket_table: Arc::new(socket_table), sampler_poll, stop_reader, stop_writer })
+    }
+
+    /// The accepted sockets inherit these options.
+    fn set_socket_options(listener: &std::net::TcpListener) -> std::io::Result<()> {
+        let options = socket2::SockRef::from(listener);
         options.set_tcp_nodelay(true)?;
         // Otherwise the kernel buffers up to 4 MiB, without a timeout, for a client that never reads.
         #[cfg(target_os = "linux")]
@@ -56,9 +67,7 @@ impl ApiListener {
         // Acknowledgements then travel with the responses, instead of in packets of their own.
         #[cfg(target_os = "linux")]
         options.set_tcp_quickack(false)?;
-        let (stop_reader, stop_writer) = std::io::pipe()?;
-        let (socket_table, sampler_poll) = SocketTable::new(socket, clock)?;
-        Ok(Self { socket_table: Arc::new(socket_table), sampler_poll, stop_reader, stop_writer })
+        Ok(())
     }
 }
 
@@ -108,10 +117,12 @@ async fn serve_requests(
         let guard = tracker.begin_response();
         client.charge_request(api);
         client.record_notice(&request, api);
-        // Idle connections are evicted before those that wait for a receipt.
+        // Idle connections and long polls are evicted before those that wait for a receipt.
         reservation.lock().renew();
+        reservation.lock().set_pending(request.method() == hyper::Method::POST);
         request.extensions_mut().insert(client.clone());
         router.call(request).map_ok(move |mut response| {
+            reservation.lock().set_pending(false);
             let hash = api.view.get_newest_configuration_hash();
             let value = hash.to_string().try_into().expect("hexadecimal digits are a valid value");
             response.headers_mut().insert(CONFIGURATION_HEADER, value);

@@ -17,9 +17,8 @@ use zkpot_transport::budget::Reservation;
 
 use super::Api;
 use super::admission::{DirectResult, ReceivedRequest};
-use super::backpressure::ReceptionGate;
 use super::client::Client;
-use super::request::{decode_bytes, get_body_timeout, refuse_length};
+use super::request::{decode_bytes, refuse_length};
 use crate::ByteStream;
 use crate::intake::quota::IDLE_TIMEOUT;
 use crate::intake::requests::{RequestLabel, ResponseSender};
@@ -97,6 +96,7 @@ pub(super) async fn serve_frames(
                 }
             },
         }
+        connection_reservation.set_pending(session.open_request_count > 0);
         // Responses come in groups, which then share a TLS record and a packet.
         if responses.is_empty() || !is_open || session.output.len() >= MAX_OUTPUT_LENGTH {
             session.write_output(&mut writer).await?;
@@ -115,19 +115,7 @@ async fn read_frame(
     if length > MAX_FRAME_LENGTH {
         return Ok(Err(refuse_length(MAX_FRAME_LENGTH)));
     }
-    let (budget, [queue_bytes, _]) = (api.get_reception_budget(client), &api.queued_request_bytes);
-    if ReceptionGate::is_closed(length, budget, queue_bytes)
-        && !client.socket.moved_to_background.is_cancelled()
-    {
-        let waiting = api.reception_gate.wait_for_room(length, budget, queue_bytes);
-        Box::pin(client.socket.pause_reading(waiting)).await;
-    }
-    let reservation = budget.acquire_reservation(&client.holder, length);
-    let mut bytes = vec![0; length];
-    client
-        .socket
-        .limit_client_delay(get_body_timeout(length), reader.read_exact(&mut bytes))
-        .await??;
+    let (bytes, reservation) = api.receive_frame(reader, length, client).await?;
     Ok(decode_bytes(bytes).map(|frame| Box::new((frame, length, reservation))))
 }
 

@@ -171,7 +171,7 @@ mod tests {
         let listener = TcpListener::bind("127.0.0.1:0").unwrap();
         let _client = TcpStream::connect(listener.local_addr().unwrap()).unwrap();
         let (table, _) = SocketTable::new(listener, Clock::new(Arc::new(SystemClock))).unwrap();
-        let (socket, _) = table.accept_socket().unwrap();
+        let (socket, _) = table.accept_socket(0).unwrap();
         let upload_two_blocks = async |key: Option<PublicKey>| {
             let mut file = tokio::fs::File::from_std(tempfile::tempfile().unwrap());
             let body = Body::from(vec![0; BLOCK_LENGTH + 1]);

@@ -66,7 +66,7 @@ pub(super) fn assemble_driver(
     writer: StoreWriter,
 ) -> Result<Driver, NodeError> {
     let (clock, store) = (node.inbox.get_clock(), Arc::clone(writer.get_store()));
-    let file_descriptor_limit = raise_file_descriptor_limit();
+    let file_descriptor_limit = raise_file_descriptor_limit().min(environment.max_descriptor_count);
     let origin_tracker = OriginTracker::new(
         node.directory.get_origin_file(),
         Arc::clone(&store),

@@ -14,9 +14,9 @@ use super::cluster::TestCluster;
 use crate::ApiAccess;
 use crate::metrics::Metrics;
 
-pub trait BlockingStream: Read + Write {}
+pub trait BlockingStream: Read + Write + Send {}
 
-impl<T: Read + Write> BlockingStream for T {}
+impl<T: Read + Write + Send> BlockingStream for T {}
 
 impl TestCluster {
     /// Opens a connection to the API of validator `index`. A TLS handshake runs at its first use.
@@ -156,15 +156,13 @@ fn a_member_that_exceeds_the_connection_limit_causes_few_handshakes_and_evicts_n
 #[cfg(target_os = "linux")]
 #[test]
 fn the_kernel_buffers_little_for_a_client_that_never_reads() {
-    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap();
-    let _guard = runtime.enter();
     let clock = crate::intake::clock::Clock::new(Arc::new(crate::SystemClock));
     let socket_table =
         crate::http::ApiListener::bind(([127, 0, 0, 1], 0).into(), clock).unwrap().socket_table;
-    let listener = socket_table.get_listener();
-    listener.set_nonblocking(false).unwrap();
-    let _client = TcpStream::connect(listener.local_addr().unwrap()).unwrap();
-    let mut stream = listener.accept().unwrap().0;
+    let listeners = socket_table.get_listeners();
+    let _client = TcpStream::connect(listeners[0].local_addr().unwrap()).unwrap();
+    let accept = || listeners.iter().find_map(|listener| listener.accept().ok());
+    let mut stream = zkpot_devnet::testing::wait_for_value("a connection", TIMEOUT, accept).0;
     stream.set_nonblocking(true).unwrap();
     let length: usize = std::iter::from_fn(|| stream.write(&[0; 16 << 10]).ok()).sum();
     assert!(length < 512 << 10, "{length} bytes");

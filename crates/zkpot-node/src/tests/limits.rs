@@ -86,8 +86,10 @@ fn refuses_a_body_that_is_not_exactly_one_request() {
 fn serves_a_bank_while_stalled_uploads_exceed_the_memory_budget() {
     let cluster = TestCluster::start(1);
     let transaction = cluster.prove_score(0, 1);
-    let partial_request = [build_head(MAX_LENGTH), vec![0; 1_000]].concat();
-    let streams: Vec<_> = (0..200).map(|_| cluster.send_raw(&partial_request)).collect();
+    let partial_request = [build_head(MAX_LENGTH), vec![0; MAX_LENGTH - 1]].concat();
+    let mut streams: Vec<_> = (0..200).map(|_| cluster.send_raw(&[])).collect();
+    // A write fails if its connection is evicted meanwhile.
+    streams.iter_mut().for_each(|stream| drop(stream.write_all(&partial_request)));
     let is_evicted = |stream: &&TcpStream| {
         stream.set_nonblocking(true).unwrap();
         // A timeout, unlike an eviction, would send a response.

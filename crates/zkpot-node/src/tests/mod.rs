@@ -14,6 +14,7 @@ mod cluster;
 mod connections;
 mod direct;
 mod downloads;
+mod evictions;
 mod faults;
 mod holdout;
 mod limits;

@@ -80,7 +80,7 @@ impl TestCluster {
     }
 
     /// Blocks the threads that run handshakes and read requests, until the result is dropped.
-    fn block_api_threads(&self) -> [mpsc::Sender<()>; 2] {
+    pub fn block_api_threads(&self) -> [mpsc::Sender<()>; 2] {
         let runtimes = self.nodes[0].as_ref().unwrap().get_runtimes();
         [&runtimes.api, &runtimes.background_api].map(|runtime| {
             let (sender, receiver) = mpsc::channel();

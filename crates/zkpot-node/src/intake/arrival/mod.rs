@@ -32,9 +32,9 @@ pub(crate) use self::socket::ClientSocket;
 pub(crate) use self::stream::ClientStream;
 use crate::intake::clock::Clock;
 
-/// The API's non-blocking listener, and the sockets that it has accepted.
+/// The API's non-blocking listeners, and the sockets that they have accepted.
 pub(crate) struct SocketTable {
-    listener: TcpListener,
+    listeners: Vec<TcpListener>,
     /// Held during each `accept`, so that a connection is always in the listen queue or in here.
     accepted: Mutex<AcceptedSockets>,
     sampled_sockets: mio::Registry,
@@ -42,31 +42,44 @@ pub(crate) struct SocketTable {
     pub lag: LagMonitor,
 }
 
-#[derive(Default)]
 struct AcceptedSockets {
     /// Indexed by file descriptor.
     sockets: Vec<Weak<ClientSocket>>,
-    /// How many connections have left the listen queue.
-    total_count: u64,
+    /// For each listener, how many connections have left its queue.
+    total_counts: Vec<u64>,
 }
 
 impl SocketTable {
-    /// The second result is for [`Self::run_sampler`].
+    #[cfg(test)]
     pub fn new(listener: TcpListener, clock: Clock) -> io::Result<(Self, mio::Poll)> {
+        Self::with_listeners(vec![listener], clock)
+    }
+
+    /// The second result is for [`Self::run_sampler`].
+    pub fn with_listeners(
+        listeners: Vec<TcpListener>,
+        clock: Clock,
+    ) -> io::Result<(Self, mio::Poll)> {
         let poll = mio::Poll::new()?;
         let sampled_sockets = poll.registry().try_clone()?;
         let lag = LagMonitor::new(clock.clone());
-        Ok((Self { listener, accepted: Mutex::default(), sampled_sockets, clock, lag }, poll))
+        let accepted =
+            AcceptedSockets { sockets: Vec::new(), total_counts: vec![0; listeners.len()] };
+        Ok((Self { listeners, accepted: accepted.into(), sampled_sockets, clock, lag }, poll))
     }
 
-    pub fn get_listener(&self) -> &TcpListener {
-        &self.listener
+    #[cfg(test)]
+    pub fn get_listeners(&self) -> &[TcpListener] {
+        &self.listeners
     }
 
-    pub fn accept_socket(&self) -> io::Result<(Arc<ClientSocket>, SocketAddr)> {
-        let AcceptedSockets { sockets, total_count } = &mut *self.accepted.lock();
-        let (stream, address) = self.listener.accept()?;
-        *total_count += 1;
+    pub fn accept_socket(
+        &self,
+        listener_index: usize,
+    ) -> io::Result<(Arc<ClientSocket>, SocketAddr)> {
+        let AcceptedSockets { sockets, total_counts } = &mut *self.accepted.lock();
+        let (stream, address) = self.listeners[listener_index].accept()?;
+        total_counts[listener_index] += 1;
         let index = stream.as_raw_fd() as usize;
         let socket = Arc::new(ClientSocket::new(stream, self.clock.clone(), self.lag.clone()));
         sockets.resize(sockets.len().max(index + 1), Weak::new());
@@ -74,17 +87,20 @@ impl SocketTable {
         Ok((socket, address))
     }
 
-    /// Returns how many connections the kernel has completed, accepted or not.
-    fn count_connections(&self) -> u64 {
+    /// Returns for each listener how many connections the kernel has completed, accepted or not.
+    fn count_connections(&self) -> Vec<u64> {
         let accepted = self.accepted.lock();
-        accepted.total_count + u64::from(read_tcp_info(&self.listener).queue_length)
+        let count = |(listener, count)| count + u64::from(read_tcp_info(listener).queue_length);
+        self.listeners.iter().zip(accepted.total_counts.iter().copied()).map(count).collect()
     }
 
-    /// Returns the accepted sockets, once the first `connection_count` are among them.
-    fn list_sockets(&self, connection_count: u64) -> Option<Vec<Weak<ClientSocket>>> {
+    /// Returns the accepted sockets, once the first `connection_counts` of each listener are among them.
+    fn list_sockets(&self, connection_counts: &[u64]) -> Option<Vec<Weak<ClientSocket>>> {
         let accepted = self.accepted.lock();
-        let has_accepted = accepted.total_count >= connection_count
-            || read_tcp_info(&self.listener).queue_length == 0;
+        let has_accepted = self.listeners.iter().enumerate().all(|(index, listener)| {
+            accepted.total_counts[index] >= connection_counts[index]
+                || read_tcp_info(listener).queue_length == 0
+        });
         has_accepted.then(|| accepted.sockets.clone())
     }
 }

@@ -30,7 +30,7 @@ impl SocketTable {
         }
     }
 
-    /// Takes samples until `stop_pipe` is closed. `poll` is the result of [`Self::new`].
+    /// Takes samples until `stop_pipe` is closed. `poll` is the result of [`Self::with_listeners`].
     pub fn run_sampler(&self, mut poll: Poll, stop_pipe: &PipeReader) -> io::Result<()> {
         let stop_source = &mut SourceFd(&stop_pipe.as_raw_fd());
         self.sampled_sockets.register(stop_source, STOP_TOKEN, Interest::READABLE)?;

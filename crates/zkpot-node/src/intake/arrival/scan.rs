@@ -29,8 +29,8 @@ pub(crate) struct ArrivalWatermark {
 /// Ends when no socket has pending input from before `start_time`.
 struct SocketScan {
     start_time: Timestamp,
-    /// The connections that the kernel had completed by then.
-    connection_count: u64,
+    /// The connections that the kernel had completed by then, for each listener.
+    connection_counts: Vec<u64>,
     /// `None` until those have been accepted. The next pass starts at the front.
     sockets: Option<VecDeque<Entry>>,
     next_pass_at: Duration,
@@ -71,7 +71,7 @@ impl ArrivalWatermark {
         let now = self.socket_table.clock.get_timestamp();
         let scan = self.scan.get_or_insert_with(|| SocketScan {
             start_time: now,
-            connection_count: self.socket_table.count_connections(),
+            connection_counts: self.socket_table.count_connections(),
             sockets: None,
             next_pass_at: Duration::ZERO,
         });
@@ -89,7 +89,7 @@ impl SocketScan {
         let now = socket_table.clock.get_timestamp().monotonic;
         self.next_pass_at = now + PASS_INTERVAL;
         if self.sockets.is_none() {
-            let sockets = socket_table.list_sockets(self.connection_count);
+            let sockets = socket_table.list_sockets(&self.connection_counts);
             let create_entry =
                 |socket| Entry { socket, client_delay: Duration::ZERO, visit_time: Duration::ZERO };
             self.sockets = sockets.map(|list| list.into_iter().map(create_entry).collect());

@@ -129,7 +129,7 @@ mod tests {
         socket2::SockRef::from(&client).send_out_of_band(b"!").unwrap();
         client.write_all(b"b").unwrap();
         let (socket_table, _) = SocketTable::new(listener, Clock::new(clock)).unwrap();
-        let mut stream = ClientStream::new(socket_table.accept_socket().unwrap().0).unwrap();
+        let mut stream = ClientStream::new(socket_table.accept_socket(0).unwrap().0).unwrap();
         let mut bytes = Vec::with_capacity(16);
         while bytes.len() < 2 {
             let read = tokio::time::timeout(crate::tests::TIMEOUT, stream.read_buf(&mut bytes));
