@@ -18,4 +18,4 @@ The simulator passed 20,000 seeds, and 48 with 31 validators. The model of admis
 
 **Not changed.** A valid transaction that only some validators accept still makes their announcements non-exhaustive. With 25 of them sent to one of four validators, and a stall until T + 7 s, the record took 11.1 s before and after.
 That is [the delay by a faulty bank](bug-faulty-bank-delays-record.md). A bank whose concurrent submissions cross its limit in another order at each validator can cause it too.
-`submissions_that_cross_the_limit_in_different_orders_do_not_delay_the_record` is its expected failure.
+[Final withdrawals](bug-straddling-submission-holds-record.md) have since ended that.

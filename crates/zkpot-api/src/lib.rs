@@ -33,7 +33,9 @@ pub use reads::{
 pub use status::{
     Availability, GatewayStatus, HistoryMargin, HistoryStatus, LowLimit, PeerStatus, Status,
 };
-pub use stream::{ClientFrame, SPARE_ALPN_ENTRY, STREAM_PROTOCOL, ServerFrame};
+pub use stream::{
+    ClientFrame, NEWEST_STREAM_PROTOCOL, SPARE_ALPN_ENTRY, STREAM_PROTOCOL, ServerFrame,
+};
 pub use timeline::{
     AckLatency, MAX_OPEN_VOTE_COUNT, MAX_TIMELINE_PAGE_LENGTH, MAX_VIEW_COUNT, OpenVote, PeerTimes,
     PhaseTimes, ProposalState, RelayActivity, RoundTimeline, STORED_TIMELINE_COUNT, ViewTimeline,

@@ -10,6 +10,10 @@ use crate::ApiError;
 /// The ALPN protocol that selects a stream instead of HTTP.
 pub const STREAM_PROTOCOL: &[u8] = b"zkpot/3";
 
+/// The same stream, at a validator that also decodes [`Intent::WithdrawFinally`](zkpot_ledger::Intent).
+/// A client offers both.
+pub const NEWEST_STREAM_PROTOCOL: &[u8] = b"zkpot/4";
+
 /// The ALPN entry of a second connection beside a silent one. No validator selects it, and one that is
 /// behind postpones the handshake.
 pub const SPARE_ALPN_ENTRY: &[u8] = b"zkpot-spare";

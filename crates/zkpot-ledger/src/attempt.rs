@@ -62,6 +62,9 @@ pub enum Intent {
     Renew,
     /// The validator need not keep the round open for it.
     Withdraw,
+    /// Like `Withdraw`, and the attempt gives up the guarantee of a receipt for good. Release 0.5.0 cannot
+    /// decode it.
+    WithdrawFinally,
 }
 
 /// An [`Intent`] with the sender's signature.

@@ -160,6 +160,7 @@ pub enum Counter {
     BankFollowedChange,
     BankRenewed,
     BankWithdrew,
+    BankWithdrewFinally,
     BankSentWitnesses,
     // Conditions under which a promise was checked.
     AcceptedByQuorum,

@@ -112,6 +112,8 @@ pub(crate) struct Recipient {
     arrived: MemberSet,
     /// The members for which it has been told that the round need not wait.
     pub withdrawn: MemberSet,
+    /// The members for which it has been told that they give up the guarantee of a receipt.
+    pub finally_withdrawn: MemberSet,
     /// The number of its vote requests and admissions.
     pub request_count: usize,
     /// The signatures of its vote requests without and with a piece.
@@ -154,6 +156,7 @@ impl Recipient {
             overtaken: MemberSet::EMPTY,
             arrived: MemberSet::EMPTY,
             withdrawn: MemberSet::EMPTY,
+            finally_withdrawn: MemberSet::EMPTY,
             request_count: 0,
             request_signatures: [None; 2],
             renewal: None,
@@ -191,6 +194,11 @@ impl Recipient {
     /// Returns the members for which it has voted, or asked for a proof or for witnesses.
     pub fn select_responded(&self) -> MemberSet {
         self.stored | self.missing | self.late
+    }
+
+    /// Returns the members that may keep its announcement from being exhaustive (rule S2).
+    pub fn select_unresolved(&self) -> MemberSet {
+        (self.requested - self.late - self.rejected) | self.stored | self.missing
     }
 
     /// Returns the members with a receipt whose ack it still owes on its open connection.
@@ -394,6 +402,11 @@ impl Recipient {
             && self.silence_start_time.is_some_and(|time| {
                 schedule.is_on_time_at(time + MAX_CLOCK_SKEW) && now >= self.silence_end_time
             })
+    }
+
+    /// Returns when the handshake or request that it has not answered has lasted for the request timeout.
+    pub fn find_silence_end(&self) -> Option<Duration> {
+        self.silence_start_time.and(Some(self.silence_end_time))
     }
 
     pub fn find_obstacles(&self, context: &Context) -> Obstacles {

@@ -14,7 +14,9 @@ use rustix::io::Errno;
 use tokio::time::{Instant, timeout};
 use tokio_rustls::TlsConnector;
 use url::{Position, Url};
-use zkpot_api::{BORSH_MEDIA_TYPE, NOTICE_ALPN_PREFIX, SPARE_ALPN_ENTRY, STREAM_PROTOCOL};
+use zkpot_api::{
+    BORSH_MEDIA_TYPE, NEWEST_STREAM_PROTOCOL, NOTICE_ALPN_PREFIX, SPARE_ALPN_ENTRY, STREAM_PROTOCOL,
+};
 use zkpot_ledger::{Notice, Validator};
 use zkpot_submission::REQUEST_TIMEOUT;
 use zkpot_tls::{Identity, create_client_config, derive_server_name, rustls};
@@ -27,6 +29,7 @@ use super::{
 use crate::RequestError;
 use crate::slack::timeout_with_slack;
 
+const STREAM_PROTOCOLS: [&[u8]; 2] = [NEWEST_STREAM_PROTOCOL, STREAM_PROTOCOL];
 const MAX_IDLE_CONNECTIONS: usize = 64;
 /// The most IP addresses of one host that get a handshake at once.
 const MAX_ADDRESS_COUNT: usize = 8;
@@ -158,14 +161,15 @@ impl ConnectionPool {
             if !self.is_encrypted() {
                 return self.connector.connect(&self.validator, &address).await.map(Socket::Http);
             }
-            let protocols = (offers_stream.then(|| STREAM_PROTOCOL.to_vec()).into_iter())
-                .chain([b"http/1.1".to_vec()])
-                .chain(is_spare.then(|| SPARE_ALPN_ENTRY.to_vec()))
-                .chain(
-                    notices
-                        .iter()
-                        .map(|notice| format!("{NOTICE_ALPN_PREFIX}{notice}").into_bytes()),
-                );
+            let protocols = (STREAM_PROTOCOLS
+                .iter()
+                .filter(|_| offers_stream)
+                .map(|name| name.to_vec()))
+            .chain([b"http/1.1".to_vec()])
+            .chain(is_spare.then(|| SPARE_ALPN_ENTRY.to_vec()))
+            .chain(
+                notices.iter().map(|notice| format!("{NOTICE_ALPN_PREFIX}{notice}").into_bytes()),
+            );
             self.connect_tls(url, &address, &Vec::from_iter(protocols)).await
         };
         // The TLS state would otherwise enlarge the future of every request.
@@ -265,7 +269,8 @@ impl ConnectionPool {
         let mut stream = connector.connect(name, CorkedStream::new(stream)).await?;
         self.path.record_answer(start_time, 0);
         stream.get_mut().0.uncork();
-        let is_stream = stream.get_ref().1.alpn_protocol() == Some(STREAM_PROTOCOL);
+        let is_stream =
+            stream.get_ref().1.alpn_protocol().is_some_and(|name| STREAM_PROTOCOLS.contains(&name));
         Ok(if is_stream {
             Socket::Stream(Box::new(stream))
         } else {

@@ -12,9 +12,9 @@ use futures::future::BoxFuture;
 use hyper::Method;
 use tokio::io::{AsyncWrite, AsyncWriteExt};
 use tokio_util::codec::{FramedRead, LengthDelimitedCodec};
-use zkpot_api::{ApiError, ClientFrame, NOTICE_HEADER, ServerFrame, paths};
+use zkpot_api::{ApiError, ClientFrame, NEWEST_STREAM_PROTOCOL, NOTICE_HEADER, ServerFrame, paths};
 use zkpot_ledger::{
-    BatchRequest, ConfigurationHash, DirectRequest, DirectResponse, MAX_HEADER_LENGTH,
+    BatchRequest, ConfigurationHash, DirectRequest, DirectResponse, Intent, MAX_HEADER_LENGTH,
     MAX_MEMBER_COUNT, Notice,
 };
 use zkpot_submission::{RequestKind, sanitize_text};
@@ -61,6 +61,16 @@ impl Request {
 
     pub fn is_batch_vote(&self) -> bool {
         matches!(self.get_body(), DirectRequest::Batch(BatchRequest::Vote(_)))
+    }
+
+    fn is_final_withdrawal(&self) -> bool {
+        match self.get_body() {
+            DirectRequest::Intent(signed) => signed.intent == Intent::WithdrawFinally,
+            DirectRequest::Batch(BatchRequest::Intent(signed)) => {
+                signed.intent == Intent::WithdrawFinally
+            }
+            _ => false,
+        }
     }
 
     fn get_body(&self) -> &DirectRequest {
@@ -262,6 +272,11 @@ impl Transport {
     /// Begins to send `frame`. [`Self::poll_progress`] does the rest.
     pub fn start_frame(&mut self, frame: Frame) {
         match (&mut self.protocol, frame) {
+            // An older validator would close the stream.
+            (Protocol::Frames(stream), Frame::Request(request))
+                if request.is_final_withdrawal()
+                    && stream.frames.get_ref().get_ref().1.alpn_protocol()
+                        != Some(NEWEST_STREAM_PROTOCOL) => {}
             (Protocol::Frames(stream), frame) => {
                 let next_notice =
                     if let Frame::Notice(notice) = frame { Some(notice) } else { None };

@@ -533,8 +533,8 @@ async fn the_notices_of_a_long_proof_precede_its_requests_only_near_the_deadline
 async fn the_renewal_of_a_vote_is_signed_once() {
     let (_, signature_count) =
         submit_with_slow_signer(2, Duration::ZERO, Duration::from_secs(9)).await;
-    // The vote requests, the two voters' renewals, and the withdrawals.
-    assert_eq!(signature_count, VALIDATOR_COUNT + 2 + VALIDATOR_COUNT);
+    // The vote requests, the two voters' renewals, and the final and the ordinary withdrawals.
+    assert_eq!(signature_count, VALIDATOR_COUNT + 2 + 2 * VALIDATOR_COUNT);
 }
 
 /// It runs in real time, because a signature blocks.
@@ -543,4 +543,22 @@ async fn the_time_of_signing_does_not_count_toward_the_timeout() {
     let duration = Duration::from_millis(700);
     let (outcome, _) = submit_with_slow_signer(0, duration, 3 * duration).await;
     assert!(matches!(outcome, SubmitOutcome::Saved(_)), "{outcome:?}");
+}
+
+/// The validators of this network select the older stream protocol, and would close it at such a frame.
+#[tokio::test(start_paused = true)]
+async fn an_older_validator_gets_only_the_ordinary_withdrawal() {
+    let (network, submitter) = Network::connect_submitter().await;
+    network.ignores_requests.store(true, Relaxed);
+    let transaction = network.consortium.sign_submission(0, 1, 1, vec![0; 100].into());
+    let key = &network.consortium.bank_keys[0];
+    submitter.submit(key, &transaction, &COMMAND_OPTIONS).await.unwrap();
+    submitter.wait_for_deliveries().await;
+    sleep(Duration::from_secs(1)).await;
+    let connections = network.lock_connections();
+    let intents = connections.iter().flat_map(|c| &c.frames).filter_map(|frame| match frame {
+        ClientFrame::Request(_, DirectRequest::Intent(signed)) => Some(signed.intent),
+        _ => None,
+    });
+    assert_eq!(Vec::from_iter(intents), [zkpot_ledger::Intent::Withdraw; VALIDATOR_COUNT]);
 }

@@ -92,6 +92,8 @@ pub(super) struct Sealer {
     exhaustive_validators: BTreeSet<PublicKey>,
     /// Whether the own announcement is.
     is_exhaustive: bool,
+    /// Whether it had read every on-time request when it closed, so that a later announcement can be.
+    may_become_exhaustive: bool,
     closed_claims: QuorumCollector<Closed>,
     certificate: Option<Certificate<Closed>>,
     /// Since when this validator has followed `certificate`, whatever its own clock says.
@@ -263,7 +265,7 @@ impl Sealer {
         &mut self,
         limit: ClosingLimit,
         work: PendingWork,
-        has_admitted_all: impl Fn(&RoundStore) -> bool,
+        mut has_admitted_all: impl FnMut(&RoundStore) -> bool,
         store: &mut RoundStore,
         scope: &RoundScope,
         context: &mut Context,
@@ -302,13 +304,19 @@ impl Sealer {
                         return context.clock.set_timer(Timer::Settlement, bound);
                     }
                     // Under earlier rules a validator may relay what was on time only at itself.
-                    self.is_exhaustive = is_drained
-                        && scope.rules.get_configuration().has_version_3_rules()
-                        && has_admitted_all(store);
+                    self.may_become_exhaustive =
+                        is_drained && scope.rules.get_configuration().has_version_3_rules();
+                    self.is_exhaustive = self.may_become_exhaustive && has_admitted_all(store);
                     let content_hash = self.send_closed(store, scope, context);
                     self.state = State::Closed { since, content_hash, exhausted_at: None };
                 }
-                State::Closed { since, content_hash, exhausted_at } => {
+                State::Closed { since, mut content_hash, exhausted_at } => {
+                    // Rule S2: an admission or a final withdrawal can follow the ordinary withdrawal.
+                    if self.may_become_exhaustive && !self.is_exhaustive && has_admitted_all(store)
+                    {
+                        self.is_exhaustive = true;
+                        content_hash = self.send_closed(store, scope, context);
+                    }
                     let exhausted_at = self
                         .has_exhaustive_quorum(store, scope)
                         .then(|| exhausted_at.unwrap_or(now));

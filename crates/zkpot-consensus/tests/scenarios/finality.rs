@@ -3,8 +3,9 @@
 use zkpot_consensus::{Event, HistoryReader, Message, Phase, Refusal, Response, RoundMessage};
 use zkpot_ledger::claims::View;
 use zkpot_ledger::testing::TestConsortium;
-use zkpot_ledger::{LedgerState, TransactionId};
+use zkpot_ledger::{Intent, LedgerState, TransactionId};
 
+use crate::bank::{Bank, count_acks};
 use crate::cluster::{
     Cluster, ROUND_DURATION, SETTLEMENT_INTERVAL, VALID_PROOF, milliseconds, seconds,
 };
@@ -265,9 +266,7 @@ fn validators_that_miss_each_others_closed_do_not_nullify_every_view() {
     assert_eq!(cluster.wait_for_report(1, SETTLEMENT_INTERVAL + seconds(1)), []);
 }
 
-/// Expected to fail in its second case: see `journal/bug-over-limit-bank-holds-record.md`.
 #[test]
-#[should_panic(expected = "the record is delayed with is_reordered = true")]
 fn submissions_that_cross_the_limit_in_different_orders_do_not_delay_the_record() {
     for is_reordered in [false, true] {
         let (mut cluster, _) = save_beside_silent_validator(7);
@@ -281,8 +280,76 @@ fn submissions_that_cross_the_limit_in_different_orders_do_not_delay_the_record(
                 cluster.request_vote(index, &transactions[(index + offset) % 3]);
             }
         }
-        cluster.run_to(ROUND_DURATION + SETTLEMENT_INTERVAL - seconds(1));
+        // Two validators have refused each, which ends its attempt.
+        for transaction in transactions.into_iter().filter(|_| is_reordered) {
+            Bank::new(transaction).send_intent(&mut cluster, 0..3, Intent::WithdrawFinally);
+        }
+        cluster.run_to(ROUND_DURATION + seconds(1));
         let final_round = cluster.get_status(0).final_round;
         assert_eq!(final_round, 1, "the record is delayed with is_reordered = {is_reordered}");
+    }
+}
+
+/// Returns whether round 1 is final a second after its deadline, although validator 3 sends no `Closed`.
+/// `act` is called with a bank that is on time only at validator 0.
+fn is_final_beside_straddling_bank(act: impl FnOnce(&mut Cluster, &Bank)) -> bool {
+    let (mut cluster, _) = save_beside_silent_validator(1);
+    let bank = Bank::new(cluster.sign_submission(1, 1));
+    act(&mut cluster, &bank);
+    cluster.run_to(ROUND_DURATION + seconds(1));
+    cluster.get_status(0).final_round == 1
+}
+
+fn vote_and_withdraw(cluster: &mut Cluster, bank: &Bank, intent: Intent) {
+    assert_eq!(bank.request_votes(cluster, [0]).len(), 1);
+    bank.send_intent(cluster, [0], intent);
+}
+
+#[test]
+fn a_final_withdrawal_ends_the_wait_for_a_faulty_validator_whenever_it_arrives() {
+    assert!(is_final_beside_straddling_bank(|cluster, bank| {
+        vote_and_withdraw(cluster, bank, Intent::WithdrawFinally);
+    }));
+    // It overtakes the request.
+    assert!(is_final_beside_straddling_bank(|cluster, bank| {
+        bank.send_intent(cluster, [0], Intent::WithdrawFinally);
+        cluster.run_for(milliseconds(10));
+        bank.request_votes(cluster, [0]);
+    }));
+    // It follows `Closed`.
+    assert!(is_final_beside_straddling_bank(|cluster, bank| {
+        vote_and_withdraw(cluster, bank, Intent::Withdraw);
+        cluster.run_to(ROUND_DURATION + milliseconds(400));
+        bank.send_intent(cluster, [0], Intent::WithdrawFinally);
+    }));
+}
+
+#[test]
+fn an_admission_after_closed_ends_the_wait_for_a_faulty_validator() {
+    assert!(is_final_beside_straddling_bank(|cluster, bank| {
+        let admission = bank.collect_votes(cluster, 0..3);
+        bank.send_intent(cluster, 0..3, Intent::Withdraw);
+        cluster.run_to(ROUND_DURATION + milliseconds(400));
+        assert_eq!(count_acks(cluster, &admission, 0..3), 3);
+    }));
+}
+
+#[test]
+fn the_round_waits_for_a_slow_validator_while_any_attempt_is_not_finally_withdrawn() {
+    assert!(!is_final_beside_straddling_bank(|cluster, bank| {
+        vote_and_withdraw(cluster, bank, Intent::Withdraw);
+    }));
+    for (withdrawn_count, should_restart) in [(1, false), (4, false), (1, true)] {
+        assert!(!is_final_beside_straddling_bank(|cluster, bank| {
+            vote_and_withdraw(cluster, bank, Intent::Withdraw);
+            if should_restart {
+                cluster.restart(0);
+                cluster.run_for(seconds(2));
+            }
+            for byte in 0..withdrawn_count {
+                let attempt = Bank { nonce: [byte; 16].into(), ..bank.clone() };
+                vote_and_withdraw(cluster, &attempt, Intent::WithdrawFinally);
+            }
+        }));
     }
 }

@@ -17,7 +17,7 @@ use tokio::task::spawn_blocking;
 use tokio::time::{sleep, timeout};
 use tokio_rustls::LazyConfigAcceptor;
 use tokio_rustls::server::TlsStream;
-use zkpot_api::{NOTICE_ALPN_PREFIX, SPARE_ALPN_ENTRY, STREAM_PROTOCOL};
+use zkpot_api::{NEWEST_STREAM_PROTOCOL, NOTICE_ALPN_PREFIX, SPARE_ALPN_ENTRY, STREAM_PROTOCOL};
 use zkpot_ledger::PublicKey;
 use zkpot_tls::rustls::ServerConfig;
 use zkpot_tls::{ClientPolicy, parse_alpn_values};
@@ -57,7 +57,7 @@ impl TlsConfigs {
     fn new(identity: &zkpot_tls::Identity) -> Self {
         let http = zkpot_tls::create_server_config(identity, ClientPolicy::Optional);
         let mut frames = http.clone();
-        frames.alpn_protocols = vec![STREAM_PROTOCOL.to_vec()];
+        frames.alpn_protocols = vec![NEWEST_STREAM_PROTOCOL.to_vec(), STREAM_PROTOCOL.to_vec()];
         Self { http: Arc::new(http), frames: Arc::new(frames) }
     }
 }

@@ -244,7 +244,7 @@ fn readdress_request(request: &BatchRequest, host: HostIndex) -> BatchRequest {
             BatchRequest::Vote(BatchVoteRequest { validator, ..request })
         }
         BatchRequest::Intent(signed) => {
-            let intent = Intent::Withdraw;
+            let intent = [Intent::Withdraw, Intent::WithdrawFinally][host % 2];
             BatchRequest::Intent(SignedBatchIntent { validator, intent, ..signed })
         }
         request => request,

@@ -117,7 +117,8 @@ impl Attack<'_> {
             }
             3 => {
                 let delay_ms = self.attacker.draw_delay();
-                self.send_intents(delay_ms, attempt, Intent::Withdraw, hosts);
+                let intent = [Intent::Withdraw, Intent::WithdrawFinally][delay_ms as usize % 2];
+                self.send_intents(delay_ms, attempt, intent, hosts);
             }
             _ => {}
         }

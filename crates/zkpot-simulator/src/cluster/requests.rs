@@ -74,7 +74,7 @@ impl RequestLog {
 
     /// Returns whether it is the withdrawal of the transaction `id`.
     pub fn is_withdrawal(&self, id: TransactionId) -> bool {
-        matches!(&self.request, BatchRequest::Intent(signed) if signed.intent == Intent::Withdraw)
+        matches!(&self.request, BatchRequest::Intent(signed) if signed.intent != Intent::Renew)
             && (self.request.get_batch().find_member(&id))
                 .is_some_and(|index| self.get_requested().contains(index))
     }

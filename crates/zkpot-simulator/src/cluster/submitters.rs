@@ -217,6 +217,7 @@ impl Cluster {
             BatchRequest::Intent(signed) => self.monitor.coverage.increment(match signed.intent {
                 Intent::Renew => Counter::BankRenewed,
                 Intent::Withdraw => Counter::BankWithdrew,
+                Intent::WithdrawFinally => Counter::BankWithdrewFinally,
             }),
         }
         self.transmit_to_host(connection, delay_ms, BankTask::DeliverRequest(connection, request));

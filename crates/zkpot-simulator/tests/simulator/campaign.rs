@@ -75,16 +75,14 @@ fn a_round_opens_after_a_long_queue() {
     assert_no_failure(&run_campaign(58_183_014..58_183_015, 6..=6, 1));
 }
 
-/// A known issue: a validator that has the round's record answers a batch's certificate with `outcome_unknown`.
+/// A validator that has the round's record answers a batch's certificate with `outcome_unknown`.
 #[test]
-#[should_panic(expected = "but it waited for a timeout")]
 fn a_final_round_does_not_delay_the_receipt_of_a_batch() {
     assert_no_failure(&run_campaign(58_153_404..58_153_405, 4..=4, 1));
 }
 
-/// A known issue: two of the four validators that the bank knows are retired, and it does not retry.
+/// Two of the four validators that the bank knows are retired, and it does not retry.
 #[test]
-#[should_panic(expected = "but it reached a healthy quorum")]
 fn refusals_of_retired_validators_do_not_end_a_submission_without_retries() {
     assert_no_failure(&run_campaign(41_034_272..41_034_273, 4..=4, 1));
 }

@@ -4,7 +4,7 @@
 use std::time::Duration;
 
 use zkpot_ledger::{
-    BatchRequest, Intent, MemberSet, SignedBatchIntent, Signer, Threshold, VOTE_TIMEOUT,
+    BatchRequest, Intent, MemberSet, PublicKey, SignedBatchIntent, Signer, Threshold, VOTE_TIMEOUT,
     ValidatorSet,
 };
 
@@ -23,11 +23,18 @@ impl SubmissionMachine {
     ) {
         let uncertified = self.attempt.get_batch().get_members() - context.certified;
         let ended = uncertified - (context.undecided - prospects.infeasible);
+        if context.now >= self.schedule.final_withdrawal_time
+            && self.committee.get_configuration().has_version_3_rules()
+        {
+            // Rule B5 [M]: f liars can make a member look unlikely while f slow validators have it on time.
+            self.waived |= prospects.unlikely - self.on_time;
+        }
         let abandoned = ended | uncertified & prospects.unlikely;
-        if !abandoned.is_empty() {
+        if !(abandoned | self.waived).is_empty() {
+            self.send_final_withdrawals(submitter, ended | uncertified & self.waived);
             self.send_withdrawals(submitter, abandoned, ended);
         }
-        self.send_renewals(submitter, uncertified - abandoned, context);
+        self.send_renewals(submitter, uncertified - abandoned - self.waived, context);
     }
 
     pub(super) fn list_renewal_times(&self, context: &Context) -> impl Iterator<Item = Duration> {
@@ -38,20 +45,50 @@ impl SubmissionMachine {
 
     /// Withdraws the votes for `members`, and for those that have `ended` also the votes that may follow.
     fn send_withdrawals(&mut self, submitter: &dyn Signer, members: MemberSet, ended: MemberSet) {
+        let mut withdrawals = Vec::new();
         for recipient in &mut self.recipients {
             let members = (recipient.select_open_members() & members
                 | recipient.unanswered & ended)
                 - recipient.withdrawn;
             if recipient.connection == Connection::Open && !members.is_empty() {
                 recipient.withdrawn |= members;
-                let (round, attempt, validator) =
-                    (self.committee.get_round(), self.attempt.clone(), recipient.key);
-                let intent = Intent::Withdraw;
-                let signed =
-                    SignedBatchIntent::sign(submitter, round, attempt, members, validator, intent);
-                let request = BatchRequest::Intent(signed).into();
-                self.actions.push_back(Action::Send { validator, request });
+                withdrawals.push((recipient.key, members));
             }
+        }
+        self.queue_intents(submitter, Intent::Withdraw, withdrawals);
+    }
+
+    /// Gives up the guarantee for `members`, so that no validator waits for its slow peers because of them.
+    /// The ordinary withdrawals still follow, because the driver omits these for an older validator.
+    fn send_final_withdrawals(&mut self, submitter: &dyn Signer, members: MemberSet) {
+        if !self.committee.get_configuration().has_version_3_rules() {
+            return;
+        }
+        let mut withdrawals = Vec::new();
+        for recipient in &mut self.recipients {
+            let members = (recipient.select_unresolved() & members)
+                - self.invalid
+                - recipient.finally_withdrawn;
+            if recipient.connection == Connection::Open && !members.is_empty() {
+                recipient.finally_withdrawn |= members;
+                withdrawals.push((recipient.key, members));
+            }
+        }
+        self.queue_intents(submitter, Intent::WithdrawFinally, withdrawals);
+    }
+
+    fn queue_intents(
+        &mut self,
+        submitter: &dyn Signer,
+        intent: Intent,
+        members_by_validator: Vec<(PublicKey, MemberSet)>,
+    ) {
+        for (validator, members) in members_by_validator {
+            let (round, attempt) = (self.committee.get_round(), self.attempt.clone());
+            let signed =
+                SignedBatchIntent::sign(submitter, round, attempt, members, validator, intent);
+            let request = BatchRequest::Intent(signed).into();
+            self.actions.push_back(Action::Send { validator, request });
         }
     }
 

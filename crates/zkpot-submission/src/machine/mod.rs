@@ -66,11 +66,15 @@ pub struct SubmissionMachine {
     rejected: MemberSet,
     /// The members for which that code rules out a certificate.
     invalid: MemberSet,
+    /// The members that have started [`ON_TIME_MARGIN`](crate::ON_TIME_MARGIN) before the deadline.
+    on_time: MemberSet,
+    /// The others that have given up the guarantee of a receipt while they could still get one.
+    waived: MemberSet,
     undecided: MemberSet,
     /// The members whose [`Action::Finish`] has not been polled.
     unreported: MemberSet,
-    /// The members that f + 1 validators have referred to the record. Only a lone request gets its entry as
-    /// the response.
+    /// The members that f + 1 validators have referred to the record, or one in answer to their certificate.
+    /// Only a lone request gets its entry as the response.
     referred: MemberSet,
     /// The members that are looked up in the record.
     awaiting_record: MemberSet,
@@ -150,8 +154,10 @@ impl SubmissionMachine {
         rng: StdRng,
     ) -> Self {
         let all_members = attempt.get_batch().get_members();
+        let schedule = Schedule::new(measure_proofs(&members), &committee, options, wall_time_ms);
         let mut machine = Self {
-            schedule: Schedule::new(measure_proofs(&members), &committee, options, wall_time_ms),
+            schedule,
+            on_time: all_members.filter(|_| schedule.is_on_time()),
             starvation: StarvationMonitor::default(),
             relay: None,
             recipients: Vec::new(),
@@ -168,6 +174,7 @@ impl SubmissionMachine {
             disclosure: Disclosure::default(),
             rejected: MemberSet::EMPTY,
             invalid: MemberSet::EMPTY,
+            waived: MemberSet::EMPTY,
             undecided: all_members,
             unreported: all_members,
             referred: MemberSet::EMPTY,
@@ -213,12 +220,18 @@ impl SubmissionMachine {
         let retry_times = self.recipients.iter().filter_map(|r| Some(r.find_retry(&context)?.1));
         let time = (retry_times.chain(self.list_renewal_times(&context)))
             .chain(self.schedule.list_times())
+            .chain(self.recipients.iter().filter_map(Recipient::find_silence_end))
             .chain(self.find_certificate_time())
             .chain(repair_time)
             .filter(|time| *time > now)
             .fold(self.schedule.end_time, Duration::min);
         self.starvation.observe_wait(time);
         Action::Wait(time)
+    }
+
+    /// Notes that the calls of `members` have started on time, although they have waited for this batch.
+    pub fn mark_on_time(&mut self, members: MemberSet) {
+        self.on_time |= members;
     }
 
     /// Returns whether each member's [`Action::Finish`] has been polled.

@@ -6,7 +6,7 @@ use zkpot_api::{AdmissionProof, ApiError, ErrorCode};
 use zkpot_ledger::{InclusionProof, MemberSet, Threshold};
 
 use super::{SubmissionMachine, unite_groups};
-use crate::recipient::{Connection, Context, Recipient};
+use crate::recipient::{Connection, Context, Phase, Recipient};
 use crate::refusal::{find_agreed_refusal, is_invalid, is_permanent, is_transient, select_refusal};
 use crate::{Action, RequestError, SubmitOutcome};
 
@@ -149,7 +149,14 @@ impl SubmissionMachine {
         let is_possible = |r: &Recipient| may_sign(r) - r.find_obstacles(context).needing_witnesses;
         let feasible = self.select_members(Threshold::Quorum, may_sign)
             & self.select_members(Threshold::OneCorrect, is_possible);
-        let refused = self.select_members(Threshold::Quorum, |recipient| recipient.refused);
+        // Temporary refusals may be those of retired validators, and any outstanding answer may name the new ones.
+        let awaited = self.unite_members(|r| {
+            r.select_in_flight()
+                .filter(|_| r.find_silence_end().is_some_and(|time| context.now < time))
+        });
+        let select_refused =
+            |r: &Recipient| r.refused - (r.select_members([Phase::Failed]) & awaited);
+        let refused = self.select_members(Threshold::Quorum, select_refused);
         (members - feasible) & (self.select_idle(members) | refused | self.rejected)
     }
 

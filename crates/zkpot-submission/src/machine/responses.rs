@@ -240,6 +240,10 @@ impl SubmissionMachine {
             recipient.referred |= members & recipient.requested;
             // Another batch may have put them in the record, so only the record can refuse them.
             self.referred |= self.select_members(Threshold::OneCorrect, |r| r.referred);
+            // Beside f slow validators, one missing ack rules out a prompt receipt.
+            if kind == RequestKind::Admission && now >= self.schedule.deadline {
+                self.referred |= members & context.certified;
+            }
             self.disclosure.exposed |= self.referred;
         }
         if kind != RequestKind::Vote {

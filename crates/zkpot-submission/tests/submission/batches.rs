@@ -341,3 +341,20 @@ fn an_abandoned_member_is_unknown_and_leaves_the_requests() {
     assert_eq!((run.get_outcome_name(), run.outcome_time), ("saved", RECEIPT_TIME));
     assert!(list_vote_requests(&run).all(|(_, request)| request.members[0].index == 1));
 }
+
+/// The round is final at one validator of an exact quorum, which therefore gives no ack.
+#[test]
+fn one_reference_to_the_record_after_the_deadline_makes_a_certified_member_read_it() {
+    for (remaining_ms, is_read_at_once) in [(200, true), (30_000, false)] {
+        let network =
+            Network { remaining_ms, absence_time: Some(Duration::ZERO), ..create_network(1) };
+        let run = network.run_batch(|call| match (call.index, get_request(call)) {
+            (0..FAULT_LIMIT, _) => Vec::new(),
+            (FAULT_LIMIT, Some(BatchRequest::Admission(_))) => {
+                call.refuse_members(MemberSet::FIRST, ErrorCode::OutcomeUnknown)
+            }
+            _ => call.answer_members(|_| ACCEPT),
+        });
+        assert_eq!(run.outcome_time == RECEIPT_TIME, is_read_at_once, "{:?}", run.outcome_time);
+    }
+}

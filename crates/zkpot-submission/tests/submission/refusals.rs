@@ -1,5 +1,6 @@
 //! Submissions that get no receipt, and what they report.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use zkpot_api::ErrorCode;
@@ -294,5 +295,55 @@ fn a_temporary_refusal_of_an_on_time_request_is_repeated_after_the_deadline() {
             _ => call.answer_correctly(),
         });
         assert_eq!(run.get_outcome_name(), "saved", "{code:?}");
+    }
+}
+
+/// Ten validators vote, ten stay silent, and the others answer `late`.
+#[test]
+fn only_a_start_within_the_margin_is_finally_withdrawn_while_validators_may_still_vote() {
+    for (remaining_ms, expected_count) in [(399, 20), (400, 0)] {
+        let absence_time = Some(Duration::from_secs(3));
+        let network = Network { remaining_ms, absence_time, ..Network::new(4) };
+        let run = network.run_submission(|call| match call.index {
+            0..10 => call.answer_correctly(),
+            10..20 => call.answer_with(Vec::new()),
+            _ => call.require_witnesses(),
+        });
+        let recipients = run.requests.iter().filter(|(time, _, request)| {
+            Some(*time) < absence_time && is_final_withdrawal(request)
+        });
+        let recipients = BTreeSet::from_iter(recipients.map(|(_, index, _)| *index));
+        assert_eq!(recipients, (0..expected_count).collect(), "{remaining_ms} ms");
+    }
+}
+
+#[test]
+fn a_submission_over_its_limit_is_finally_withdrawn_from_its_voters() {
+    let refuse: Behaviour = |call| call.return_error(ErrorCode::SubmissionLimit);
+    let run =
+        Network::new(4).run_submission(combine_behaviours(11, refuse, |c| c.answer_correctly()));
+    assert_eq!(run.get_outcome_name(), "submission_limit");
+    assert_eq!(run.count_requests(is_final_withdrawal), 20);
+}
+
+fn is_final_withdrawal(request: &DirectRequest) -> bool {
+    matches!(request, DirectRequest::Intent(signed) if signed.intent == Intent::WithdrawFinally)
+}
+
+#[test]
+fn temporary_refusals_without_retries_wait_for_the_outstanding_answers() {
+    let mut network = Network::new(4);
+    network.options.retry_timeout = Some(Duration::ZERO);
+    for (delay_seconds, expected_seconds) in [(2, 2), (100, REQUEST_TIMEOUT.as_secs())] {
+        let run = network.run_submission(|call| match (call.index, call.request) {
+            (0, Some(_)) => {
+                delay_events(Duration::from_secs(delay_seconds), call.answer_correctly())
+            }
+            _ => call.return_error(ErrorCode::NoQuorum),
+        });
+        assert_eq!(
+            (run.get_outcome_name(), run.outcome_time.as_secs()),
+            ("no_quorum", expected_seconds)
+        );
     }
 }

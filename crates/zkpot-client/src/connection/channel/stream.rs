@@ -241,7 +241,7 @@ impl Stream {
             }
         };
         loop {
-            if let Some(frame) = self.outbox.pop_front_if(|_| transport.is_ready()) {
+            while let Some(frame) = self.outbox.pop_front_if(|_| transport.is_ready()) {
                 transport.start_frame(frame);
             }
             match ready!(transport.poll_progress(context)) {

@@ -4,6 +4,7 @@
 //! Every request is about a batch. Its members share responses and certificates, and nothing else:
 //! arrival, limits, verdicts and admissions are kept by transaction id.
 
+mod attempts;
 mod open_requests;
 mod open_votes;
 mod relay_quota;
@@ -21,6 +22,7 @@ use zkpot_ledger::{
     Transaction, TransactionId,
 };
 
+use self::attempts::Attempts;
 use self::open_requests::{OpenRequest, OpenRequests, RequestKey};
 use self::open_votes::OpenVotes;
 use self::relay_quota::RelayQuotas;
@@ -54,6 +56,9 @@ pub(super) struct AdmissionContext<'a> {
 #[derive(Debug, Default)]
 pub(super) struct Admitter {
     senders: Senders,
+    attempts: Attempts,
+    /// What [`Self::has_admitted_all`] has last found, so that a repeated call need not visit every id.
+    unresolved_ids: Vec<TransactionId>,
     transactions: Transactions,
     requests: OpenRequests,
     open_votes: OpenVotes,
@@ -108,10 +113,18 @@ impl Admitter {
     }
 
     /// Returns whether each transaction that was on time here and within its sender's `limit`, or has a
-    /// vote of this validator, is admitted or invalid (rule S2 [M]).
-    pub fn has_admitted_all(&self, store: &RoundStore, limit: usize) -> bool {
-        let mut ids = self.senders.iterate_on_time_ids(limit).chain(&store.stored_ids);
-        ids.all(|id| store.is_admitted(id) || self.transactions.is_invalid(id))
+    /// vote of this validator, is admitted, invalid or finally withdrawn (rule S2 [M]).
+    pub fn has_admitted_all(&mut self, store: &RoundStore, limit: usize) -> bool {
+        let Self { senders, attempts, transactions, unresolved_ids, .. } = self;
+        let is_resolved = |id: &TransactionId| {
+            store.is_admitted(id) || transactions.is_invalid(id) || attempts.are_all_withdrawn(id)
+        };
+        while unresolved_ids.pop_if(|id| is_resolved(id)).is_some() {}
+        if unresolved_ids.is_empty() {
+            let ids = senders.iterate_on_time_ids(limit).chain(&store.stored_ids);
+            unresolved_ids.extend(ids.filter(|id| !is_resolved(id)));
+        }
+        unresolved_ids.is_empty()
     }
 
     /// Records the `arrival` of `request` for its repetitions, without answering it (rule A1).
@@ -125,6 +138,9 @@ impl Admitter {
     ) {
         for member in &request.members {
             _ = self.senders.check_arrival_time(member, arrival, sealer, scope, context);
+            if self.senders.is_seen(&member.id, (&member.signed_header.header).into()) {
+                self.attempts.record_unknown_attempt(member.id);
+            }
         }
     }
 
@@ -154,7 +170,12 @@ impl Admitter {
                 }
                 continue;
             }
-            match self.accept_member(member, arrival, &round_state, position, round) {
+            let sender = (&member.signed_header.header).into();
+            let state = self.accept_member(member, arrival, &round_state, position, round);
+            if self.senders.is_seen(&id, sender) {
+                self.attempts.record_attempt(request.get_batch().get_claim(index));
+            }
+            match state {
                 Ok(MemberState::Judged(verdict)) => {
                     answer_verdict(&mut request, index, verdict, round)
                 }
@@ -264,6 +285,7 @@ impl Admitter {
     /// Counts a transaction of an earlier run of the process toward its sender's limit (rule A8).
     pub fn restore_transaction(&mut self, id: TransactionId, header: &Header) {
         self.senders.restore_transaction(id, header);
+        self.attempts.record_unknown_attempt(id);
     }
 
     /// Handles an intent whose signature has been checked (rule S2).
@@ -271,9 +293,12 @@ impl Admitter {
         let batch = signed.attempt.get_batch();
         let members = signed.members & batch.get_members();
         let claims = members.iter().map(|index| batch.get_claim(index));
+        if signed.intent == Intent::WithdrawFinally {
+            members.iter().for_each(|index| self.attempts.withdraw_attempt(batch.get_claim(index)));
+        }
         match signed.intent {
             Intent::Renew => claims.for_each(|claim| self.open_votes.renew_vote(claim, now)),
-            Intent::Withdraw => {
+            Intent::Withdraw | Intent::WithdrawFinally => {
                 claims.for_each(|claim| self.open_votes.withdraw_vote(claim));
                 self.requests.withdraw_members(batch.get_id(), members);
             }

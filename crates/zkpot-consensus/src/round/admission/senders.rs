@@ -102,6 +102,11 @@ impl Senders {
             .map(|(id, ..)| id)
     }
 
+    /// Returns whether the arrival of the transaction `id` is remembered. That bounds their number.
+    pub fn is_seen(&self, id: &TransactionId, key: SenderKey) -> bool {
+        self.0.get(&key).is_some_and(|sender| sender.seen_ids.iter().any(|(other, ..)| other == id))
+    }
+
     /// Refuses a transaction that is not on time. The arrival counts even if something else refuses
     /// the request, so that the bank can repeat it after the deadline.
     pub fn check_arrival_time(
@@ -149,7 +154,7 @@ impl Senders {
         if sender.is_over_limit(id, header.compute_weight(), limit) {
             return Err(Refusal::SubmissionLimit);
         }
-        let is_seen = sender.seen_ids.iter().any(|(other, ..)| other == id);
+        let is_seen = self.is_seen(id, header.into());
         (is_seen || sender.is_charged(id)).then_some(()).ok_or(Refusal::MissingProof)
     }
 

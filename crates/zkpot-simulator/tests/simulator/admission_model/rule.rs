@@ -28,6 +28,9 @@ pub enum Rule {
     SealAfterAnnouncedAdmissions,
     SealAtSettlement,
     TimeoutWaitsForBehindPeers,
+    FinalWithdrawalWithinMargin,
+    FinalWithdrawalOnlyWithinMargin,
+    RepeatAnnouncement,
 
     // Several members of one batch.
     CertificateChecksStoredBitmap,
@@ -58,6 +61,7 @@ pub enum Rule {
     LimitChargesIdOnce,
     WithdrawalNamesBatch,
     RefusalCoversEveryBatch,
+    FinalWithdrawalOfEveryBatch,
 
     // Relays.
     RelayLateRequest,
@@ -90,6 +94,9 @@ impl Rule {
             | SealAfterUnsuspectedPeers
             | SealAfterAnnouncedAdmissions
             | TimeoutWaitsForBehindPeers => "on time",
+            FinalWithdrawalWithinMargin | RepeatAnnouncement => "within the margin",
+            FinalWithdrawalOnlyWithinMargin => "on time, final withdrawals",
+            FinalWithdrawalOfEveryBatch => "a second, faulty submitter, final withdrawals",
             WithdrawFromMinority => "around the deadline, a crash",
             WitnessesNeedOneCorrectVote => "late, faulty bank",
             WitnessesNeedEarlyFirstSight => "late by over the skew, one slow clock, faulty bank",

@@ -19,6 +19,8 @@ pub struct Batch {
     pub guaranteed: Members,
     /// Whether the faulty validator has the submitter's key.
     pub is_faulty: bool,
+    /// Whether it has started within the margin before the deadline, in which nothing is promised.
+    pub is_within_margin: bool,
     pub may_crash: bool,
     /// Whether it starts only once the submitter of batch 0 has crashed.
     pub is_after_restart: bool,
@@ -60,6 +62,8 @@ pub struct Scenario {
     pub may_lose_power: bool,
     /// Whether the submitter timeout of rules version 4 applies.
     pub has_submitter_timeout: bool,
+    /// If unset, no withdrawal is final, as with earlier releases. That reduces the number of states.
+    pub has_final_withdrawals: bool,
     /// If unset, every verdict precedes its vote, which reduces the number of states.
     pub has_unverified_votes: bool,
     /// If unset, no validator closes. Sealing only removes votes, so no other promise depends on it.
@@ -76,6 +80,7 @@ const fn build_batch(members: Members) -> Batch {
         unauthorized: NONE,
         guaranteed: NONE,
         is_faulty: false,
+        is_within_margin: false,
         may_crash: false,
         is_after_restart: false,
         earliest_stamp: BeforeDeadline,
@@ -119,6 +124,7 @@ const ASYNCHRONOUS: Scenario = Scenario {
     is_fault_a_crash: false,
     may_lose_power: true,
     has_submitter_timeout: true,
+    has_final_withdrawals: false,
     has_unverified_votes: true,
     has_sealing: true,
     final_clock: Clock::Settled,
@@ -132,6 +138,7 @@ pub const ON_TIME: Scenario = Scenario {
     ..BOUNDED_DELAY.set_batch(build_guaranteed_batch(A, A))
 };
 const VERIFIED_ON_TIME: Scenario = Scenario { has_unverified_votes: false, ..ON_TIME };
+const FINAL_WITHDRAWALS: Scenario = Scenario { has_final_withdrawals: true, ..VERIFIED_ON_TIME };
 /// Arbitrary delays, with clocks that stop within the skew.
 const UNSEALED: Scenario =
     Scenario { has_sealing: false, may_lose_power: false, final_clock: WithinSkew, ..ASYNCHRONOUS };
@@ -157,6 +164,14 @@ pub const SMALL_SCENARIOS: &[NamedScenario] = &[
     (
         "around the deadline, a crash",
         Scenario { is_fault_a_crash: true, latest_stamps: [Some(WithinSkew); 3], ..BOUNDED_DELAY },
+    ),
+    ("on time, final withdrawals", Scenario { has_final_withdrawals: true, ..ON_TIME }),
+    (
+        "within the margin",
+        Scenario {
+            latest_stamps: [Some(WithinSkew); 3],
+            ..FINAL_WITHDRAWALS.set_batch(Batch { is_within_margin: true, ..build_batch(A) })
+        },
     ),
     ("late", Scenario { initial_clocks: [WithinSkew; 3], ..ASYNCHRONOUS }),
     ("late, faulty bank", Scenario { initial_clocks: [WithinSkew; 3], ..FAULTY_BANK }),
@@ -266,6 +281,15 @@ pub const LARGE_SCENARIOS: &[NamedScenario] = &[
         "a second, faulty submitter",
         VERIFIED_ON_TIME.set_batches(build_guaranteed_batch(A, A), build_faulty_batch(A)),
     ),
+    (
+        "a second, faulty submitter, final withdrawals",
+        FINAL_WITHDRAWALS.set_batches(build_guaranteed_batch(A, A), build_faulty_batch(A)),
+    ),
+    (
+        "an invalid member, final withdrawals",
+        Scenario { invalid: B, ..FINAL_WITHDRAWALS.set_batch(ONE_OF_TWO) },
+    ),
+    ("relayed, final withdrawals", FINAL_WITHDRAWALS.set_batch(RELAYED)),
     (
         "relayed, around the deadline, a crash",
         Scenario {

@@ -26,6 +26,18 @@ impl AdmissionModel {
         }
     }
 
+    /// Rule S2: an admission or a final withdrawal can make a later announcement exhaustive.
+    pub fn repeat_announcement(&self, validator: &mut Validator) {
+        if self.has_rule(Rule::RepeatAnnouncement)
+            && self.scenario.is_delay_bounded
+            && !validator.is_announcement_exhaustive
+            && self.has_admitted_all(validator)
+            && validator.announcement.take().is_some()
+        {
+            self.close_round(validator);
+        }
+    }
+
     /// Adds the expiries of the submitter timeout, which outlasts every step of a correct submitter.
     /// A peer with an unread on-time request may fail to announce that it is behind.
     pub fn list_submitter_timeouts(&self, state: &State, steps: &mut Vec<State>) {
@@ -71,6 +83,12 @@ impl AdmissionModel {
         let counts_undecoded = self.has_rule(Rule::UndecodedMemberIsNotExhaustive);
         let mut owed =
             validator.transactions.written | select_if(counts_undecoded, validator.on_time);
+        let (mut withdrawn, mut unresolved) = (Members::empty(), Members::empty());
+        for exchange in &validator.exchanges {
+            withdrawn |= exchange.arrived & exchange.finally_withdrawn;
+            unresolved |= exchange.arrived - exchange.finally_withdrawn;
+        }
+        owed -= withdrawn - select_if(self.has_rule(Rule::FinalWithdrawalOfEveryBatch), unresolved);
         for (batch, exchange) in self.scenario.batches.iter().zip(&validator.exchanges) {
             owed |= select_if(exchange.has_on_time_request(), batch.members);
         }

@@ -126,6 +126,9 @@ pub struct Exchange {
     pub verifying: Members,
     /// The members that keep the round open, until they are admitted, withdrawn or expired.
     pub open: Members,
+    /// The members of the requests that it has read, and those that the submitter has finally withdrawn.
+    pub arrived: Members,
+    pub finally_withdrawn: Members,
     /// The members that this batch has charged to a sender of both.
     pub charged: Members,
     pub answers: Answers,

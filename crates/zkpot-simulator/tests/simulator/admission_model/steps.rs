@@ -77,6 +77,7 @@ impl AdmissionModel {
             if self.may_close(validator) {
                 steps.push(state.update_validator(index, |v| self.close_round(v)));
             }
+            steps.push(state.update_validator(index, |v| self.repeat_announcement(v)));
             steps.push(state.update_validator(index, sync_disk));
         }
         self.keep_successors(state, steps);
@@ -116,6 +117,12 @@ impl AdmissionModel {
         let abandoned = submitter.refused | submitter.unknown;
         if self.is_running(state, batch) && !abandoned.is_empty() {
             steps.push(self.withdraw_votes(state, index, batch, abandoned));
+            steps.extend(self.withdraw_finally(
+                state,
+                index,
+                batch,
+                abandoned - submitter.certified,
+            ));
         }
     }
 
@@ -222,6 +229,7 @@ impl AdmissionModel {
                 exchange.answers.remove_refusals(members - uncertified);
                 exchange.answers.certified &= uncertified;
                 exchange.verifying &= disclosable;
+                exchange.finally_withdrawn |= select_if(is_withdrawn, exchange.arrived);
                 let vote = Vote { stored: certifiable, verified: certifiable };
                 exchange.disclosed_vote.add_members(vote);
                 exchange.open &= select_if(

@@ -137,6 +137,14 @@ impl AdmissionModel {
                 batch,
                 (unlikely - unanswered) | infeasible,
             ));
+            let is_final = match parameters.is_within_margin {
+                true => self.has_rule(Rule::FinalWithdrawalWithinMargin),
+                false => !self.has_rule(Rule::FinalWithdrawalOnlyWithinMargin),
+            };
+            // Their votes are not renewed, and so expire.
+            let waived = state.collect_members(|v| v.exchanges[batch].finally_withdrawn) & feasible;
+            let members = select_if(is_final, unlikely) | waived | infeasible;
+            steps.extend(self.withdraw_finally(state, index, batch, members));
             // The guarantee does not cover a request that overtakes the on-time one of another batch.
             let would_overtake = batch > 0
                 && !parameters.guaranteed.is_empty()
@@ -198,6 +206,20 @@ impl AdmissionModel {
             exchange.decoding -= members;
             validator.exchanges[1 - batch].open -=
                 select_if(!self.has_rule(Rule::WithdrawalNamesBatch), members);
+        })
+    }
+
+    /// Rule B5: validator `index` gets the final withdrawal of `members` of `batch`, even before their request.
+    pub fn withdraw_finally(
+        &self,
+        state: &State,
+        index: usize,
+        batch: usize,
+        members: Members,
+    ) -> Option<State> {
+        self.scenario.has_final_withdrawals.then(|| {
+            let next = self.withdraw_votes(state, index, batch, members);
+            next.update_validator(index, |v| v.exchanges[batch].finally_withdrawn |= members)
         })
     }
 

@@ -32,6 +32,8 @@ impl AdmissionModel {
         let authorized = parameters.members - unauthorized;
         let is_arrival_checked = self.has_rule(Rule::UnauthorizedMemberHasNoArrival);
         let arrived = if is_arrival_checked { authorized } else { parameters.members };
+        validator.exchanges[batch].arrived |=
+            select_if(self.scenario.has_final_withdrawals, arrived);
         let timely = self.record_arrival(&mut validator, batch, request, arrived) & authorized;
 
         let admitted = select_if(
