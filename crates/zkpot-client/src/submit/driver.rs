@@ -137,7 +137,8 @@ impl Driver {
             self.has_planned_upload = true;
         }
         if self.fallback_time.take_if(|time| self.start_time.elapsed() >= *time).is_some() {
-            fall_back_to_uploads(connections, &mut self.machine);
+            self.fallback_time =
+                fall_back_to_uploads(connections, &mut self.machine, self.start_time.elapsed());
         }
         let Some(encoding) = &mut self.encoding else { return };
         match (&mut encoding.task).await {

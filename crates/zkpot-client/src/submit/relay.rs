@@ -93,12 +93,22 @@ pub(super) fn plan_upload(
 }
 
 /// Rule B7: uploads the proofs of a relay that has no certificate yet, if the uplink has room for them.
-pub(super) fn fall_back_to_uploads(connections: &ConnectionSet, machine: &mut SubmissionMachine) {
-    if machine.is_relay_pending() && connections.get_uplink().get_backlog() <= MAX_SHORT_UPLOAD_TIME
-    {
-        let conditions = UploadConditions::measure(connections, machine.get_committee());
-        let duration = conditions.compute_reservation(machine.get_proof_length(), false);
-        connections.get_uplink().reserve_time(duration, 0);
-        machine.fall_back_to_uploads();
+/// Otherwise it returns when to try again by the machine's clock, unless the round is sealed by then.
+pub(super) fn fall_back_to_uploads(
+    connections: &ConnectionSet,
+    machine: &mut SubmissionMachine,
+    now: Duration,
+) -> Option<Duration> {
+    if !machine.is_relay_pending() {
+        return None;
     }
+    let excess = connections.get_uplink().get_backlog().saturating_sub(MAX_SHORT_UPLOAD_TIME);
+    if !excess.is_zero() {
+        return Some(now + excess).filter(|time| *time < machine.get_earliest_settlement_time());
+    }
+    let conditions = UploadConditions::measure(connections, machine.get_committee());
+    let duration = conditions.compute_reservation(machine.get_proof_length(), false);
+    connections.get_uplink().reserve_time(duration, 0);
+    machine.fall_back_to_uploads();
+    None
 }

@@ -9,8 +9,8 @@ use std::time::Duration;
 use zkpot_ledger::{Committee, get_fault_limit, get_quorum_size, get_required_piece_count};
 use zkpot_tls::SendWindow;
 
-use crate::ConnectionSet;
 use crate::connection::{Path, PathDelays};
+use crate::{ConnectionSet, get_time_ms};
 
 /// Assumed until the handshakes of a quorum have ended.
 const UNKNOWN_ROUND_TRIP: Duration = Duration::from_millis(250);
@@ -19,6 +19,10 @@ const UNKNOWN_ROUND_TRIP: Duration = Duration::from_millis(250);
 const MIN_ASSUMED_RATE: f64 = 2.5e6;
 /// It is also assumed to carry this many bytes in a round trip, because nearby validators suggest a fast link.
 const MIN_ASSUMED_ROUND_TRIP_LENGTH: f64 = 625e3;
+/// Where a wrong assumption would cost the round, it carries only this many bytes a second (0.5 Mbit/s), or
+/// [`MIN_SAFE_ROUND_TRIP_LENGTH`] in a round trip if that is more.
+const MIN_SAFE_RATE: f64 = 62.5e3;
+const MIN_SAFE_ROUND_TRIP_LENGTH: f64 = 625.0;
 /// What a relay takes for encoding and decoding.
 const CODING_TIME: Duration = Duration::from_millis(12);
 /// A piece waits on average this long for its validator's next write, for each peer.
@@ -56,6 +60,8 @@ pub(super) struct UploadConditions {
     /// In bytes per second.
     rate: f64,
     backlog: Duration,
+    /// The most bytes that surely leave within half of the submitter timeout after the deadline.
+    max_safe_length: usize,
     /// The share of the uplink that direct uploads of all recent proofs would take. It can exceed 1.
     load: f64,
 }
@@ -75,7 +81,16 @@ impl UploadConditions {
         }
         let rate = uplink.estimate_rate(compute_assumed_rate(round_trip));
         let load = uplink.get_proof_rate() * validator_count as f64 / rate;
+        let configuration = committee.get_configuration();
+        let end_ms = configuration.timing.get_deadline_ms(committee.get_round())
+            + configuration.get_submitter_timeout_ms().unwrap_or(0) / 2;
+        let safe_rate = uplink.estimate_rate(
+            MIN_SAFE_RATE.max(MIN_SAFE_ROUND_TRIP_LENGTH / round_trip.as_secs_f64()),
+        );
+        let remaining_ms = end_ms.checked_sub(get_time_ms()).filter(|_| safe_rate < rate);
         Self {
+            max_safe_length: remaining_ms
+                .map_or(usize::MAX, |ms| (safe_rate * ms as f64 / 1e3) as usize),
             validator_count,
             round_trip,
             rate,
@@ -84,7 +99,8 @@ impl UploadConditions {
         }
     }
 
-    /// Returns whether a relay of `proof_length` bytes is faster than their direct upload. `read_windows`
+    /// Returns whether a relay of `proof_length` bytes is faster than their direct upload, or may be
+    /// the only one to end in time. `read_windows`
     /// returns the validators' windows, and is called only if they can matter.
     pub fn is_relay_faster(
         &self,
@@ -94,6 +110,9 @@ impl UploadConditions {
         let piece_length = self.get_piece_length(proof_length);
         if 3 * piece_length > 2 * proof_length {
             return false;
+        }
+        if proof_length * self.validator_count > self.max_safe_length {
+            return true;
         }
         let flush_wait = MIN_FLUSH_WAIT.max(FLUSH_WAIT_PER_VALIDATOR * self.validator_count as u32);
         let relay_time =
@@ -226,7 +245,14 @@ mod tests {
         rate: f64,
     ) -> UploadConditions {
         let rate = rate.max(compute_assumed_rate(round_trip));
-        UploadConditions { validator_count, round_trip, rate, backlog: Duration::ZERO, load: 0.0 }
+        UploadConditions {
+            validator_count,
+            round_trip,
+            rate,
+            backlog: Duration::ZERO,
+            max_safe_length: usize::MAX,
+            load: 0.0,
+        }
     }
 
     #[test]

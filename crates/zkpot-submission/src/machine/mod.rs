@@ -315,6 +315,11 @@ impl SubmissionMachine {
         self.schedule.deadline
     }
 
+    /// Returns the end of the settlement interval by the local clock, or zero if it had passed at the start.
+    pub fn get_earliest_settlement_time(&self) -> Duration {
+        self.schedule.earliest_settlement_time
+    }
+
     /// Returns every vote request for the member at `member_index`, in the order of sending.
     pub fn list_requests(&self, member_index: usize) -> Vec<RequestRecord> {
         self.requests.list_requests(member_index)

@@ -118,7 +118,7 @@ async fn one_near_validator_does_not_make_a_slow_uplink_look_fast() {
     assert_eq!(report.repair_count, Some(0));
 }
 
-/// A known issue: the bank assumes 20 Mbit/s, and has 1.
+/// A known issue: the bank assumes 20 Mbit/s, and has 1. That costs only time.
 #[tokio::test(start_paused = true)]
 #[should_panic(expected = "the bank uploaded directly")]
 async fn a_bank_without_measurements_relays_a_short_proof_on_a_very_slow_uplink() {
@@ -146,5 +146,35 @@ async fn a_failed_relay_is_replaced_by_uploads_before_the_settlement_interval_en
             certificate_time + DISTANT < Duration::from_secs(1 + u64::from(settlement_seconds)),
             "{report:?}"
         );
+    }
+}
+
+/// The uplink has 0.5 Mbit/s, but lets the handshakes pass as a burst, so the round trip suggests 500. The submitter timeout is 10 s.
+#[tokio::test(start_paused = true)]
+async fn a_bank_without_measurements_does_not_risk_its_round_on_a_direct_upload() {
+    let (consortium, round_trips) =
+        (TestConsortium::new(1, 31, 1), vec![Duration::from_millis(10); 31]);
+    let (network, reader) =
+        DelayedNetwork::connect_consortium(consortium, 1_000, round_trips, FAST_RATE);
+    let submitter = Submitter::new(reader);
+    submitter.open_connections(1);
+    sleep(Duration::from_secs(1)).await;
+    network.lock_conditions().rate = 62.5e3;
+    let report = network.submit_proof(&submitter, 0, 25_000).await;
+    assert!(report.end_time < Duration::from_secs(5), "{:?}", report.end_time);
+}
+
+/// The first fallback leaves a backlog of over 0.5 s, which ends before the settlement interval does.
+#[tokio::test(start_paused = true)]
+async fn a_fallback_that_meets_a_backlog_follows_it() {
+    let mut consortium = TestConsortium::new(1, 31, 2);
+    consortium.settings.settlement_interval_seconds = Some(6);
+    let (network, reader) =
+        DelayedNetwork::connect_consortium(consortium, 1_000, vec![DISTANT; 31], SLOW_RATE);
+    network.lock_conditions().relay_delay = Duration::from_secs(100);
+    let submitter = Submitter::new(reader);
+    for report in join_all([0, 1].map(|bank| network.submit_proof(&submitter, bank, 50_000))).await
+    {
+        assert!(report.certificate_time.unwrap() + DISTANT < Duration::from_secs(7), "{report:?}");
     }
 }
