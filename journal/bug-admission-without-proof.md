@@ -48,3 +48,15 @@ Only the bank can supply it again, and it is recorded if the bank does so in tim
 `a_receipt_survives_the_loss_of_all_its_voters_disks` is the expected failure. The acked ids are only in memory, so a restart after the ack has the same effect.
 
 Emptying the validators in turn lost proofs too, until [readiness waited for them](bug-ready-before-open-proofs.md).
+
+## An attempt for a manifest that precedes the loss
+
+A signed manifest cannot be taken back, but a proposal needs only a quorum's. Two changes were built and run against the 226 scenarios.
+
+| Change | Result |
+| --- | --- |
+| A peer's manifest no longer ends the wait of rule S6. | All scenarios pass, and the lost transaction is still recorded, because the survivor's manifest is in the proposal. |
+| In addition, a proposer leaves out each manifest with a transaction that it does not hold. | The expected failure passes, and three other scenarios fail: one in which only other manifests list an admission, one with a peer that denies nothing, and one with a receipt from after the loss. |
+
+Neither was kept. A proposer would have to leave a manifest out only after a quorum's denials, and include it again after a bounded wait, in competition with the view's timer. That was not built.
+It would not cover a proof that is lost after its record is final, so backfill, packs and audits still need a way to pass a lost proof.

@@ -98,3 +98,20 @@ Both miss reused accounts that the present rule finds, so neither was kept. The 
 | 10 | 7 | 60% | 6 | 0 | 0 |
 
 `accepts_fresh_frauds_of_very_coarse_columns` is the expected failure for coarse columns. It uses generated profiles instead of the card data.
+
+## A narrower margin for many rows was tried
+
+The rule allows twice the chance for any number of rows, so a third of a coarse holdout can be reused. The margin covers errors of the estimate, and those of single rows mostly cancel among many.
+Two stricter rules were built. The table counts wrong verdicts of `measure_error_rates`. Seed 401 has no card data and chose between them; seed 402 has it, and ran afterwards.
+
+| Rule | Seed | Fresh refused | Gain from 50% accepted | From 20% | From 5% |
+| --- | --- | --- | --- | --- | --- |
+| twice the chance | 401 | 0 of 200 | 6 of 145 | 49 of 111 | 93 of 111 |
+| also a G-test that takes the chance as exact | 401 | 0 | 6 | 46 | 92 |
+| 1.25 times from 300 rows on | 401 | 0 | 5 | 27 | 76 |
+| twice the chance | 402 | 0 of 270 | 6 of 204 | 55 of 145 | 123 of 157 |
+| 1.25 times from 300 rows on | 402 | 0 | 4 | 36 | 100 |
+
+The G-test refused fresh rows in two of the tests. The narrower margin made both expected failures pass, and refused no fresh holdout of the corpus.
+But it failed `accepts_a_month_with_recurring_legitimate_payments`: 656 of 2,000 fresh payments recur there, and their chance counts only up to 20%, so the wide margin is what admits them.
+That is ordinary data, so neither rule was kept. The next attempt should narrow the margin only for rows whose chance is not capped. No other margin or row count was tried.
