@@ -25,7 +25,7 @@ use tokio::time::{Instant, sleep_until};
 use zkpot_files::FileFormat;
 use zkpot_ledger::{BenchmarkDigest, Digest, PublicKey};
 use zkpot_model::Benchmark;
-use zkpot_transport::{BenchmarkMessage, BlockManifest, PeerMessage, Transport};
+use zkpot_transport::{BenchmarkMessage, BlockManifest, FileEncoding, PeerMessage, Transport};
 
 use self::copy::BLOCK_LIMITS;
 use self::download::{Download, Request};
@@ -116,8 +116,15 @@ impl Exchange {
             needed.retain(|digest| !inventory.is_postponed(*digest));
             (scheduled, needed)
         };
-        let look_up_files = |store: &BenchmarkStore| {
-            needed.into_iter().partition(|digest| store.contains_benchmark(*digest))
+        let unannounced = &scheduled - &self.announced;
+        let look_up_files = move |store: &BenchmarkStore| {
+            let (stored, missing): (BTreeSet<_>, _) =
+                needed.into_iter().partition(|digest| store.contains_benchmark(*digest));
+            // A compression starts only once the summary is known.
+            for digest in stored.intersection(&unannounced) {
+                store.read_summary(*digest);
+            }
+            (stored, missing)
         };
         let (stored, missing): (BTreeSet<_>, _) = self.store.run_blocking(look_up_files).await;
         self.optional.retain_running(|digest| {
@@ -256,6 +263,10 @@ impl Exchange {
             }
             BenchmarkMessage::BlockRequest(digest, encoding, mut indexes) => {
                 indexes.truncate(BLOCK_LIMITS.max_item_count);
+                // The peer may have a manifest from before a restart or a deletion, and asks again.
+                if encoding == FileEncoding::Compressed {
+                    self.store.start_compression(digest);
+                }
                 let reply = self
                     .store
                     .run_blocking(move |store| read_blocks(store, digest, encoding, indexes));

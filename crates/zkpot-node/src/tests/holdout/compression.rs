@@ -114,3 +114,25 @@ fn refuses_a_corrupt_truncated_oversized_or_different_compressed_upload() {
     cluster.runtime.block_on(endpoint.store_benchmark(*digest, release, valid.into())).unwrap();
     assert!(fixture.is_served_by(0));
 }
+
+/// A peer that has the manifest from before the restart asks only for blocks.
+#[test]
+fn each_start_compresses_the_scheduled_benchmarks_without_a_request() {
+    let mut cluster = TestCluster::new(1, ApiAccess::Members);
+    for index in 1..4 {
+        let benchmark = generate_benchmark(130_000 + index, 4, ValueDistribution::Zero, 1);
+        let path = cluster.get_path(&format!("later-{index}"));
+        benchmark.write_file(&path, IfExists::Fail).unwrap();
+        cluster.configs[0].benchmarks.push(path);
+        let (first_round, digest) = (100 + index as Round, benchmark.get_digest().into());
+        let entry = ScheduledBenchmark { first_round, digest, evaluation: Evaluation::Public };
+        cluster.consortium.settings.schedule.push(entry);
+    }
+    for _ in 0..8 {
+        cluster.start_nodes([0]);
+        let directory = cluster.get_path("data-0/benchmarks/staging");
+        wait_until(|| std::fs::read_dir(&directory).unwrap().count() >= 3);
+        cluster.stop_node(0);
+        cluster.configs[0].benchmarks.clear();
+    }
+}
