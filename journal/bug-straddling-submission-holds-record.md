@@ -24,8 +24,9 @@ A transaction whose attempts are all finally withdrawn no longer counts. A valid
 - `submissions_that_cross_the_limit_in_different_orders_do_not_delay_the_record` was the expected failure. Its bank now withdraws as the client does, and its limit is 1 s instead of S − 1 s.
 - Three tests beside it cover the orders of arrival, other attempts and a restart. Two of the submission machine cover when it withdraws, and two mutants remove the conditions.
 - The model of admission has five new scenarios and four new rules. The simulator exempts a bank from the guarantee only if it started in the last 400 ms and has withdrawn finally.
+- One of 50,000 seeds then failed, 20,140: the check of a validator's refusals lacked that same exemption.
 - Both history checkers require nothing of a call that starts that late, so they are unchanged.
-- `workloads/persistent-liars.toml` runs it on processes. Its ten records came 1.4 to 2.9 s after their deadlines, and those of the original test after 3.1 and 2.9 s. Each is one run on four shared cores.
+- `workloads/persistent-liars.toml` runs it on processes. Its ten records came 1.4 to 2.9 s after their deadlines, and those of the original test after 3.1 and 2.9 s. Release 0.5.0 took the whole settlement interval of 10 s in two of three rounds. With liars that do not answer the banks, four records took 1.4 to 3.6 s. Each is one run on four shared cores.
 
 ## Cost
 

@@ -110,7 +110,7 @@ impl Cluster {
         let needs_witnesses = !round_log.is_quorum(accepted);
         let is_covered = bank.submission.fault == BankFault::None
             && !bank.has_given_up()
-            && !self.has_waived_guarantee(bank, round_log.get_deadline_ms())
+            && !self.has_waived_guarantee(bank)
             && round_log.has_reached(Threshold::OneCorrect, accepted)
             && (!needs_witnesses || self.can_use_witnesses(header.round, accepted | late))
             && !self.is_over_limit(header)
@@ -124,7 +124,8 @@ impl Cluster {
 
     /// Returns whether `bank` has finally withdrawn, which it may do early only after a start within the
     /// margin (rule B5).
-    fn has_waived_guarantee(&self, bank: &BankProcess, deadline_ms: u64) -> bool {
+    pub(super) fn has_waived_guarantee(&self, bank: &BankProcess) -> bool {
+        let deadline_ms = bank.submission.round * self.setup.round_duration_ms;
         let is_final_withdrawal = |log: &RequestLog| {
             log.is_from_submitter(bank.submitter_index)
                 && log.is_withdrawal(bank.id)

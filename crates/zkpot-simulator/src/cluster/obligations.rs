@@ -224,6 +224,7 @@ impl Cluster {
         // Rule B5: a cancelled member is withdrawn, so the round does not wait for its pieces.
         let is_excused = (verdict_at_ms >= self.compute_earliest_cutoff_ms(header.round)
             || bank.is_cancelled && submission.relay.is_some()
+            || self.has_waived_guarantee(bank)
             || !self.has_enough_witnesses(header))
             && *error == Refusal::Sealed { round: header.round }.into()
             || self.is_overloaded(header.round, sent_at_ms, ADMISSION_MARGIN_MS + relay_ms)

@@ -69,6 +69,12 @@ fn an_early_request_makes_no_witness() {
     assert_no_failure(&run_campaign(58_139_947..58_139_948, 7..=7, 1));
 }
 
+/// The bank starts in the last 400 ms, and its uploads arrive 1 s after the deadline.
+#[test]
+fn a_finally_withdrawn_submission_is_owed_no_verdict() {
+    assert_no_failure(&run_campaign(20_140..20_141, 4..=4, 1));
+}
+
 /// One API of an exact quorum needs over 260 s for its queue, and each round meanwhile ends at T + S.
 #[test]
 fn a_round_opens_after_a_long_queue() {
