@@ -18,7 +18,6 @@ A validator that was then removed lost its working port at once, so nobody could
 its last three former ports. The tests are `a_removed_validator_stays_a_peer_on_the_port_before_a_mistyped_one` and `a_retired_validator_serves_its_shards_on_the_port_before_a_mistyped_one`.
 
 **Cost.** Each new link to such a validator races up to three more connections. The format is unchanged.
-Clients use only the recorded `api_url`. If over f of those are mistyped, rounds continue, and submissions get `no_quorum` until the validators listen on them.
-`a_change_with_a_mistyped_api_port_is_refused_or_submissions_continue` is the expected failure.
+Clients use only the recorded `api_url`; `bug-running-quorum-gaps.md` covers its ports.
 
 **Test.** `validators_that_never_listen_on_their_recorded_ports_stay_linked_across_restarts` stopped at round 5 without the fix. `a_validator_that_skips_a_change_of_ports_by_a_state_also_dials_the_former_ones` fails without the second part. The finders' scripts pass.

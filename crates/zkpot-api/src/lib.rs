@@ -31,7 +31,8 @@ pub use reads::{
     MAX_WAIT_MS, PageQuery, TRANSACTION_PAGE_LENGTH, TransactionQuery, WaitQuery,
 };
 pub use status::{
-    Availability, GatewayStatus, HistoryMargin, HistoryStatus, LowLimit, PeerStatus, Status,
+    Availability, GatewayDetails, GatewayStatus, HistoryMargin, HistoryStatus, LowLimit,
+    PeerStatus, Status,
 };
 pub use stream::{
     ClientFrame, NEWEST_STREAM_PROTOCOL, SPARE_ALPN_ENTRY, STREAM_PROTOCOL, ServerFrame,

@@ -49,6 +49,17 @@ pub struct GatewayStatus {
     pub admission_time_us: u32,
 }
 
+/// A [`GatewayStatus`], with the fields that only its JSON form has.
+#[derive(Clone, Copy, Debug, BorshSerialize, Serialize, Deserialize, ToSchema)]
+pub struct GatewayDetails {
+    /// The fields of both forms.
+    #[serde(flatten)]
+    pub status: GatewayStatus,
+    /// The newest rules version that it implements. Releases up to 0.5.0 omit it.
+    #[borsh(skip)]
+    pub newest_rules_version: Option<u32>,
+}
+
 /// One validator's view of another.
 #[derive(Clone, Debug, PartialEq, Eq)]
 #[derive(BorshSerialize, BorshDeserialize, Serialize, Deserialize, ToSchema)]

@@ -19,9 +19,9 @@ use serde::Serialize;
 use tokio::sync::Semaphore;
 use zkpot_api::{
     AdjacentEntries, BalancesResponse, BenchmarkRelease, CONFIGURATION_PAGE_LENGTH,
-    CommitmentQuery, ConfigurationQuery, DownloadQuery, DownloadSize, EntryQuery, GatewayStatus,
-    HeaderQuery, Manifest, MembersQuery, MembersUpdate, PageQuery, RoundTimeline, Status,
-    TRANSACTION_PAGE_LENGTH, TransactionQuery, WaitQuery, open_original, paths,
+    CommitmentQuery, ConfigurationQuery, DownloadQuery, DownloadSize, EntryQuery, GatewayDetails,
+    GatewayStatus, HeaderQuery, Manifest, MembersQuery, MembersUpdate, PageQuery, RoundTimeline,
+    Status, TRANSACTION_PAGE_LENGTH, TransactionQuery, WaitQuery, open_original, paths,
 };
 use zkpot_files::FileFormat;
 use zkpot_ledger::{
@@ -171,6 +171,19 @@ impl Endpoint {
     /// Returns what an attempt needs to know about this gateway.
     pub async fn fetch_gateway_status(&self) -> Result<GatewayStatus, RequestError> {
         self.fetch_value(self.build_get(paths::GATEWAY, &[]), GATEWAY_RESPONSE).await
+    }
+
+    /// Returns the newest rules version that the validator implements. Up to release 0.5.0 only its
+    /// status has that, which it denies to a key that it does not know.
+    pub async fn fetch_newest_rules_version(&self) -> Result<u32, RequestError> {
+        let request = RequestBuilder { is_json: true, ..self.build_get(paths::GATEWAY, &[]) };
+        let body = self.fetch_bytes(request, SMALL_RESPONSE).await?;
+        let details: GatewayDetails =
+            serde_json::from_slice(&body).map_err(RequestError::from_invalid)?;
+        match details.newest_rules_version {
+            Some(version) => Ok(version),
+            None => Ok(self.fetch_status().await?.newest_rules_version),
+        }
     }
 
     /// Returns the validator's own account of its state. Only its JSON form has every field.

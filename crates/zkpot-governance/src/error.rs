@@ -85,8 +85,8 @@ pub enum GovernanceError {
     ReleasedHoldout(BenchmarkDigest),
     #[error(
         "after the change {actual} validators would run, but rounds finalize only while {expected} \
-         do: {}; start the new validators first, check their keys and addresses, and give \
-         fewer of the others a new key or host at a time",
+         do: {}; start the new validators first, check their keys, addresses and releases, and give \
+         fewer of the others a new key, host or API port at a time",
         causes.join(", and ")
     )]
     NoRunningQuorum { actual: usize, expected: usize, causes: Vec<String> },

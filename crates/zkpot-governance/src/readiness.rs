@@ -1,8 +1,10 @@
 //! What the `change` commands check before a change is sent.
 
 use std::collections::BTreeSet;
+use std::time::Duration;
 
 use futures::future::join_all;
+use tokio::time::timeout;
 use zkpot_client::LedgerReader;
 use zkpot_ledger::{
     ACTIVATION_DELAY, Approval, BenchmarkDigest, Body, Change, Configuration, ConfigurationChain,
@@ -14,6 +16,8 @@ use crate::GovernanceError;
 use crate::history_margin::check_history_margin;
 use crate::members::check_new_members;
 use crate::running_quorum::check_running_quorum;
+
+const RELEASE_QUERY_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// Checks that `change` fits into a transaction with the approval of every operator of `parent`.
 pub(crate) fn check_change_length(
@@ -107,7 +111,7 @@ async fn check_secret_holdouts(
 }
 
 /// If `change` raises the rules version, checks that each validator before and after it reports a
-/// release with that version, except those named in `exceptions`.
+/// release with that version, except those named in `exceptions`. Otherwise it checks the new validators.
 async fn check_rules_support(
     reader: &LedgerReader,
     change: &Change,
@@ -126,7 +130,12 @@ async fn check_rules_support(
     if let Some(name) = exceptions.iter().find(|name| validators.iter().all(|v| v.name != **name)) {
         return Err(GovernanceError::UnknownException(name.clone()));
     }
-    let Some(rules_version) = required_version else { return Ok(()) };
+    let Some(rules_version) = required_version else {
+        let old_count = chain.get_newest().validators.len();
+        validators.drain(..old_count);
+        validators.retain(|validator| !exceptions.contains(&validator.name));
+        return check_new_releases(reader, &validators, chain.get_newest().rules_version).await;
+    };
     let queries = validators.iter().map(|validator| async move {
         Some((validator, describe_missing_support(reader, validator, rules_version).await?))
     });
@@ -149,6 +158,26 @@ async fn check_rules_support(
         }
     }
     Ok(())
+}
+
+/// Checks that none of the new `validators` states that it lacks `rules_version`. It would use up one of
+/// the tolerated faults. Those that do not answer are left to [`check_running_quorum`].
+async fn check_new_releases(
+    reader: &LedgerReader,
+    validators: &[Validator],
+    rules_version: u32,
+) -> Result<(), GovernanceError> {
+    let queries = validators.iter().map(async |validator| {
+        let endpoint = reader.get_connections().get_endpoint(validator);
+        let query = timeout(RELEASE_QUERY_TIMEOUT, endpoint.fetch_newest_rules_version());
+        let newest = query.await.ok()?.ok().filter(|newest| *newest < rules_version)?;
+        Some(format!("{:?} supports versions up to {newest}", validator.name))
+    });
+    let causes = Vec::from_iter(join_all(queries).await.into_iter().flatten());
+    causes
+        .is_empty()
+        .then_some(())
+        .ok_or(GovernanceError::RulesUnsupported { rules_version, causes })
 }
 
 /// Returns why `validator` is not known to support `rules_version`, or `None` if it is.

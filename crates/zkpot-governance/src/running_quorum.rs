@@ -4,7 +4,6 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures::future::select_ok;
 use futures::stream::FuturesUnordered;
 use futures::{StreamExt, TryFutureExt};
 use tokio::time::{Instant, sleep, timeout};
@@ -23,19 +22,21 @@ use crate::members::parse_endpoints;
 const START_TIMEOUT: Duration = Duration::from_secs(5);
 const RETRY_DELAY: Duration = Duration::from_millis(100);
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(5);
+/// What a validator that does not state its newest rules version is assumed to implement.
+const UNSTATED_RULES_VERSION: u32 = 3;
 
 /// Why a validator does not count as running after a change.
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum UnavailabilityCause {
-    /// It keeps its key and its hosts, so it counts again once it has restarted.
+    /// It keeps its key and its [`list_checked_addresses`], so it counts again once it has restarted.
     Down,
-    /// It runs, and can take its new key or host only when the change takes effect.
+    /// It runs, and can take its new key or address only when the change takes effect.
     Unverified,
     /// Its entry is new, and nothing shows that it is right.
     Unreachable,
 }
 
-/// If `child` has other validator keys or hosts than `parent`, checks that a quorum of it would run.
+/// If `child` has other validator keys or addresses than `parent`, checks that a quorum of it would run.
 ///
 /// Unverified entries count only while a quorum would be left if all of them were mistyped.
 pub(crate) async fn check_running_quorum(
@@ -44,7 +45,8 @@ pub(crate) async fn check_running_quorum(
     child: &Configuration,
 ) -> Result<(), GovernanceError> {
     let is_kept = |validator: &Validator| {
-        find_entry(parent, validator).is_some_and(|old| list_hosts(old) == list_hosts(validator))
+        find_entry(parent, validator)
+            .is_some_and(|old| list_checked_addresses(old) == list_checked_addresses(validator))
     };
     if child.validators.len() == parent.validators.len() && child.validators.iter().all(is_kept) {
         return Ok(());
@@ -102,10 +104,11 @@ fn find_entry<'a>(parent: &'a Configuration, validator: &Validator) -> Option<&'
     parent.validators.iter().find(|entry| entry.public_key == validator.public_key)
 }
 
-/// Returns the hosts of `peer_address` and `api_url`. Its operator can listen on a mistyped port, but
-/// not on a mistyped host.
-fn list_hosts(validator: &Validator) -> [Option<String>; 2] {
-    parse_endpoints(validator).map(|endpoint| endpoint.map(|(host, _)| host))
+/// Returns the host of `peer_address`, and the host and port of `api_url`. A mistyped peer port does no
+/// harm, because peers also dial the former ones (rule V4).
+fn list_checked_addresses(validator: &Validator) -> [Option<(String, u16)>; 2] {
+    let [peer_endpoint, api_endpoint] = parse_endpoints(validator);
+    [peer_endpoint.map(|(host, _)| (host, 0)), api_endpoint]
 }
 
 async fn probe_validator(
@@ -115,22 +118,20 @@ async fn probe_validator(
     validator: &Validator,
 ) -> Result<(), (UnavailabilityCause, String)> {
     let kept_entry = find_entry(parent, validator);
-    let [is_peer_host_new, is_api_host_new] = [0, 1].map(|index| {
-        kept_entry.is_none_or(|old| list_hosts(old)[index] != list_hosts(validator)[index])
+    let [is_peer_host_new, is_api_address_new] = [0, 1].map(|index| {
+        kept_entry.is_none_or(|old| {
+            list_checked_addresses(old)[index] != list_checked_addresses(validator)[index]
+        })
     });
     let probe_entry = async {
-        // A validator keeps its old port until the change takes effect.
-        let old_entry =
-            kept_entry.filter(|old| !is_api_host_new && old.api_url != validator.api_url);
-        let entries = [validator].into_iter().chain(old_entry);
-        let _ = select_ok(
-            entries.map(|entry| Box::pin(probe_api(reader, entry, kept_entry.is_some()))),
-        )
-        .await?;
+        probe_api(reader, validator, kept_entry.is_some()).await?;
+        if kept_entry.is_none() {
+            check_rules_version(reader, validator, child.rules_version).await?;
+        }
         if is_peer_host_new { probe_peer_port(reader, parent, validator).await } else { Ok(()) }
     };
     let Err(cause) = probe_entry.await else { return Ok(()) };
-    if !is_peer_host_new && !is_api_host_new {
+    if !is_peer_host_new && !is_api_address_new {
         return Err((UnavailabilityCause::Down, cause));
     }
     let is_rotated = |old: &&Validator| {
@@ -142,6 +143,24 @@ async fn probe_validator(
             Err((UnavailabilityCause::Unverified, cause))
         }
         _ => Err((UnavailabilityCause::Unreachable, cause)),
+    }
+}
+
+/// Checks that the new `validator` implements `rules_version`. A member that does not has stopped.
+async fn check_rules_version(
+    reader: &LedgerReader,
+    validator: &Validator,
+    rules_version: u32,
+) -> Result<(), String> {
+    match reader.get_connections().get_endpoint(validator).fetch_newest_rules_version().await {
+        Ok(newest) if newest >= rules_version => Ok(()),
+        Ok(newest) => {
+            Err(format!("supports rules up to version {newest}, expected {rules_version}"))
+        }
+        Err(_) if rules_version <= UNSTATED_RULES_VERSION => Ok(()),
+        Err(error) => {
+            Err(format!("does not state its rules version, so it needs a newer release ({error})"))
+        }
     }
 }
 

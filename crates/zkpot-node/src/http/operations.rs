@@ -8,8 +8,8 @@ use axum::http::{StatusCode, header};
 use axum::response::{IntoResponse, Response};
 use prometheus_client::metrics::gauge::Gauge;
 use zkpot_api::{
-    ApiError, Availability, ErrorCode, GatewayStatus, OPENMETRICS_MEDIA_TYPE, PeerStatus, Status,
-    paths,
+    ApiError, Availability, ErrorCode, GatewayDetails, GatewayStatus, OPENMETRICS_MEDIA_TYPE,
+    PeerStatus, Status, paths,
 };
 use zkpot_consensus::RollbackSuspicion;
 use zkpot_ledger::{Round, get_quorum_size};
@@ -106,9 +106,11 @@ fn explain_stall(status: &zkpot_consensus::Status, time_ms: u64) -> Option<Strin
 }
 
 /// Returns whether the validator admits transactions, its rounds and its newest configuration.
-#[utoipa::path(get, path = paths::GATEWAY, responses((status = 200, body = GatewayStatus)))]
+#[utoipa::path(get, path = paths::GATEWAY, responses((status = 200, body = GatewayDetails)))]
 pub(super) async fn get_gateway(State(api): ApiState, responder: Responder) -> Response {
-    responder.build_response(&api.build_gateway_status(&api.view.get_status()))
+    let status = api.build_gateway_status(&api.view.get_status());
+    let newest_rules_version = Some(zkpot_ledger::NEWEST_RULES_VERSION);
+    responder.build_response(&GatewayDetails { status, newest_rules_version })
 }
 
 /// Returns the validator's state, its peers and the cause of any stall.

@@ -3,16 +3,22 @@
 use std::fs;
 use std::os::unix::fs::PermissionsExt;
 
+use axum::Router;
+use axum::http::{HeaderMap, header::ACCEPT};
+use axum::routing::get;
+use zkpot_api::{GatewayDetails, paths};
 use zkpot_devnet::{KeySource, Launcher, Layout, PortLease, Supervisor};
 use zkpot_files::{FileFormat, IfExists};
 use zkpot_governance::ChangeDraft;
 use zkpot_ledger::{
-    Approval, Change, Edit, ModelLimit, SecretKey, SignedChange, Signer, Validator, get_quorum_size,
+    Approval, Change, Configuration, Edit, ModelLimit, SecretKey, SignedChange, Signer, Validator,
+    get_quorum_size,
 };
 
 use crate::cluster::{
     AUDITOR, Cluster, PROGRAM, Workspace, find_entry, run_concurrently, select_bank, wait_until,
 };
+use crate::stalled_validator::create_ready_status;
 
 pub const OPERATOR: &str = "--config operator-0/operator.toml";
 
@@ -414,12 +420,19 @@ fn at_most_f_new_hosts_and_keys_may_be_unverified_even_while_a_validator_is_down
         api_url: replace_host(&validators[index].api_url, host),
         ..validators[index].clone()
     };
+    let leases = [0, 1].map(|_| PortLease::acquire_any().unwrap());
+    let move_api_port = |index: usize| Validator {
+        api_url: format!("https://127.0.0.1:{}", leases[index].get_port()),
+        ..validators[index].clone()
+    };
     // No validator listens on 127.0.0.2, and `localhost` is another name of its address.
     let (rotated, moved) = (rotate_key(0), move_peer_port(1, "127.0.0.2"));
     let cases = [
         ("two-hosts", vec![moved.clone(), move_api(2, "127.0.0.2")], false),
         ("key-and-host", vec![rotated.clone(), moved.clone()], false),
         ("aliases", vec![move_peer_port(0, "localhost"), move_api(1, "localhost")], true),
+        ("two-ports", vec![move_api_port(0), move_api_port(1)], false),
+        ("one-port", vec![move_api_port(0)], true),
         ("one-host", vec![moved], true),
         ("one-key", vec![rotated], true),
     ];
@@ -525,6 +538,42 @@ fn a_new_validator_of_another_chain_does_not_count_although_it_denies_its_status
 }
 
 #[test]
+fn a_new_validator_must_implement_the_rules_of_the_ledger() {
+    let cluster = Cluster::start_with(Workspace::with_generated_data(), 1, |_| {});
+    let runtime = tokio::runtime::Runtime::new().unwrap();
+    let listener = runtime.block_on(tokio::net::TcpListener::bind("127.0.0.1:0")).unwrap();
+    let [public_key, operator_key] =
+        ["new.key", "operator.key"].map(|name| cluster.generate_key(name).parse().unwrap());
+    let lease = PortLease::acquire_any().unwrap();
+    let validator = Validator {
+        name: "new".into(),
+        public_key,
+        operator_key,
+        peer_address: format!("127.0.0.1:{}", lease.get_port()),
+        api_url: format!("http://{}", listener.local_addr().unwrap()),
+    };
+    let genesis = Configuration::read_file(&cluster.get_path("genesis.zkc")).unwrap();
+    let status = create_ready_status(public_key, &genesis);
+    let respond = async move |headers: HeaderMap| match headers[ACCEPT] == "application/json" {
+        true => {
+            serde_json::to_vec(&GatewayDetails { status, newest_rules_version: Some(4) }).unwrap()
+        }
+        false => borsh::to_vec(&status).unwrap(),
+    };
+    let router = Router::new().route(paths::GATEWAY, get(respond));
+    runtime.spawn(axum::serve(listener, router).into_future());
+    let edits = format!("[[edits]]\nadd_validator = {}", format_validator(&validator));
+    cluster.write_text("edits.toml", edits);
+    let command = format!("change propose edits.toml {OPERATOR} --output change");
+    let failure = cluster.get_failure(&command);
+    assert!(failure.contains("supports versions up to 4"), "{failure}");
+    // An exception does not make it count as running.
+    let refusal =
+        cluster.run_command(format!("{command} --except new")).unwrap()["refusal"].to_string();
+    assert!(refusal.contains("supports rules up to version 4"), "{refusal}");
+}
+
+#[test]
 fn the_history_of_a_removal_is_not_checked_without_a_quorum() {
     let cluster = Cluster::create_with(Workspace::with_generated_data(), 4, |_| {});
     cluster.write_text("edits.toml", "[[edits]]\nremove_validator.name = 'validator-0'");
@@ -554,9 +603,7 @@ fn a_new_validator_counts_for_an_operator_who_joined_later_and_has_only_a_checkp
     assert_eq!(report.unwrap()["refusal"], serde_json::Value::Null);
 }
 
-/// Expected to fail: see `journal/bug-mistyped-peer-ports.md`.
 #[test]
-#[should_panic(expected = "the mistyped API port stops submissions")]
 fn a_change_with_a_mistyped_api_port_is_refused_or_submissions_continue() {
     let cluster = Cluster::start_with(Workspace::with_generated_data(), 1, |_| {});
     let lease = PortLease::acquire_any().unwrap();

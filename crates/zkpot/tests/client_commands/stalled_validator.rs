@@ -11,11 +11,27 @@ use zkpot_api::{Availability, GatewayStatus, paths};
 use zkpot_client::get_time_ms;
 use zkpot_files::{FileFormat, IfExists};
 use zkpot_ledger::testing::TestConsortium;
-use zkpot_ledger::{BootId, Timing};
+use zkpot_ledger::{BootId, Configuration, PublicKey, Timing};
 
 use crate::cluster::{Workspace, wait_until};
 
 const ROUND_DURATION_MS: u64 = 3_000;
+
+/// Returns the status of the validator with `public_key` in round 1.
+pub fn create_ready_status(public_key: PublicKey, genesis: &Configuration) -> GatewayStatus {
+    GatewayStatus {
+        public_key,
+        boot_id: BootId([1; 16]),
+        availability: Availability::Ready,
+        is_quorum_overdue: false,
+        has_backlog: false,
+        open_round: 1,
+        reported_round: 0,
+        newest_configuration_hash: genesis.get_hash(),
+        quorum_round_trip_us: 0,
+        admission_time_us: 0,
+    }
+}
 
 /// Writes `bank.toml` for a consortium of that one validator, which runs on the returned runtime.
 fn start_validator(workspace: &Workspace) -> (Runtime, Timing) {
@@ -32,18 +48,7 @@ fn start_validator(workspace: &Workspace) -> (Runtime, Timing) {
     consortium.bank_keys[0].write_file(&workspace.get_path("key"), IfExists::Fail).unwrap();
     workspace.write_text("bank.toml", "genesis = 'genesis'\nkey = 'key'\nbenchmarks = ['public']");
 
-    let status = GatewayStatus {
-        public_key: genesis.validators[0].public_key,
-        boot_id: BootId([1; 16]),
-        availability: Availability::Ready,
-        is_quorum_overdue: false,
-        has_backlog: false,
-        open_round: 1,
-        reported_round: 0,
-        newest_configuration_hash: genesis.get_hash(),
-        quorum_round_trip_us: 0,
-        admission_time_us: 0,
-    };
+    let status = create_ready_status(genesis.validators[0].public_key, &genesis);
     let router = Router::new()
         .route(paths::HEALTH, get(()))
         .route(paths::GATEWAY, get(borsh::to_vec(&status).unwrap()))
