@@ -57,10 +57,31 @@ impl FormerMembers {
         };
         let is_unchanged = |member: &FormerMember| {
             let bank = newest.banks.get(member.bank_id as usize);
-            bank.is_some_and(|bank| bank.public_key.is_none() && bank.departure.is_none())
+            bank.is_some_and(|bank| {
+                bank.public_key.is_none() && bank.departure.is_none() && !bank.is_frozen
+            })
         };
         let departures = newest.banks.iter().enumerate().filter_map(find_departure);
         let earlier = self.members.get(key).copied().filter(is_unchanged);
         departures.max_by_key(|member| member.last_round).or(earlier)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use zkpot_ledger::testing::TestConsortium;
+
+    use super::*;
+
+    #[test]
+    fn a_freeze_ends_the_reads_of_a_bank_that_left_without_a_departure() {
+        let (mut settings, mut members) =
+            (TestConsortium::new(1, 1, 1).settings, FormerMembers::default());
+        members.add_configuration(&settings);
+        let key = settings.banks[0].public_key.take().unwrap();
+        members.add_configuration(&settings);
+        assert!(members.find_member(&key, &settings).is_some());
+        settings.banks[0].is_frozen = true;
+        assert_eq!(members.find_member(&key, &settings), None);
     }
 }

@@ -150,6 +150,17 @@ impl ChangeDraft {
         }
     }
 
+    /// Returns the edits with which the ledger would first take this draft's keys from banks of `newest`.
+    pub fn list_evictions(&self, newest: &Configuration, activation_round: Round) -> Vec<Edit> {
+        match &self.subject {
+            // The holder of a key may be one that the proposal discards anyway.
+            Subject::Proposal(proposal) if proposal.apply_to(newest, activation_round).is_err() => {
+                newest.list_evicting_edits(&proposal.edits)
+            }
+            _ => Vec::new(),
+        }
+    }
+
     /// Checks that the edits apply to `newest` from `activation_round` on, and that no competing change
     /// has replaced one of their settings since the draft was made.
     pub fn check_applicable(

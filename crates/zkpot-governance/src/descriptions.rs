@@ -15,7 +15,7 @@ use zkpot_ledger::{
 use zkpot_model::{Benchmark, ProofVersion};
 
 use crate::GovernanceError;
-use crate::members::check_new_members;
+use crate::members::{check_new_groups, check_new_members};
 use crate::readiness::check_change_length;
 
 /// Validators finalize every round since the start, so a mistyped year must not pass.
@@ -203,6 +203,7 @@ pub fn create_genesis(path: &Path) -> Result<Configuration, GovernanceError> {
     };
     let genesis = Configuration::try_from(settings)?;
     check_new_members(&genesis, None)?;
+    check_new_groups(&genesis, None)?;
     Ok(genesis)
 }
 
@@ -247,6 +248,7 @@ pub(crate) fn build_change(
     check_change_length(&change, parent)?;
     let child = change.apply_to(parent, activation_round)?;
     check_new_members(&child, Some(parent))?;
+    check_new_groups(&child, Some(parent))?;
     Ok(change)
 }
 

@@ -34,9 +34,32 @@ pub(crate) fn check_new_members(
     if let Some((name, _)) = iterate_curating_banks(settings).find(|b| !old_banks.contains(b)) {
         return Err(GovernanceError::CuratingBank(name.into()));
     }
-    let old_names = BTreeSet::from_iter(parent.into_iter().flat_map(iterate_names));
+    check_new_names(iterate_names(settings), parent.into_iter().flat_map(iterate_names))
+}
+
+/// Checks that no new group of `settings` is another spelling of a group, and so has its own limit. Only
+/// the author of a description runs this, because a registrar could otherwise block its approvals.
+pub(crate) fn check_new_groups(
+    settings: &Settings,
+    parent: Option<&Settings>,
+) -> Result<(), GovernanceError> {
+    check_new_names(iterate_groups(settings), parent.into_iter().flat_map(iterate_groups))
+}
+
+fn iterate_groups(settings: &Settings) -> impl Iterator<Item = (&'static str, &str)> {
+    let groups = settings.banks.iter().map(|bank| &bank.group);
+    let groups = groups.chain(settings.registrars.iter().map(|entry| &entry.group)).flatten();
+    BTreeSet::from_iter(groups).into_iter().map(|name| ("group", name.as_str()))
+}
+
+/// Checks those of `names` that are not among `old_names`. Each has its role.
+fn check_new_names<'a>(
+    names: impl Iterator<Item = (&'static str, &'a str)>,
+    old_names: impl Iterator<Item = (&'static str, &'a str)>,
+) -> Result<(), GovernanceError> {
+    let old_names = BTreeSet::from_iter(old_names);
     let (kept_names, new_names): (Vec<_>, Vec<_>) =
-        iterate_names(settings).partition(|name| old_names.contains(name));
+        names.partition(|name| old_names.contains(name));
     let mut normalized_names: BTreeMap<_, _> =
         kept_names.into_iter().map(|(role, name)| ((role, normalize_name(name)), name)).collect();
     for (role, name) in new_names {

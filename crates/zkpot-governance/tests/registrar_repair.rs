@@ -251,3 +251,12 @@ fn only_the_banks_that_the_registrar_has_added_are_discarded() {
         assert_eq!([3, 5, 6, 7].map(|id| banks[id].is_discarded()), [true, true, false, true]);
     }
 }
+
+#[test]
+fn a_look_alike_of_a_discarded_name_blocks_no_repair() {
+    let mut ledger = Ledger::new(5);
+    ledger.send_edits(REGISTRAR_KEY, vec![enroll_bank(3)]);
+    let (name, public_key) = ("\u{ff03}3".to_owned(), create_key(NEW_KEY));
+    ledger.approve_edits(vec![Edit::AddBank { name, public_key, delegate: None }]);
+    assert!(ledger.repair_registrar()[3].is_discarded());
+}

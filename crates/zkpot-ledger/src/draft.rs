@@ -258,7 +258,14 @@ impl<'a> Draft<'a> {
             }
             Edit::FreezeBanks { registrar } => {
                 for id in self.list_registrar_bank_ids(&registrar)? {
-                    self.freeze_bank(id);
+                    // Nothing would give a former member its reads back.
+                    if self.has_version_5_rules
+                        && self.settings.banks[id as usize].public_key.is_none()
+                    {
+                        self.frozen_ids.insert(id);
+                    } else {
+                        self.freeze_bank(id);
+                    }
                 }
             }
             Edit::DiscardBanks { registrar, first_id } => {

@@ -29,6 +29,14 @@ impl PendingEdits {
         pending
     }
 
+    /// Iterates over the name and the group of each bank that is being added.
+    pub fn iterate_additions(&self) -> impl Iterator<Item = (&String, &Option<String>)> {
+        self.edits_by_name.values().flatten().filter_map(|edit| match edit {
+            Edit::EnrollBank { name, group, .. } => Some((name, group)),
+            _ => None,
+        })
+    }
+
     pub fn is_empty(&self) -> bool {
         self.edits_by_name.is_empty() && self.bulk_frozen_registrars.is_empty()
     }

@@ -105,7 +105,11 @@ impl<'a> Editor<'a> {
 
     /// Gives the rows of a bank's own key its name, and checks what needs all rows. Returns the number of
     /// banks that `request` concerns.
-    pub fn complete_request(&self, request: &mut BankRequest) -> Result<usize, BankEditError> {
+    pub fn complete_request(
+        &self,
+        request: &mut BankRequest,
+        pending: &PendingEdits,
+    ) -> Result<usize, BankEditError> {
         if let BankRequest::Recovery(_) = request {
             return Ok(1);
         }
@@ -128,7 +132,7 @@ impl<'a> Editor<'a> {
             return Err(BankEditError::Row { label: label.clone(), cause });
         }
         if *operation == BankOperation::Add {
-            self.check_spellings(rows)?;
+            self.check_spellings(rows, pending)?;
         }
         Ok(rows.len())
     }
@@ -146,13 +150,20 @@ impl<'a> Editor<'a> {
 
     /// Checks that no new bank's name or group is another spelling of an earlier one. Such a group would
     /// have its own limit.
-    fn check_spellings(&self, rows: &[BankRow]) -> Result<(), BankEditError> {
+    fn check_spellings(
+        &self,
+        rows: &[BankRow],
+        pending: &PendingEdits,
+    ) -> Result<(), BankEditError> {
         let Settings { banks, registrars, .. } = &**self.configuration;
         let mut names =
             BTreeMap::from_iter(banks.iter().map(|bank| (normalize_name(&bank.name), &bank.name)));
+        names.extend(pending.iterate_additions().map(|(name, _)| (normalize_name(name), name)));
         let known_groups =
             banks.iter().map(|bank| &bank.group).chain(registrars.iter().map(|entry| &entry.group));
-        let known_groups = BTreeSet::from_iter(known_groups.flatten());
+        let known_groups = BTreeSet::from_iter(
+            known_groups.chain(pending.iterate_additions().map(|(_, group)| group)).flatten(),
+        );
         let mut groups =
             BTreeMap::from_iter(known_groups.iter().map(|group| (normalize_name(group), *group)));
         for BankRow { label, group, .. } in
@@ -162,7 +173,9 @@ impl<'a> Editor<'a> {
                 let cause = RowError::SimilarName { field, other: other.clone() };
                 Err(BankEditError::Row { label: label.clone(), cause })
             };
-            if let Some(other) = names.insert(normalize_name(&label.name), &label.name) {
+            if let Some(other) = names.insert(normalize_name(&label.name), &label.name)
+                && *other != label.name
+            {
                 return reject("name", other);
             }
             if let Some(group) = group.as_ref().filter(|group| !known_groups.contains(group))

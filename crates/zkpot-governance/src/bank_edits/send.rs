@@ -113,7 +113,7 @@ impl EditSender<'_> {
         let mut round = self.synchronize_round(request).await?;
         let first_configuration = reader.get_chain().get_newest().clone();
         let editor = Editor::new(&first_configuration, key)?;
-        let bank_count = editor.complete_request(request)?;
+        let bank_count = editor.complete_request(request, &self.read_pending_edits(round)?)?;
         let (mut edited_names, mut remainder) = (BTreeSet::new(), request.clone());
         let mut is_repeated = false;
         loop {

@@ -4,7 +4,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use crate::bank_index::BankIndex;
-use crate::{Configuration, Edit, EditList, Settings};
+use crate::{Configuration, Edit, EditList, Evaluation, PublicKey, ScheduledBenchmark, Settings};
 
 /// One of a bank's two keys.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -15,14 +15,25 @@ enum KeySlot {
 
 impl Configuration {
     /// Returns the edits that take each key which `edits` give to a bank from any other holder that would
-    /// keep it. A bank that loses its own key becomes a former member of the same registrar.
+    /// keep it. A bank that loses its own key becomes a former member of the same registrar. From rules
+    /// version 5 on, so does one whose key `edits` give to a curator.
     pub fn list_evicting_edits(&self, edits: &EditList) -> Vec<Edit> {
-        Settings::list_evicting_edits(self, self.get_bank_index(), edits)
+        Settings::list_evicting_edits(
+            self,
+            self.get_bank_index(),
+            edits,
+            self.has_version_5_rules(),
+        )
     }
 }
 
 impl Settings {
-    pub(super) fn list_evicting_edits(&self, index: &BankIndex, edits: &EditList) -> Vec<Edit> {
+    pub(super) fn list_evicting_edits(
+        &self,
+        index: &BankIndex,
+        edits: &EditList,
+        includes_curators: bool,
+    ) -> Vec<Edit> {
         // The last value that `edits` give to each slot.
         let mut assignments = BTreeMap::new();
         for edit in edits.iter() {
@@ -39,13 +50,15 @@ impl Settings {
             assignments.extend(bank_key.map(|key| ((name.clone(), KeySlot::Bank), key)));
             assignments.extend(recovery_key.map(|key| ((name, KeySlot::Recovery), key)));
         }
-        let claims = assignments.values().flatten().filter_map(|key| {
-            let id = index.find_by_key(key)?;
-            let bank = &self.banks[id as usize];
-            let slot =
-                if bank.public_key == Some(*key) { KeySlot::Bank } else { KeySlot::Recovery };
-            (!assignments.contains_key(&(bank.name.clone(), slot))).then_some((id, slot))
-        });
+        let curator_keys = list_curator_keys(edits).into_iter().filter(|_| includes_curators);
+        let claims =
+            assignments.values().flatten().copied().chain(curator_keys).filter_map(|key| {
+                let id = index.find_by_key(&key)?;
+                let bank = &self.banks[id as usize];
+                let slot =
+                    if bank.public_key == Some(key) { KeySlot::Bank } else { KeySlot::Recovery };
+                (!assignments.contains_key(&(bank.name.clone(), slot))).then_some((id, slot))
+            });
         let mut evictions = Vec::new();
         for (id, slot) in claims.collect::<BTreeSet<_>>() {
             let bank = &self.banks[id as usize];
@@ -60,4 +73,17 @@ impl Settings {
         }
         evictions
     }
+}
+
+/// Returns the keys that `edits` give to curators of rolling or scheduled holdouts.
+pub(super) fn list_curator_keys(edits: &EditList) -> Vec<PublicKey> {
+    let keys = edits.iter().filter_map(|edit| match edit {
+        Edit::AddCurator(curator) => Some(curator.public_key),
+        Edit::ScheduleBenchmark(ScheduledBenchmark {
+            evaluation: Evaluation::Holdout { curator, .. },
+            ..
+        }) => Some(curator),
+        _ => None,
+    });
+    keys.collect()
 }

@@ -8,6 +8,7 @@ use utoipa::ToSchema;
 use zkpot_files::FileFormat;
 use zkpot_model::decode_bounded;
 
+use super::eviction::list_curator_keys;
 use crate::draft::Draft;
 use crate::{
     ACTIVATION_DELAY, Approval, ChainId, ChangeError, Configuration, Digest, Domain, Edit,
@@ -156,7 +157,12 @@ impl Proposal {
         activation_round: Round,
     ) -> Result<Configuration, ChangeError> {
         self.check_admissible(parent, activation_round)?;
-        Ok(self.apply_edits(&Draft::new(parent, activation_round))?.finish().0)
+        let child = self.apply_edits(&Draft::new(parent, activation_round))?.finish().0;
+        let mut curator_keys = list_curator_keys(&self.edits).into_iter();
+        match curator_keys.find(|key| child.get_bank_index().find_by_key(key).is_some()) {
+            Some(key) if parent.has_version_5_rules() => Err(ChangeError::KeyInUse(key)),
+            _ => Ok(child),
+        }
     }
 
     /// Returns whether it edits more than the members, and so makes a configuration with another hash.
@@ -185,7 +191,11 @@ impl Proposal {
     }
 
     pub(super) fn apply_to_draft<'a>(&self, draft: &Draft<'a>) -> Result<Draft<'a>, ChangeError> {
-        let evictions = draft.settings.list_evicting_edits(&draft.index, &self.edits);
+        let evictions = draft.settings.list_evicting_edits(
+            &draft.index,
+            &self.edits,
+            draft.has_version_5_rules,
+        );
         if evictions.is_empty() {
             return self.apply_edits(draft);
         }

@@ -62,7 +62,12 @@ impl<const N: usize> TextColumns<'_, N> {
             }
             let (line, actual) = (record.line, record.cells.len());
             let cells = Vec::from_iter((0..actual).map(|index| record.get_cell(index)));
-            if record_index < header_index && cells.iter().any(|cell| (self.is_data)(cell)) {
+            // In a file of one column, a title looks like a row that a sort has moved above the header.
+            let is_data = |cell: &str| {
+                (self.is_data)(cell)
+                    || (header.len() == 1 && !cell.is_empty() && !cell.starts_with("sep="))
+            };
+            if record_index < header_index && cells.iter().any(|cell| is_data(cell)) {
                 return Err(TableErrorKind::DataAboveHeader { line });
             } else if record_index <= header_index || record.is_empty_from(0) || cells == header {
                 continue;
@@ -90,12 +95,17 @@ impl<const N: usize> TextColumns<'_, N> {
     /// Returns the delimiter, and the index and cells of the first record that names the most columns.
     fn find_header(&self, text: &[u8]) -> Result<(u8, usize, Vec<String>), TableErrorKind> {
         let has_column = |cells: &[String], name| !match_names(cells, name).is_empty();
+        let used_delimiters =
+            Vec::from_iter(DELIMITERS.into_iter().filter(|byte| text.contains(byte)));
         let candidates = DELIMITERS.into_iter().flat_map(|delimiter| {
             let records = split_records(text, delimiter).into_iter().enumerate();
             records.map(move |(index, cells)| (delimiter, index, cells))
         });
-        let best = candidates.min_by_key(|(_, index, cells)| {
-            (self.names.iter().filter(|name| !has_column(cells, name)).count(), *index)
+        // A header of one column shows no delimiter, and a spreadsheet quotes only its own one.
+        let best = candidates.min_by_key(|(delimiter, index, cells)| {
+            let missing_count = self.names.iter().filter(|name| !has_column(cells, name)).count();
+            let splits_rows = cells.len() == 1 && used_delimiters.contains(delimiter);
+            (missing_count, *index, splits_rows)
         });
         match best.ok_or(TableErrorKind::NoRows)? {
             header if has_column(&header.2, self.names[0]) => Ok(header),
@@ -158,11 +168,19 @@ mod tests {
     }
 
     #[test]
+    fn reads_a_name_with_a_comma_from_a_file_of_one_column() {
+        for text in ["name\r\nA, B\r\n", "name\n\"A, B\"\n"] {
+            assert_eq!(read_rows(text), Ok(vec![(2, "A, B//".into())]), "{text:?}");
+        }
+    }
+
+    #[test]
     fn names_the_cause_of_each_rejection() {
         for (content, expected) in [
             (&b"name,public_key\n"[..], "no data rows"),
             (b"A,0x1\n", "no column \"name\""),
             (b"A,0x1\nname,public_key\nB,0x2\n", "line 1 is a data row"),
+            (b"A\nname\nB\n", "line 1 is a data row"),
             (b"name,public_key,grup\nA,0x1,g\n", "unknown column \"grup\""),
             (b"name,public_key,Name\nA,0x1,B\n", "columns 1 and 3"),
             (b"name,public_key\nA,B,0x1\n", "line 2 has 3 cells"),

@@ -554,7 +554,10 @@ fn a_new_validator_must_implement_the_rules_of_the_ledger() {
     };
     let genesis = Configuration::read_file(&cluster.get_path("genesis.zkc")).unwrap();
     let status = create_ready_status(public_key, &genesis);
-    let respond = async move |headers: HeaderMap| match headers[ACCEPT] == "application/json" {
+    let respond = async move |headers: HeaderMap| match headers
+        .get(ACCEPT)
+        .is_none_or(|value| value == "application/json")
+    {
         true => {
             serde_json::to_vec(&GatewayDetails { status, newest_rules_version: Some(4) }).unwrap()
         }

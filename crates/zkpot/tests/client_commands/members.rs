@@ -392,3 +392,16 @@ fn reports_by_name_include_a_discarded_bank_that_had_the_name() {
         );
     }
 }
+
+#[test]
+fn two_commands_of_one_round_accept_no_second_spelling_of_a_group() {
+    let cluster = start_slow_cluster();
+    let [first, second] = [("first", "Savings"), ("second", "savings")].map(|(name, group)| {
+        let key = cluster.generate_key(&format!("{name}.key"));
+        format!("member add {REGISTRAR} --name {name} --public-key {key} --group {group}")
+    });
+    cluster.wait_for_next_round();
+    cluster.run_command(first).unwrap();
+    let failure = cluster.get_failure(second);
+    assert!(failure.contains("differs from the group"), "{failure}");
+}

@@ -213,6 +213,24 @@ fn a_proposal_is_refused_while_an_unconfirmed_one_would_overwrite_it() {
 }
 
 #[test]
+fn inspect_names_an_evicted_bank_and_no_new_proposal_evicts_one() {
+    let cluster = start_cluster(2, |_| {});
+    let key = cluster.generate_key("new.key");
+    let hash =
+        propose_edit(&cluster, &format!("add_bank = {{ name = 'new', public_key = '{key}' }}"));
+    let options = "--open-rounds 500 --output draft";
+    cluster.run_command(format!("change propose edits.toml {OPERATOR} {options}")).unwrap();
+    apply_command(
+        &cluster,
+        format!("member replace-key {REGISTRAR} --name bank-0 --public-key {key}"),
+    );
+    let refusal = cluster.run_command(format!("change approve draft {OPERATOR}")).unwrap_err();
+    assert!(refusal.to_string().contains("holds a key"), "{refusal}");
+    let report = cluster.run_command(format!("change inspect {hash} {AUDITOR}")).unwrap();
+    assert_eq!(report["evictions"][0], json!({"remove_bank": {"name": "bank-0"}}));
+}
+
+#[test]
 fn submit_refuses_a_competing_change_as_inspect_predicts() {
     for rules_version in [3, 4] {
         let cluster = Cluster::start_with(Workspace::with_generated_data(), 1, |consortium| {

@@ -1,6 +1,6 @@
 //! What rules version 5 denies to members. Each test also shows that version 4 still replays.
 
-use zkpot_ledger::{RecoveryRequest, Settings};
+use zkpot_ledger::{Participant, RecoveryRequest, Settings};
 
 use super::*;
 
@@ -120,4 +120,40 @@ fn the_last_round_of_version_4_has_none_of_these_rules() {
     let addition =
         ledger.sign_member_edits(&derive_registrar_key(0), enroll_in_group(6, "foreign"));
     assert_eq!(ledger.record_outcomes([addition]), [describe_edited(1, 0)]);
+}
+
+#[test]
+fn a_bank_that_claims_the_key_of_a_proposed_curator_is_evicted() {
+    for rules_version in [4, 5] {
+        let mut ledger = create_ledger_with(rules_version, |_| {});
+        let curator = Participant { name: "desk".into(), public_key: derive_new_public_key(6) };
+        let proposal = ledger.create_proposal(vec![Edit::AddCurator(curator)]);
+        ledger.settle_round(&[ledger.sign_proposal(&proposal, 2)]);
+        ledger
+            .activate_edits(ledger.sign_member_edits(&derive_registrar_key(0), vec![add_bank(6)]));
+        // A proposal that follows the claim could evict a legitimate bank.
+        let result = ledger.check_admission(&ledger.sign_proposal(&proposal, 2));
+        assert_eq!(result.is_ok(), rules_version == 4, "{result:?}");
+        ledger.activate_edits(ledger.sign_approval(&proposal, 2));
+        let newest = ledger.get_newest();
+        assert_eq!(
+            (newest.curators.len(), newest.banks[6].public_key.is_some()),
+            (1, rules_version == 4)
+        );
+    }
+}
+
+#[test]
+fn a_freeze_of_all_banks_leaves_the_reads_of_former_ones() {
+    for rules_version in [4, 5] {
+        let mut ledger = create_ledger_with(rules_version, |_| {});
+        for edit in [
+            Edit::RemoveBank { name: format_name(0) },
+            Edit::FreezeBanks { registrar: "north".into() },
+        ] {
+            ledger.activate_edits(ledger.sign_member_edits(&derive_registrar_key(0), vec![edit]));
+        }
+        let last_key = ledger.get_newest().banks[0].departure.unwrap().last_key;
+        assert_eq!(last_key.is_some(), rules_version == 5);
+    }
 }

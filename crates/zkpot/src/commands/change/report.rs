@@ -73,6 +73,9 @@ impl fmt::Display for Report {
             )?,
         }
         let Some(readiness) = &self.readiness else { return Ok(()) };
+        for edit in &readiness.evictions {
+            writeln!(formatter, "{}", describe_eviction(edit))?;
+        }
         writeln!(formatter, "Required:  {}", readiness.required_approval_count)?;
         writeln!(formatter, "Missing:   {:?}", readiness.missing_approvals)?;
         match &readiness.refusal {
@@ -91,6 +94,10 @@ impl fmt::Display for Report {
             None => writeln!(formatter, "Ready to submit"),
         }
     }
+}
+
+pub fn describe_eviction(edit: &Edit) -> String {
+    format!("Also, because a bank holds one of its keys: {}", describe_edit(edit))
 }
 
 /// What the ledger has made of a change.

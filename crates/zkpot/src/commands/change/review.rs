@@ -4,7 +4,7 @@ use serde::Serialize;
 use zkpot_api::{ApiError, ErrorCode, ProposalStatus};
 use zkpot_client::Session;
 use zkpot_governance::{ChangeDraft, GovernanceError, Subject, review_change};
-use zkpot_ledger::{ACTIVATION_DELAY, ChangeError, ClosedProposal, get_quorum_size};
+use zkpot_ledger::{ACTIVATION_DELAY, ChangeError, ClosedProposal, Edit, get_quorum_size};
 
 use super::Exceptions;
 use super::draft::Draft;
@@ -17,6 +17,9 @@ pub struct Readiness {
     pub missing_approvals: Vec<String>,
     /// Why it would not apply if it were submitted now, or `None` if it would.
     pub refusal: Option<String>,
+    /// The edits that would precede the proposal's, because other banks hold its keys.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub evictions: Vec<Edit>,
     /// Whether nothing but approvals is missing.
     pub is_approvable: bool,
     /// Whether a quorum confirmed that configuration. Otherwise it may be outdated.
@@ -48,6 +51,7 @@ impl Readiness {
         Self {
             required_approval_count: get_quorum_size(parent.validators.len()),
             missing_approvals: missing.map(|validator| validator.name.clone()).collect(),
+            evictions: draft.list_evictions(parent, round + ACTIVATION_DELAY),
             is_approvable: obstacle.is_none(),
             refusal: obstacle.or(find_shortfall(draft, session).map(|e| e.message)).or(too_early),
             is_configuration_confirmed: session.get_reader().has_synchronized(),

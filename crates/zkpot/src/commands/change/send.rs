@@ -21,7 +21,7 @@ use zkpot_output::{Output, get_exit_code};
 use super::DeliveryArguments;
 use super::draft::{ChangeSource, Draft, describe_dropped_key, fetch_open_proposal, fetch_status};
 use super::list::fetch_open_proposals;
-use super::report::{ChangeOutcome, Delivery, DeliveryReport};
+use super::report::{ChangeOutcome, Delivery, DeliveryReport, describe_eviction};
 use super::review::{find_obstacle, find_shortfall, review_draft};
 
 const REVIEW_RETRY_DELAY: Duration = Duration::from_millis(200);
@@ -206,6 +206,14 @@ impl<'a> ChangeSender<'a> {
             Some(_) => return Ok(Plan::WaitAfter(round)),
             None => {}
         }
+        let evictions = draft.file.list_evictions(chain.get_newest(), round + ACTIVATION_DELAY);
+        // Only a claim that follows a proposal is evicted, but `round` still admits it by earlier members.
+        if let (Some(edit), None) = (evictions.first(), &status) {
+            let name = edit.get_bank_name().unwrap_or_default();
+            let message = format!("bank {name:?} holds a key that the proposal assigns");
+            return refuse(ApiError::new(ErrorCode::InvalidChange, message));
+        }
+        evictions.iter().for_each(|edit| eprintln!("warning: {}", describe_eviction(edit)));
         let is_operator = chain.get_newest().is_operator(&key.get_public_key());
         if self.mode != SendMode::Submit && is_operator {
             key.check_signature(&draft.file.add_approval(key)?.signature)?;
