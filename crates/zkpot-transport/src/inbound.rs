@@ -51,6 +51,7 @@ pub(crate) async fn accept_peers(context: Arc<Context>, listener: TcpListener) {
     tls_config.alpn_protocols = list_alpn_protocols();
     tls_config.alpn_protocols.push(zkpot_tls::KEY_PROBE_PROTOCOL.into());
     let tls_config = Arc::new(tls_config);
+    context.peers_set.notified().await;
     loop {
         let (stream, address) = accept_connection(&listener).await;
         let (holder, reservation) = context.handshake_slots.acquire_slot(address.ip());

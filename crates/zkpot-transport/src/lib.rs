@@ -139,6 +139,8 @@ struct Context {
     public_key: PublicKey,
     peers: RwLock<BTreeMap<PublicKey, Arc<Peer>>>,
     endpoints: Mutex<Endpoints>,
+    /// Notified by each call of [`Transport::set_peers`].
+    peers_set: Notify,
     large_frames: LargeFrames,
     handshake_slots: handshake_slots::HandshakeSlots,
     introductions: IntroductionAcceptor,
@@ -228,7 +230,7 @@ struct Peer {
 }
 
 impl Transport {
-    /// Starts to accept connections on `listener`. There are no peers yet.
+    /// Connections wait in the queue of `listener` until the first call of [`Self::set_peers`].
     pub fn start(settings: TransportSettings, listener: TcpListener) -> Self {
         let context = Arc::new(Context {
             large_frames: LargeFrames::new(settings.temporary_directory.clone()),
@@ -239,6 +241,7 @@ impl Transport {
             settings,
             peers: RwLock::default(),
             endpoints: Mutex::default(),
+            peers_set: Notify::new(),
             last_refusal_log: Mutex::default(),
             relay_rate: watch::Sender::new(0),
             piece_queued: Notify::new(),
@@ -257,6 +260,7 @@ impl Transport {
         let mut endpoints = self.context.endpoints.lock();
         endpoints.active = active;
         self.update_links(&endpoints);
+        self.context.peers_set.notify_one();
     }
 
     /// Keeps links to the former members `validators`, for the archive and to download benchmarks.

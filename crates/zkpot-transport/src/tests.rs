@@ -364,14 +364,13 @@ fn rejects_a_peer_of_another_chain() {
 
 /// A validator listens before it has set its peers.
 #[test]
-#[should_panic(expected = "refused before set_peers")]
 fn refuses_no_connection_before_it_knows_its_peers() {
     let network = TestNetwork::new();
-    let (receiver, _sender) = (network.start_transport(1, None), network.start_peer(0, &[1]));
-    for _ in 0..1000 {
-        assert_eq!(receiver.get_metrics().refused_connections.get(), 0, "refused before set_peers");
-        std::thread::sleep(Duration::from_millis(20));
-    }
+    let (receiver, sender) = (network.start_transport(1, None), network.start_peer(0, &[1]));
+    std::thread::sleep(Duration::from_secs(1));
+    assert_eq!(receiver.get_metrics().refused_connections.get(), 0, "refused before set_peers");
+    receiver.transport.set_peers(network.list_endpoints(&[0]));
+    sender.wait_for_connection(1);
 }
 
 #[test]
