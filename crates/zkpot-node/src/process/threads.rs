@@ -4,6 +4,7 @@ use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 
 use rayon::ThreadPoolBuilder;
+use rustix::process::Pid;
 use rustix::time::{ClockId, clock_gettime};
 
 /// A background thread has a third of the default weight of a verifier.
@@ -20,11 +21,18 @@ pub(crate) fn lower_thread_priority(niceness: u8) {
 
 /// Runs `operation` on a new rayon pool, whose threads inherit the caller's nice value. In a shared
 /// pool, a thread that holds a lock could steal a job that waits for the same lock.
+///
+/// The pool uses all cores of the process, even if the caller is pinned to one.
 pub(crate) fn run_at_current_priority<T: Send>(
     thread_name: &'static str,
     operation: impl FnOnce() -> T + Send,
 ) -> T {
-    match ThreadPoolBuilder::new().thread_name(move |_| thread_name.into()).build() {
+    // The pool takes its size and its affinity from the thread that builds it.
+    let (own_cores, process_cores) = (list_allowed_cores(), list_process_cores());
+    set_allowed_cores(&process_cores);
+    let pool = ThreadPoolBuilder::new().thread_name(move |_| thread_name.into()).build();
+    set_allowed_cores(&own_cores);
+    match pool {
         Ok(pool) => pool.install(operation),
         Err(_) => operation(),
     }
@@ -69,9 +77,18 @@ impl CorePinning {
     }
 }
 
-#[cfg(target_os = "linux")]
 fn list_allowed_cores() -> Vec<usize> {
-    let Ok(set) = rustix::thread::sched_getaffinity(None) else { return Vec::new() };
+    list_thread_cores(None)
+}
+
+/// Returns the cores of the main thread, which is never pinned.
+fn list_process_cores() -> Vec<usize> {
+    list_thread_cores(Some(rustix::process::getpid()))
+}
+
+#[cfg(target_os = "linux")]
+fn list_thread_cores(thread_id: Option<Pid>) -> Vec<usize> {
+    let Ok(set) = rustix::thread::sched_getaffinity(thread_id) else { return Vec::new() };
     (0..rustix::thread::CpuSet::MAX_CPU).filter(|&core| set.is_set(core)).collect()
 }
 
@@ -85,7 +102,7 @@ fn set_allowed_cores(cores: &[usize]) {
 }
 
 #[cfg(not(target_os = "linux"))]
-fn list_allowed_cores() -> Vec<usize> {
+fn list_thread_cores(_: Option<Pid>) -> Vec<usize> {
     Vec::new()
 }
 
@@ -95,6 +112,17 @@ fn set_allowed_cores(_: &[usize]) {}
 #[cfg(all(test, target_os = "linux"))]
 mod tests {
     use super::*;
+
+    #[test]
+    fn the_pool_of_a_pinned_thread_uses_all_cores() {
+        let describe_pool = || (list_allowed_cores(), rayon::current_num_threads());
+        let (cores, expected) =
+            (list_allowed_cores(), run_at_current_priority("test", describe_pool));
+        set_allowed_cores(&cores[..1]);
+        assert_eq!(run_at_current_priority("test", describe_pool), expected);
+        assert_eq!(list_allowed_cores(), cores[..1]);
+        set_allowed_cores(&cores);
+    }
 
     #[test]
     fn pins_each_thread_to_another_core_only_if_their_numbers_are_equal() {
