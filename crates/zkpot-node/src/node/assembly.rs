@@ -67,19 +67,24 @@ pub(super) fn assemble_driver(
 ) -> Result<Driver, NodeError> {
     let (clock, store) = (node.inbox.get_clock(), Arc::clone(writer.get_store()));
     let file_descriptor_limit = raise_file_descriptor_limit().min(environment.max_descriptor_count);
+    let launch_ms = clock.get_timestamp().wall_ms;
+    let benchmarks = open_benchmarks(node, config)?;
+    // Round 1 can open during that import. The replica then no longer treats an empty directory as
+    // provisional, so the origin must be decided by the replica's time.
+    let now = clock.get_timestamp();
+    let is_early = launch_ms < store.get_genesis().timing.start_time_ms;
     let origin_tracker = OriginTracker::new(
         node.directory.get_origin_file(),
         Arc::clone(&store),
-        clock.get_timestamp().wall_ms,
+        if is_early { now.wall_ms } else { launch_ms },
         config.allow_late_start,
     )?;
     let durable_state = origin_tracker.load_state()?;
-    let benchmarks = open_benchmarks(node, config)?;
     let (secret_key, boot_id) = (Arc::new(secret_key), BootId(rand::rng().random()));
     let identity =
         zkpot_consensus::Identity { signer: secret_key.clone(), scheme: &ValidatorScheme, boot_id };
-    let replica =
-        Replica::new(identity, config.parameters.clone(), durable_state, clock.get_timestamp());
+    let now = if is_early { now } else { clock.get_timestamp() };
+    let replica = Replica::new(identity, config.parameters.clone(), durable_state, now);
     let assembly = Assembly {
         node,
         config,

@@ -191,6 +191,30 @@ fn a_rebuilt_directory_is_original_at_the_next_start() {
     cluster.start_nodes(0..3);
 }
 
+/// Moves into round 1 once the validator has imported its benchmark to this path.
+struct ImportClock(Arc<dyn crate::WallClock>, std::path::PathBuf, Duration);
+
+impl crate::WallClock for ImportClock {
+    fn get_time(&self) -> std::time::SystemTime {
+        self.0.get_time() + self.2 * self.1.exists().into()
+    }
+}
+
+#[test]
+fn a_new_validator_is_ready_if_round_1_opens_during_the_import_of_its_benchmark() {
+    let mut cluster = TestCluster::new(1, ApiAccess::Plaintext);
+    let settings = &mut cluster.consortium.settings;
+    settings.timing.start_time_ms = settings.timing.round_duration_ms;
+    let offset = Duration::from_millis(settings.timing.start_time_ms);
+    let path = format!("data-0/benchmarks/{}", settings.schedule[0].digest);
+    let clock =
+        Arc::new(ImportClock(cluster.prepare_start().clock, cluster.get_path(&path), offset));
+    let environment = crate::Environment { clock, ..Default::default() };
+    cluster.nodes[0] = Some(crate::Node::start(&cluster.configs[0], environment).unwrap());
+    cluster.start_nodes([0]);
+    cluster.finalize_round(1);
+}
+
 #[test]
 fn a_start_with_an_unset_clock_does_not_make_an_empty_directory_original() {
     for is_restarted in [true, false] {
