@@ -7,15 +7,21 @@ use tokio::time::{Instant, sleep, timeout};
 use zkpot_client::{
     ReadError, SessionError, get_time_ms, wait_for_download_time, wait_for_start_time,
 };
+use zkpot_files::FileFormat;
 use zkpot_ledger::{ACTIVATION_DELAY, Round};
+use zkpot_model::Benchmark;
 
-use super::state::AgentState;
+use super::state::{AgentState, STEP_INTERVAL};
 use crate::BankError;
+use crate::round_choice::compute_remaining_time;
+use crate::shared::SharedState;
 
 /// While the ledger is stalled, the agent synchronizes at this interval.
 const RECORD_TIMEOUT: Duration = Duration::from_secs(10);
 /// With less time until a round opens, a failed download of its benchmark is left to that round.
 const MIN_PREFETCH_INTERVAL_MS: u64 = 2_000;
+/// The least time between two reads of the available memory.
+const MIN_MEMORY_INTERVAL: Duration = Duration::from_millis(100);
 
 /// Learns the configuration changes. `round` is synchronized once a quorum has answered after the last
 /// record that can change it was final. The round's registrations, submissions and download wait only for
@@ -72,6 +78,29 @@ pub(super) async fn synchronize_configuration(
     Ok(())
 }
 
+/// Waits until the benchmark of `round` fits beside the open round's proofs. Returns false if `round` is about
+/// to open first. It then loads its own benchmark, after it has dropped the earlier ones.
+async fn wait_for_memory(state: &AgentState, round: Round) -> bool {
+    let SharedState { benchmarks, proofs, .. } = &*state.shared;
+    // The rows of the open round tell how large the next ones will be. That round may need none.
+    let unknown_time = Instant::now() + compute_remaining_time(state.get_reader(), round - 1) / 8;
+    loop {
+        let fits = match benchmarks.find_max_length() {
+            Some(length) => proofs.has_memory_for_benchmark(length),
+            None => {
+                proofs.has_memory_for_benchmark(Benchmark::MAX_LENGTH)
+                    || round == 1
+                    || (!benchmarks.is_loading() && Instant::now() >= unknown_time)
+            }
+        };
+        let remaining = compute_remaining_time(state.get_reader(), round - 1);
+        if fits || remaining <= MIN_MEMORY_INTERVAL {
+            return fits;
+        }
+        sleep((remaining / 8).clamp(MIN_MEMORY_INTERVAL, STEP_INTERVAL)).await;
+    }
+}
+
 /// Downloads the benchmark that `round`, the next one, starts to use, at a random time.
 pub(super) async fn prefetch_benchmark(
     state: Arc<AgentState>,
@@ -81,6 +110,9 @@ pub(super) async fn prefetch_benchmark(
     let mut download_time = None;
     if let Some(digest) = wait_for_download_time(reader, round).await? {
         benchmarks.remove_unused(digest, round.saturating_sub(2));
+        if !wait_for_memory(&state, round).await {
+            return Ok(());
+        }
         loop {
             let start_time = Instant::now();
             let result = benchmarks.load_benchmark(&state.session, digest, Some(round)).await;

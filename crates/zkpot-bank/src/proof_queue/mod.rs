@@ -38,6 +38,10 @@ use crate::memory::{fix_allocator_thresholds, read_available_memory};
 
 /// The available memory is read at most this often, and only while no proof holds any.
 const MEMORY_READ_INTERVAL: Duration = Duration::from_secs(1);
+/// A benchmark's load holds its chunks or its file's bytes beside the rows, and then its table.
+const LOAD_FACTOR: u64 = 3;
+/// A proof that exceeds this many times its benchmark has room for a load within its own margin.
+const UNKNOWN_PROOF_FACTOR: u64 = 4 * LOAD_FACTOR;
 
 type ProofResult = Result<Transaction, BankError>;
 type Prove = Arc<dyn Fn() -> ProofResult + Send + Sync>;
@@ -98,6 +102,8 @@ struct QueueState {
     capacity: Capacity,
     /// The bytes for all proofs together, and when they were read.
     memory_limit: Option<(u64, Instant)>,
+    /// The most that a proof of the newest round with any has required, and that round.
+    largest_proof: Option<(Round, u64)>,
     next_index: u64,
     jobs: BTreeMap<Priority, Job>,
     executions: BTreeMap<Priority, Execution>,
@@ -158,6 +164,7 @@ impl ProofQueue {
         let state = QueueState {
             capacity: Capacity { core_count, is_divided },
             memory_limit: None,
+            largest_proof: None,
             next_index: 0,
             jobs: BTreeMap::new(),
             executions: BTreeMap::new(),
@@ -181,6 +188,17 @@ impl ProofQueue {
         let (result, end_time) = receiver.await.expect("only `_handle` drops the sender");
         let transaction = result.unwrap_or_else(|payload| resume_unwind(payload))?;
         Ok((transaction, ProofTimer { queue: self.clone(), proof, end_time }))
+    }
+
+    /// Returns whether a benchmark of `length` bytes can be loaded without taking the memory of a proof.
+    pub fn has_memory_for_benchmark(&self, length: u64) -> bool {
+        let proof_bytes = {
+            let state = self.lock_state();
+            let running_bytes = state.executions.keys().map(|p| state.jobs[p].memory_bytes).sum();
+            state.largest_proof.map(|(_, bytes)| bytes.max(running_bytes))
+        };
+        let proof_bytes = proof_bytes.unwrap_or(UNKNOWN_PROOF_FACTOR * length);
+        (self.read_memory)() >= proof_bytes + LOAD_FACTOR * length
     }
 
     /// Returns a warning for each round that is expected to have a late proof.
@@ -207,6 +225,7 @@ impl ProofQueue {
             }
             _ => state.memory_limit.insert(((self.read_memory)(), now)).0,
         };
+        state.largest_proof = state.largest_proof.max(Some((round, required_bytes)));
         if required_bytes > available_bytes {
             let row_count = size.row_count;
             return Err(BankError::OutOfMemory { row_count, required_bytes, available_bytes });

@@ -127,6 +127,16 @@ async fn proofs_start_only_within_the_memory_and_a_later_one_gives_its_memory_up
 }
 
 #[tokio::test]
+async fn a_benchmark_is_loaded_ahead_only_beside_the_memory_of_a_proof() {
+    let queue = ProofQueue::with_limits(1, true, || 1 << 30);
+    let list_answers = || [10, 100, 300].map(|mib: u64| queue.has_memory_for_benchmark(mib << 20));
+    assert_eq!(list_answers(), [true, false, false]);
+    // It requires about 310 MiB.
+    TestProof::queue(&queue, "first", 1, build_size(16, 200_000)).await.finish().await;
+    assert_eq!(list_answers(), [true, true, false]);
+}
+
+#[tokio::test]
 async fn warns_about_the_banks_whose_proofs_would_end_after_the_deadline() {
     let (queue, mut size) =
         (ProofQueue::with_limits(1, true, || MEMORY_LIMIT), build_size(16, 50_000));

@@ -93,6 +93,19 @@ impl BenchmarkCache {
             .retain(|other, entry| *other == digest || entry.last_round >= first_round);
     }
 
+    /// Returns whether any benchmark is being downloaded or read.
+    pub fn is_loading(&self) -> bool {
+        self.benchmark_loads.is_running()
+    }
+
+    /// Returns the bytes of the rows of the largest benchmark in memory, if there is any.
+    pub fn find_max_length(&self) -> Option<u64> {
+        let get_length = |Entry { benchmark, .. }: &Entry| {
+            size_of_val(benchmark.get_features()) + size_of_val(benchmark.get_fractions())
+        };
+        self.lock_entries().values().map(get_length).max().map(|length| length as u64)
+    }
+
     fn find_benchmark(
         &self,
         digest: BenchmarkDigest,

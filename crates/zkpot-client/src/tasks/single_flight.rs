@@ -39,6 +39,11 @@ impl<K: Ord, T: Clone + Send + 'static, E: Clone + Send + 'static> SingleFlight<
 }
 
 impl<K, T, E> SingleFlight<K, T, E> {
+    /// Returns whether any caller waits for an operation.
+    pub fn is_running(&self) -> bool {
+        self.lock_flights().values().any(|flight| flight.upgrade().is_some())
+    }
+
     fn lock_flights(&self) -> MutexGuard<'_, Flights<K, T, E>> {
         self.0.lock().expect("the lock is never held across a panic")
     }
