@@ -13,3 +13,5 @@
 **Tests.** `takes_part_in_the_round_in_which_its_clock_is_corrected`, and the two tests `a_replaced_models_proof_*`.
 
 **Cost.** The downloads of two consecutive rounds can overlap.
+
+**Failed attempts.** The first two versions of the clock's test passed without the fix, because they corrected the clock before any step had started.

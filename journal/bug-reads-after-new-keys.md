@@ -13,3 +13,7 @@
 **Test.** `a_hosted_bank_with_a_new_key_submits_its_registered_model_without_a_read`.
 
 **Cost.** After a thief's registration, and for a new bank behind many other reads, one proof is made and refused. Up to eight more connections to a validator during such reads. If the validators refute the stored registrations of all banks at once, 32 banks a second get their answer at 250 ms, by calculation.
+
+**Runs.** `tests/faults/clients/check_distant_processor.py` passed once with 1,500 banks in rounds of 30 s, which is six times the target's banks for each second of a round. The last receipts came 9 s into the first round
+of the new keys, and 26 s into the first one after the outage, which had to prove within the round on four shared cores. The resident memory rose from 250 MiB in round 2 to 379 in round 15, so this run does not show that it stops growing.
+A first run with 100 banks lost no round either, but failed because its keys were replaced before the first holdout; the script now starts a round later. 5,000 banks were not run.

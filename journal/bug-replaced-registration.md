@@ -11,3 +11,5 @@
 **Tests.** `an_agent_registers_again_after_another_registration_under_its_key`, and `a_hosted_bank_registers_again_after_another_registration_under_its_key`.
 
 **Cost.** One small read for each round and lone agent. Two lone agents with one key and different models now replace each other's registration in each round. A faulty validator that answers first can hide a replacement until the holdout's refusal.
+
+**A changed test.** `an_agent_registers_again_in_the_first_round_of_a_new_key` failed once with this fix, because the agent now also replaces that test's other registration under the old key. It now counts the new key's registrations, and expects one.
