@@ -11,3 +11,6 @@
 **Test.** `uses_the_previous_key_until_the_new_one_is_a_members`.
 
 **Cost.** The previous key stays in memory until the new one counts. A restart in between has only the file.
+
+**A regression.** An independent, model-run test renamed the key and the model of another, not yet active bank onto a hosted bank's files, and the previous key sent that model. A new model now ends the use of the previous key,
+unless the new key is known to be the same bank's. The test is `the_previous_key_does_not_send_a_model_that_came_with_an_unknown_key`.

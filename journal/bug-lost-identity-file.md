@@ -11,3 +11,5 @@
 **Test.** `a_copy_stays_readable_after_its_directory_was_deleted_or_replaced`.
 
 **Cost.** One or two reads of a small file for each access.
+
+**A regression.** The first fix wrote the file's former bytes back. An independent, model-run test found that those can have a replaced passphrase, so the identity is now encrypted again, which `a_running_process_follows_a_change_of_its_passphrase` tests.

@@ -1,9 +1,9 @@
 //! Checks that a saved registration still stands, before a holdout's refusal would show that it does not.
 
-use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
+use std::sync::atomic::{AtomicU64, Ordering};
 
 use zkpot_client::TransactionKind;
-use zkpot_ledger::{Entry, Outcome, Round};
+use zkpot_ledger::{Outcome, Round};
 
 use crate::{Bank, BankError};
 
@@ -14,9 +14,6 @@ pub(crate) struct RegistrationChecks {
     checked_round: AtomicU64,
     /// The last such round whose record lacked one.
     lost_round: AtomicU64,
-    /// Whether the validators have been asked for a hosted bank's registration, and no record has shown
-    /// one of another state directory since. Those records spare it the question in each round.
-    is_confirmed: AtomicBool,
 }
 
 impl RegistrationChecks {
@@ -36,26 +33,11 @@ impl Bank {
         }
     }
 
-    /// Makes the next [`Bank::refute_registration`] of a hosted bank ask the validators, unless the shared
-    /// record of `round` shows that no other state directory has registered in it.
-    pub(crate) fn scan_registrations(&self, round: Round) {
-        let (bank_id, send_log) = (self.session.find_own_bank_id(), self.session.get_send_log());
-        let is_foreign = |Entry { header, outcome }: &Entry| {
-            matches!(outcome, Outcome::Registered { bank, .. } if Some(*bank) == bank_id)
-                && !send_log.may_be_recorded(header).unwrap_or(false)
-        };
-        let results = self.get_reader().find_shared_results(round);
-        if results.is_none_or(|results| results.get_record().record.entries.iter().any(is_foreign))
-        {
-            self.registration_checks.is_confirmed.store(false, Ordering::Relaxed);
-        }
-    }
-
     /// Returns the last round up to `final_round` with a saved registration, if its record does not count
     /// that, after a freeze or a restore of the validators. Each round is looked up once.
     async fn find_lost_registration(&self, final_round: Round) -> Result<Option<Round>, BankError> {
         let (reader, send_log) = (self.get_reader().to_background(), self.session.get_send_log());
-        let RegistrationChecks { checked_round, lost_round, .. } = &*self.registration_checks;
+        let RegistrationChecks { checked_round, lost_round } = &*self.registration_checks;
         let first_round = (checked_round.load(Ordering::Relaxed) + 1)
             .max(reader.get_chain().get_trusted().activation_round);
         let rounds = send_log.list_rounds(TransactionKind::Registration)?.into_iter().rev();
@@ -83,8 +65,9 @@ impl Bank {
     /// Returns whether another state directory has replaced the last saved registration, which a later
     /// holdout would take. A restored chain, or a clock that was ahead, can give that one precedence too.
     async fn is_registration_replaced(&self, final_round: Round) -> Result<bool, BankError> {
-        let is_confirmed = &self.registration_checks.is_confirmed;
-        if is_confirmed.load(Ordering::Relaxed) {
+        // During a failover, the later registration must stay while its agent runs. Only the submissions to a
+        // holdout that admits its model show that, so a hosted bank waits for that holdout's refusal.
+        if self.shared.is_processor {
             return Ok(false);
         }
         let (reader, round) = (self.get_reader(), self.session.get_next_round());
@@ -101,12 +84,8 @@ impl Bank {
             return Ok(false);
         };
         let bank_id = self.get_id(round)?;
-        let permit = self.shared.acquire_background_read_permit().await;
-        // A record that is scanned during the read resets this.
-        is_confirmed.store(self.shared.is_processor, Ordering::Relaxed);
-        let result = reader.is_registration_replaced(final_round, bank_id, saved.commitment).await;
-        drop(permit);
-        let is_replaced = result.inspect_err(|_| is_confirmed.store(false, Ordering::Relaxed))?;
+        let is_replaced =
+            reader.is_registration_replaced(final_round, bank_id, saved.commitment).await?;
         // The answer may be for a round in which this directory has registered since.
         Ok(is_replaced
             && self.find_registration(self.session.get_next_round()).await? == Some(saved))

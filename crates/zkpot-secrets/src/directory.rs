@@ -10,7 +10,6 @@ use age::x25519::Identity;
 use zeroize::Zeroizing;
 use zkpot_files::{
     Access, FileError, FileErrorKind, FileFormat, IfExists, attach_path, list_directory,
-    write_atomically,
 };
 
 use crate::{Keyring, Passphrase, encryption};
@@ -79,16 +78,16 @@ impl SecretDirectory {
         let read_bytes =
             || attach_path(&path, || encryption::read_bytes(&path, MAX_IDENTITY_LENGTH));
         if !exists()? {
-            let result = match &known {
-                // A backup of the directory has copies for the same identity.
-                Some(known) => self.create_directory().and_then(|()| {
-                    write_atomically(&path, &known.file_bytes, Access::OwnerOnly, IfExists::Fail)
-                }),
-                None => match self.select_passphrase()? {
-                    Some(passphrase) => self.create_identity(passphrase, &path),
-                    None => return Ok(None),
-                },
+            // A backup of the directory has copies for the known identity. The passphrase may have changed.
+            let Some(passphrase) = self.select_passphrase()? else {
+                *self.lock_identity() = None;
+                return Ok(None);
             };
+            let result = self.store_identity(
+                known.as_ref().map(|known| &*known.identity),
+                passphrase,
+                &path,
+            );
             match result {
                 // Another thread or process has created one meanwhile.
                 Ok(()) | Err(FileError { kind: FileErrorKind::AlreadyExists, .. }) => {}
@@ -206,14 +205,20 @@ impl SecretDirectory {
         Ok(())
     }
 
-    fn create_identity(&self, passphrase: Passphrase, path: &Path) -> Result<(), FileError> {
+    /// Stores the `known` identity, or else a new one.
+    fn store_identity(
+        &self,
+        known: Option<&Identity>,
+        passphrase: Passphrase,
+        path: &Path,
+    ) -> Result<(), FileError> {
         self.create_directory()?;
         #[allow(
             deprecated,
             reason = "a quantum computer needs the public key, which is never stored; age before 1.3 \
                       cannot read the post-quantum type"
         )]
-        let text = Identity::generate().to_string();
+        let text = known.map_or_else(|| Identity::generate().to_string(), Identity::to_string);
         // The keyring's copy remembers the file's key, so the read needs no second derivation.
         let passphrase = self.keyring.intern_passphrase(passphrase);
         passphrase.write_bytes(text.expose_secret().as_bytes(), path, IfExists::Fail)

@@ -157,7 +157,16 @@ fn a_running_process_follows_a_change_of_its_passphrase() {
     first.write_file("copy", &key).unwrap();
     write_passphrase("new");
     first.with_path(second_path.clone()).write_file("copy", &key).unwrap();
-    for path in [first_path, second_path] {
-        SecretDirectory::new(path, create_keyring("new")).read_file::<SecretKey>("copy").unwrap();
+    SecretDirectory::new(first_path.clone(), create_keyring("new"))
+        .read_file::<SecretKey>("copy")
+        .unwrap();
+    // This directory is deleted before the process has read its identity under the newest passphrase.
+    write_passphrase("newest");
+    fs::remove_dir_all(&first_path).unwrap();
+    first.write_file("copy", &key).unwrap();
+    for (path, passphrase) in [(first_path, "newest"), (second_path, "new")] {
+        SecretDirectory::new(path, create_keyring(passphrase))
+            .read_file::<SecretKey>("copy")
+            .unwrap();
     }
 }

@@ -45,6 +45,11 @@ impl Measurements {
         self.0.insert(bound, self.get_ratio(bound).max(1.25 * ratio));
     }
 
+    /// Returns whether a proof with `bound` has been measured.
+    pub fn has_bound(&self, bound: Duration) -> bool {
+        self.0.contains_key(&bound)
+    }
+
     fn get_ratio(&self, bound: Duration) -> f64 {
         self.0.get(&bound).copied().unwrap_or(1.0)
     }

@@ -7,9 +7,10 @@ use zkpot_ledger::Round;
 
 use super::{Job, Priority, QueueState};
 
-/// A proof counts as feasible if this fraction of its forecast fits before its deadline. Too low a fraction only
-/// keeps smaller proofs from being made a round ahead, whereas too high a one costs a bank its round.
-const FEASIBLE_FRACTION: f64 = 0.5;
+/// Until a proof of its size has been measured, one counts as feasible if this fraction of its estimate fits
+/// before its deadline. Too low a fraction only keeps smaller proofs from being made a round ahead, whereas too
+/// high a one costs a bank its round.
+const UNMEASURED_FRACTION: f64 = 0.5;
 
 /// The urgent proofs come first, and then the others, each by their [`Priority`].
 #[derive(Clone, Copy)]
@@ -29,7 +30,12 @@ impl JobOrder {
     pub fn is_urgent(self, state: &QueueState, priority: &Priority) -> bool {
         self.urgent_round == Some(priority.round) && {
             let (_, duration) = state.forecast_job(priority, self.now);
-            self.now + duration.mul_f64(FEASIBLE_FRACTION) <= state.jobs[priority].deadline
+            let fraction = if state.measurements.has_bound(priority.bound) {
+                1.0
+            } else {
+                UNMEASURED_FRACTION
+            };
+            self.now + duration.mul_f64(fraction) <= state.jobs[priority].deadline
         }
     }
 

@@ -114,11 +114,6 @@ impl LedgerReader {
         }
     }
 
-    /// Returns the results of `round`, if the clones of this reader share them and have them in memory.
-    pub fn find_shared_results(&self, round: Round) -> Option<Arc<RoundResults>> {
-        self.shared_results.as_ref()?.find_results(round)
-    }
-
     fn is_recent_round(&self, round: Round) -> bool {
         self.get_open_round().saturating_sub(round) <= RECENT_ROUND_COUNT
     }

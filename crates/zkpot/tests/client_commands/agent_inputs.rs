@@ -64,14 +64,19 @@ fn registers_its_model_again_after_a_standby_with_the_previous_one_has_stopped()
 }
 
 #[test]
-fn a_hosted_bank_registers_again_after_another_registration_under_its_key() {
-    let cluster = start_cluster(1, 2_000, 0);
+fn the_previous_key_does_not_send_a_model_that_came_with_an_unknown_key() {
+    let cluster = Cluster::start_with(Workspace::with_generated_data(), 1, |_| {});
     host_bank(&cluster, "hosted/north", 0, "model-0");
     let agent = cluster.spawn_command(format!("agent {AUDITOR} --bank-directory hosted"));
-    let first_round = wait_for_event(&agent, "registration", 1)["round"].as_u64().unwrap();
-    wait_for_result(&agent, "north", first_round + 1);
-    let other = cluster.run_command(format!("model register model-1 {}", select_bank(0))).unwrap();
-    wait_for_event(&agent, "registration", other["round"].as_u64().unwrap() + 1);
+    wait_for_result(&agent, "north", 1);
+    cluster.generate_key("new.key");
+    copy_file(&cluster, "new.key", "hosted/north/bank.key");
+    wait_for_error(&agent, "north", "uses the previous key");
+    copy_file(&cluster, "model-1", "hosted/north/model.zkm");
+    wait_for_error(&agent, "north", "has not been added yet");
+    for result in list_events(&agent, "result") {
+        cluster.assert_score(&result, "model-0", "public");
+    }
 }
 
 #[test]

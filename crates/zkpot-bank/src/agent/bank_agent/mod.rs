@@ -310,11 +310,8 @@ impl BankAgent {
         }
         if Arc::ptr_eq(&self.context.bank.session, &self.keys.current) {
             // Otherwise the clock or the stored members may be wrong.
-            if self.progress.synchronized_round == round
-                && self.keys.previous.take().is_some()
-                && let Some(key) = find_public_key(&self.keys.current)
-            {
-                self.tasks.state.identities.remove_previous_key(&self.tasks, key);
+            if self.progress.synchronized_round == round {
+                self.remove_previous_key();
             }
         } else if let Some((_, replacement_round)) = self.keys.previous
             && round > replacement_round + ACTIVATION_DELAY
@@ -322,6 +319,15 @@ impl BankAgent {
             && let Some(key) = find_public_key(&self.keys.current)
         {
             self.report_error(Step::ReadKey, round, BankError::PreviousKeyInUse { key, round });
+        }
+    }
+
+    fn remove_previous_key(&mut self) {
+        if self.keys.previous.take().is_some()
+            && let Some(key) = find_public_key(&self.keys.current)
+        {
+            self.context.bank.session = Arc::clone(&self.keys.current);
+            self.tasks.state.identities.remove_previous_key(&self.tasks, key);
         }
     }
 
@@ -352,6 +358,12 @@ impl BankAgent {
                 self.context.model_path = path;
                 let current = self.context.model_file.get_private_model();
                 if let Some(file) = model_file.filter(|file| file.get_private_model() != current) {
+                    // With a key that is not known to be this bank's, the model may be another bank's too.
+                    if self.keys.current.find_own_bank_id()
+                        != self.context.bank.session.find_own_bank_id()
+                    {
+                        self.remove_previous_key();
+                    }
                     self.context.model_file = file.into();
                     self.change_inputs();
                 }

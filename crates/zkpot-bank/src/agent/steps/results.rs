@@ -49,9 +49,6 @@ impl StepContext {
                 events.push(Event::from_error(round, Step::CheckInclusion, &error.into()));
             }
         }
-        if self.bank.shared.is_processor {
-            self.bank.scan_registrations(round);
-        }
         Ok(StepReport { has_submission: !headers.is_empty(), ..StepReport::complete(events) })
     }
 
