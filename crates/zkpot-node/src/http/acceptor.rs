@@ -436,8 +436,11 @@ impl Acceptor {
         let mut connection = Box::pin(evicted.run_until_cancelled_owned(serving));
         let background_runtime = self.api.background_runtime.clone();
         self.get_runtime(priority).spawn(async move {
-            if moved_to_background.run_until_cancelled(&mut connection).await.is_none() {
-                background_runtime.spawn(connection);
+            // `run_until_cancelled` would give the connection another turn first.
+            tokio::select! {
+                biased;
+                () = moved_to_background.cancelled() => drop(background_runtime.spawn(connection)),
+                _ = &mut connection => {}
             }
         });
     }

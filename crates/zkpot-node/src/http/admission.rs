@@ -124,7 +124,10 @@ impl Api {
             (Arc::clone(&client.quota), client.socket.moved_to_background.is_cancelled());
         let queue_bytes = Arc::clone(&self.queued_request_bytes[usize::from(is_background)]);
         let acquire_permits = async {
-            let queue_slot = quota.acquire_queue_slot().await;
+            let queue_slot = match is_background {
+                true => quota.acquire_background_queue_slot().await,
+                false => quota.acquire_queue_slot().await,
+            };
             [
                 queue_slot,
                 queue_bytes.acquire_many_owned(length as u32).await.expect("it is never closed"),

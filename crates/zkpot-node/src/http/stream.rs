@@ -101,6 +101,11 @@ pub(super) async fn serve_frames(
         if responses.is_empty() || !is_open || session.output.len() >= MAX_OUTPUT_LENGTH {
             session.write_output(&mut writer).await?;
         }
+        // The task moves to the background when it yields, which buffered frames never make it do.
+        // There, the other clients then get a turn.
+        if client.socket.moved_to_background.is_cancelled() {
+            tokio::task::yield_now().await;
+        }
     }
     Ok(())
 }

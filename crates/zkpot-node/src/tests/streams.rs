@@ -1,6 +1,9 @@
 //! Admission on streams, frame by frame.
 
 use std::io::{Read, Write};
+use std::num::NonZeroUsize;
+use std::sync::mpsc;
+use std::time::Duration;
 
 use zkpot_api::{ClientFrame, ErrorCode, STREAM_PROTOCOL, ServerFrame};
 use zkpot_ledger::testing::derive_key;
@@ -13,6 +16,7 @@ use zkpot_proof::get_proof_length;
 use super::cluster::{TestCluster, assert_recorded};
 use super::connections::{BlockingStream, start_with_tls};
 use super::direct::build_admission;
+use super::wait_until;
 use crate::ApiAccess;
 
 pub struct FrameStream(Box<dyn BlockingStream>);
@@ -167,6 +171,45 @@ fn refuses_the_requests_of_a_non_member_and_closes_its_idle_stream() {
         assert_eq!(stream.exchange_request(request.clone()), Err(ErrorCode::Unauthorized));
         assert!(!stream.is_ping_answered());
     }
+}
+
+#[test]
+fn a_stream_leaves_the_foreground_at_the_frame_that_exceeds_its_quota() {
+    let mut cluster = TestCluster::new(1, ApiAccess::Members);
+    cluster.configs[0].api_threads = Some(NonZeroUsize::MIN);
+    cluster.start_nodes([0]);
+    let [mut flooding_stream, mut other_stream] = [0, 1].map(|bank| cluster.connect_bank(bank));
+    // The background thread waits in the second `send`, so only the foreground reads frames.
+    let (sender, receiver) = mpsc::sync_channel(0);
+    let runtime = &cluster.nodes[0].as_ref().unwrap().get_runtimes().background_api;
+    runtime.spawn(async move { [sender.send(()), sender.send(())] });
+    receiver.recv().unwrap();
+
+    let frame = borsh::to_vec(&ClientFrame::Padding(Default::default())).unwrap();
+    flooding_stream.send_bytes(&borsh::to_vec(&frame).unwrap().repeat(3_000));
+    wait_until(|| cluster.get_metrics().requests_past_quota.get() > 0);
+    // The only foreground thread answers after the other stream's turn.
+    assert!(other_stream.is_ping_answered());
+    assert_eq!(cluster.get_metrics().requests_past_quota.get(), 1);
+}
+
+#[test]
+fn a_foreground_request_does_not_wait_for_the_background_requests_of_its_key() {
+    let cluster = start_with_tls();
+    let request = cluster.sign_vote_request(0, &cluster.prove_score(0, 1));
+    let [mut background_stream, mut foreground_stream] =
+        [0; 2].map(|bank| cluster.connect_bank(bank));
+    while cluster.get_metrics().requests_past_quota.get() == 0 {
+        background_stream.send_frames(&[ClientFrame::Padding(Default::default())]);
+        std::thread::sleep(Duration::from_millis(1));
+    }
+    let _blocker = cluster.nodes[0].as_ref().unwrap().workers.block_background_workers();
+    let frames = (1..=4).map(|number| ClientFrame::Request(number, request.clone()));
+    background_stream.send_frames(&Vec::from_iter(frames));
+    assert!(background_stream.is_ping_answered());
+    // The key earns the tokens for another request.
+    std::thread::sleep(Duration::from_millis(100));
+    assert!(foreground_stream.exchange_request(request).is_ok());
 }
 
 /// Members' connections have earned the address credits for handshakes in the foreground.

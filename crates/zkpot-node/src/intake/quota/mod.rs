@@ -71,6 +71,8 @@ pub(crate) struct Quota {
     pub background_read_slot: Arc<Semaphore>,
     last_invalid_signature: Mutex<Option<Instant>>,
     queue_slots: Arc<Semaphore>,
+    /// A round waits for a foreground request, so that must never wait for one in the background.
+    background_queue_slots: Arc<Semaphore>,
     restore_slots: Arc<Semaphore>,
     /// The start of the last turn that a download of this client has reserved.
     pub download_turn_time: tokio::sync::Mutex<tokio::time::Instant>,
@@ -93,6 +95,7 @@ impl Default for Quota {
             background_read_slot: Arc::new(Semaphore::new(1)),
             last_invalid_signature: Mutex::default(),
             queue_slots: Arc::new(Semaphore::new(MAX_QUEUED_REQUEST_COUNT)),
+            background_queue_slots: Arc::new(Semaphore::new(MAX_QUEUED_REQUEST_COUNT)),
             restore_slots: Arc::new(Semaphore::new(MAX_RESTORE_COUNT)),
             download_turn_time: tokio::time::Instant::now().into(),
         }
@@ -155,6 +158,12 @@ impl Quota {
             Some(slot) => slot,
             None => slots.acquire_owned().await.expect("the semaphore is never closed"),
         }
+    }
+
+    /// Equals [`Self::acquire_queue_slot`] for a request in the background, which borrows no slot.
+    pub async fn acquire_background_queue_slot(&self) -> OwnedSemaphorePermit {
+        let slot = Arc::clone(&self.background_queue_slots).acquire_owned().await;
+        slot.expect("the semaphore is never closed")
     }
 
     /// Waits until this client may have another pruned round or holdout restored.
