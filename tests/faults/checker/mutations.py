@@ -177,7 +177,7 @@ def list_mutations(baseline):
     yield "late_is_refused", select_kind("direct"), set_field("start", lambda time: time + 30)
     yield "repeated_requests", select_kind("direct", label="repeat"), set_error("late")
     yield "witnesses_count", select_kind("direct", has_witnesses=True), set_error("late")
-    yield "notice_counts", select_kind("direct", label="notice"), set_error("late")
+    yield "notice_counts", lambda event: "notice_time" in event, set_error("late")
     yield "explicit_errors", votes, set_error(None)
     yield "true_error_codes", votes, set_error("invalid_proof")
     other_ids = itertools.cycle(baseline.transactions)
