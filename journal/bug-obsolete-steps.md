@@ -15,3 +15,6 @@
 **Cost.** The downloads of two consecutive rounds can overlap.
 
 **Failed attempts.** The first two versions of the clock's test passed without the fix, because they corrected the clock before any step had started.
+
+**Two regressions,** found by an independent, model-run test. A proof that had started a round ahead was cancelled for a slower successor even once its round was open; it now races that successor too, which
+`a_proof_that_started_ahead_is_sent_if_a_slow_model_replaces_it_in_the_open_round` tests. And a clock that was ahead for 2 s cancelled the open round's proof, so that limit is now a timeout on the monotonic clock. No test in the suites covers the second.

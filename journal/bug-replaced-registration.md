@@ -16,3 +16,5 @@
 
 **Undone for hosted banks.** They had the same check at first. An independent, model-run test found that the earlier of two overlapping processors then took the registration back: the later one cannot submit its new model
 before the next holdout, so it looked stopped. A hosted bank again waits for a holdout's refusal.
+
+**Without a submission,** the agent at first asked about a round that was not final yet, and got no answer. An independent, model-run test found that. It now asks about the round before; no test in the suites covers this.

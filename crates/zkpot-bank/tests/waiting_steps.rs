@@ -11,7 +11,7 @@ use std::time::Duration;
 use tempfile::TempDir;
 use tokio::time::{sleep, timeout};
 use zkpot_bank::{Agent, Bank, Event, OutcomeName, ProgressEvent, SendOptions};
-use zkpot_client::{Session, TransactionKind};
+use zkpot_client::{Session, TransactionKind, get_time_ms};
 use zkpot_files::{FileFormat, IfExists};
 use zkpot_ledger::testing::{TestConsortium, derive_key};
 use zkpot_ledger::{Edit, Evaluation, Round, ScheduledBenchmark, Signer};
@@ -87,6 +87,43 @@ async fn a_replaced_models_proof_for_the_open_round_does_not_delay_a_smaller_suc
     let [slow, fast] =
         [&[32][..], &[]].map(|units| create_population().train_bank_model(0, units, 0).unwrap());
     replace_model_during_proof(1, slow, fast).await;
+}
+
+#[tokio::test]
+async fn a_proof_that_started_ahead_is_sent_if_a_slow_model_replaces_it_in_the_open_round() {
+    let size = ForestSize { tree_count: 2, leaf_count: 4, depth: 2 };
+    let [first, slow] = [0, 1].map(|index| {
+        create_population().train_bank_forest(index, size, ClassWeight::Ratio(1.0)).unwrap()
+    });
+    // Round 2 opens in 3 s.
+    let (cluster, directory) = start_cluster(1, &first, |consortium| {
+        consortium.settings.timing.round_duration_ms = 40_000;
+        consortium.settings.timing.start_time_ms -= 37_000;
+    })
+    .await;
+    let (model_path, opening_ms) =
+        (directory.path().join("model.zkm"), cluster.genesis.timing.get_deadline_ms(1));
+    let (_resume_sender, resume_receiver) = std::sync::mpsc::channel::<()>();
+    let (resume_receiver, slow, replaced_path) =
+        (Mutex::new(resume_receiver), Mutex::new(Some(slow)), model_path.clone());
+    let bank =
+        Bank::open(&directory.path().join("bank.toml")).unwrap().with_progress(move |event| {
+            if !matches!(event, ProgressEvent::Proving { round: 2, .. }) {
+                return;
+            }
+            let Some(slow) = slow.lock().unwrap().take() else {
+                return resume_receiver.lock().unwrap().recv().unwrap_or_default();
+            };
+            std::thread::sleep(Duration::from_millis(opening_ms.saturating_sub(get_time_ms())));
+            slow.write_file(&replaced_path, IfExists::Replace).unwrap();
+            // The agent reads the file within a second.
+            std::thread::sleep(Duration::from_secs(3));
+        });
+    let run = Agent::new(bank, &model_path).unwrap().run_rounds(Round::MAX, |event| match event {
+        Event::Submission(report) if report.header.round == 2 => Err(report.outcome),
+        _ => Ok(()),
+    });
+    assert_eq!(timeout(TIMEOUT, run).await, Ok(Err(OutcomeName::Saved)));
 }
 
 #[tokio::test]

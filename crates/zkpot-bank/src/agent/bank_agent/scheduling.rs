@@ -109,13 +109,15 @@ impl BankAgent {
         if needs_registration && !self.is_running(Step::Register) {
             self.start_step(Step::Register, round, |context, _| context.register_model(round));
         }
-        // The preparation is making the same proof.
+        if needs_submission {
+            self.unchecked_rounds.insert(round);
+        }
+        // The preparation is making the same proof, and sends it if the model is replaced meanwhile.
         if needs_submission && !self.running_steps.contains(&(Step::Prepare, round)) {
             let reported_ids = self.open_round.reported_ids.clone();
             self.start_step(Step::Submit, round, |context, inputs| {
                 context.submit_model(round, reported_ids, inputs)
             });
-            self.unchecked_rounds.insert(round);
         }
     }
 
@@ -148,7 +150,10 @@ impl BankAgent {
         let max_count = MAX_UNWRITTEN_EVENT_COUNT + state.shared.get_bank_count();
         if state.events.count_unwritten_events() >= max_count {
             self.wake_later();
-        } else if !self.running_steps.contains(&(Step::Submit, round)) {
+        } else if [Step::Prepare, Step::Submit]
+            .iter()
+            .all(|step| !self.running_steps.contains(&(*step, round)))
+        {
             self.start_step(Step::CheckInclusion, round, |c, _| c.check_inclusion(round, bank_id));
         }
     }

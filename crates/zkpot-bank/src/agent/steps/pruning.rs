@@ -14,7 +14,9 @@ impl StepContext {
         round: Round,
         has_submission: bool,
     ) -> Result<StepReport, BankError> {
-        let refused_cutoff_round = Box::pin(self.bank.refute_registration(round)).await;
+        // Without a submission, nothing has waited for the record of `round`.
+        let final_round = round - Round::from(!self.bank.get_reader().is_known_final(round));
+        let refused_cutoff_round = Box::pin(self.bank.refute_registration(final_round)).await;
         if !self.bank.shared.is_processor {
             self.bank.get_reader().get_connections().close_idle_connections();
         }

@@ -2,8 +2,10 @@
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
+use std::time::Duration;
 
 use futures::future::BoxFuture;
+use tokio::time::timeout;
 use zkpot_api::ErrorCode;
 use zkpot_client::TransactionKind;
 use zkpot_ledger::{Round, RoundBenchmark, Signer, Transaction, TransactionId};
@@ -36,22 +38,43 @@ impl StepContext {
     ) -> Result<StepReport, BankError> {
         // `submit_model` reports any other failure, if it persists once the round is open.
         let selection = Box::pin(self.plan_submission(round));
-        if let Some(Some((_, selection @ (benchmark, model)))) =
-            &inputs.clone().run_until_obsolete(|open| open > round, selection).await
-            && (self.bank.shared.is_processor
-                || matches!(model.model.get_shape(), ModelShape::Forest(_)))
-        {
-            let proof = Box::pin(self.bank.prove_ahead(round, *benchmark, model));
-            tokio::select! {
-                result = inputs.clone().run_until_obsolete(|open| open > round + 1, proof) => {
-                    if let Some(Err(error @ BankError::ProofAfterDeadline(_))) = result {
-                        return Err(error);
-                    }
-                }
-                _ = self.wait_for_successor(round, selection, inputs) => {}
-            }
+        let selection = inputs.clone().run_until_obsolete(|open| open > round, selection).await;
+        let Some((plan, selection)) = selection.flatten().filter(|(_, (_, model))| {
+            self.bank.shared.is_processor
+                || matches!(model.model.get_shape(), ModelShape::Forest(_))
+        }) else {
+            return Ok(StepReport::complete([]));
+        };
+        let proof = self.bank.prove_ahead(round, selection.0, &selection.1);
+        let mut proof = Box::pin(timeout(self.compute_max_duration(round), proof));
+        let (context, next_plan, next, inputs) = tokio::select! {
+            result = &mut proof => return match result {
+                Ok(Err(error @ BankError::ProofAfterDeadline(_))) => Err(error),
+                _ => Ok(StepReport::complete([])),
+            },
+            successor = self.wait_for_successor(round, &selection, inputs) => successor,
+        };
+        if self.bank.get_reader().get_open_round() < round {
+            return Ok(StepReport::complete([]));
         }
-        Ok(StepReport::complete([]))
+        // The round has opened meanwhile, so this step sends the first proof that ends.
+        let max_duration = self.compute_max_duration(round);
+        let successor = timeout(max_duration, context.prove_selection(next_plan, next, inputs));
+        let ProvedSubmission { context, plan, submission } = tokio::select! {
+            Ok(Ok(())) = proof => {
+                let submission = self.bank.find_or_prove(round, selection.0, &selection.1).await?;
+                ProvedSubmission { context: self.clone(), plan, submission }
+            }
+            Ok(Ok(proved)) = successor => proved,
+            else => return Ok(StepReport::complete([])),
+        };
+        Box::pin(context.release_submission(&plan, submission, &BTreeSet::new())).await
+    }
+
+    /// Returns how long the download and the proof for `round` may take. A proof ends at the deadline, but a
+    /// download goes on until the next round's step can have joined it. A later step of the clock ends neither.
+    fn compute_max_duration(&self, round: Round) -> Duration {
+        self.bank.compute_remaining_time(round + 1)
     }
 
     /// Returns `None` if `round` admits no model, or after any failure.
@@ -134,9 +157,12 @@ impl StepContext {
         if !self.bank.shared.is_processor {
             self.bank.get_submitter().open_connections(round);
         }
-        // A proof ends at the deadline. A download goes on until the next round's step can have joined it.
-        let proof = self.prove_selection(plan, selection, inputs.clone());
-        match inputs.run_until_obsolete(|open| open > round + 1, proof).await.transpose()? {
+        let max_duration = self.compute_max_duration(round);
+        match timeout(max_duration, self.prove_selection(plan, selection, inputs))
+            .await
+            .ok()
+            .transpose()?
+        {
             Some(ProvedSubmission { context, plan, submission }) => {
                 context.release_submission(&plan, submission, &reported_ids).await
             }
