@@ -12,3 +12,6 @@
 The tests edit the files of XGBoost 3.2. Real models of 1.0.2 gave 0 differences for both cases, and the script with a file of 1.2.1 gave none. Releases 1.2.1 and 1.4.2 themselves did not run under NumPy 2.
 
 **Cost.** `--iterations` on such an old booster needs the attribute, also if it is 1.
+
+**Review.** The first fix assumed that a classifier which stops early is no random forest. An independent, model-run test refuted that with `XGBRFClassifier` of 1.3.3, which imported as one tree. The classifier's
+type now decides (`test_old_random_forest_of_xgboost_that_stopped_early_keeps_all_trees`).

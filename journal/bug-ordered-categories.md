@@ -15,3 +15,6 @@ A first version counted the schema's quantiles in the list. It failed, because t
 **Tests.** `test_ordered_categories_with_unused_levels_are_requested`; `test_unordered_categories_beside_a_flag_need_no_statement` guards the two rules.
 
 **Cost.** More imports need `--categories`; see [the random pipelines](random-pipelines.md).
+
+**Review.** An independent, model-run test still got 255 of 714 differences if most rows had no level, beside a plain categorical feature and a constant one. The second rule now needs an actual assignment of
+all lists to unordered categories, and no constant feature (`test_ordered_categories_that_most_rows_lack_are_requested`).

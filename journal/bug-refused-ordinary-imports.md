@@ -15,3 +15,7 @@
 because they list each unseen integer; they need a split on ranges in the model file. Both have an expected failure.
 
 **Cost.** None.
+
+**Review.** An independent, model-run test found that the newly accepted float64 pipeline differed from scikit-learn on 50 of 2,261 flagged rows, and equalled ONNX Runtime. skl2onnx omits scikit-learn's rounding to float32, which decides
+a value midway between two training values. Such an export is now refused if that rounding changes over five predictions (`test_float64_export_that_differs_from_its_forest_is_refused`), also behind a `ColumnTransformer`, where 0.5.0
+gave the same other model. A NaN bound of `Clip` is refused again; that has no test. Two further refusals that it found are known issues.

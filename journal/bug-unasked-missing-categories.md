@@ -20,4 +20,14 @@ Asking about every unnamed category beside empty cells would close it. It was re
 **Tests.** In `python/tests/test_own_preprocessing.py`: `test_code_for_empty_cells_of_a_numeric_column_is_requested`, `test_plain_integer_for_*`, `test_word_for_empty_cells_is_requested`, `test_empty_cells_of_the_validation_rows_raise_the_question`,
 `test_stated_category_that_the_model_lacks_is_refused` and `test_code_like_a_rare_category_is_requested_if_the_labels_favour_it`.
 
-**Cost.** More questions, and up to four predictions of 4,096 rows for each table and column that has unnamed categories and empty cells.
+**Cost.** More questions, and one more prediction of up to 8,192 rows of each table, if a column has unnamed categories and empty cells.
+
+## Review
+
+An independent, model-run test of these fixes found three faults.
+
+| Fault | Fix | Test |
+| --- | --- | --- |
+| Validation rows with a literal -999 made it count as named beside the benchmark's empty cells: 466 of 970 flagged rows differed. | Each table is examined alone. | `test_code_for_empty_cells_of_a_numeric_column_is_requested` |
+| The labels' test predicted all trees four times for each column: 21 CPU-s instead of 1.1 with 200 columns. With 1,200 tests it also asked about a model of random labels. | One pass follows a tree again only if its path meets an empty cell, which took 1.4 s. The limit grows with the logarithm of the number of tests. | The reviewer's script; no test is timed. |
+| A true statement was refused if no split distinguished its category from a new one. | An encoder's keys and negative plain integers count, and only the labels can contradict a statement about XGBoost's plain integers. | `test_stated_category_that_only_an_encoder_lists_is_accepted` |

@@ -14,7 +14,7 @@ from sklearn.compose import make_column_transformer
 from sklearn.ensemble import RandomForestClassifier
 from sklearn.linear_model import LogisticRegression
 from sklearn.pipeline import make_pipeline
-from sklearn.preprocessing import OrdinalEncoder, StandardScaler
+from sklearn.preprocessing import OneHotEncoder, OrdinalEncoder, StandardScaler
 from test_categories import CLASSIFIERS, check_refusal, generate_coded_rows
 from test_estimators import BOOSTERS
 from zkpot import Benchmark, InputError, Model
@@ -85,8 +85,9 @@ def test_code_for_empty_cells_of_a_numeric_column_is_requested(name, code):
     rows["fraud"] = ((rows["code"] != code) & (rows["amount"] > 4)).astype(int)
     classifier = fit_classifier(name, rows)
     benchmark = Benchmark.from_rows(remove_code(rows, code).astype({"code": float}), "fraud")
-    with pytest.raises(InputError, match="missing_categories"):
-        Model.from_estimator(classifier, benchmark)
+    for validation in [None, rows]:
+        with pytest.raises(InputError, match="missing_categories"):
+            Model.from_estimator(classifier, benchmark, validation=validation)
     model = Model.from_estimator(classifier, benchmark, missing_categories={"code": str(code)})
     assert (model.predict(benchmark) == classifier.predict(split_labels(rows)[0])).all()
 
@@ -293,3 +294,87 @@ def test_xgboost_with_four_digit_plain_categories_is_imported():
     benchmark = Benchmark.from_rows(rows, "fraud", categorical_columns=["code"])
     model = Model.from_estimator(classifier, benchmark, input_columns=["amount", "code"])
     assert (model.predict(benchmark) == classifier.predict(features.to_numpy())).all()
+
+
+def test_ordered_categories_that_most_rows_lack_are_requested():
+    rows = generate_coded_rows([0, 1, 2, 3, 4, 5]).astype({"code": int})
+    rows["code"] *= rows.index % 4 == 0
+    rows = rows.assign(mcc=np.resize(MERCHANT_CODES, len(rows)), constant=0)
+    rows["fraud"] = (rows["code"] > 2).astype(int)
+    features = split_labels(rows)[0]
+    codes = features["code"].mask(features["code"] == 0)
+    features["code"] = pd.Categorical(codes, range(1, 7), ordered=True)
+    classifier = clone(BOOSTERS["lightgbm"])
+    classifier.fit(features, rows["fraud"], categorical_feature=["mcc"])
+    with pytest.raises(InputError, match="categories"):
+        Model.from_estimator(classifier, Benchmark.from_rows(rows, "fraud"))
+
+
+def test_old_random_forest_of_xgboost_that_stopped_early_keeps_all_trees(tmp_path):
+    rows = generate_coded_rows([1, 2, 3]).astype({"code": int})
+    classifier = clone(BOOSTERS["xgboost"])
+    classifier.set_params(num_parallel_tree=8, n_estimators=1, learning_rate=1, base_score=0.3)
+    features, labels = split_labels(rows)
+    document = json.loads(classifier.fit(features, labels).get_booster().save_raw("json"))
+    del document["learner"]["gradient_booster"]["model"]["gbtree_model_param"]["num_parallel_tree"]
+    wrapper = json.dumps({"type": "XGBRFClassifier", "n_estimators": 8})
+    document["learner"]["attributes"] = {"best_iteration": "0", "scikit_learn": wrapper}
+    path, benchmark = tmp_path / "model.json", Benchmark.from_rows(rows, "fraud")
+    path.write_text(json.dumps({**document, "version": [1, 3, 3]}))
+    check_refusal(path, benchmark, "")
+    assert (Model.load(path.with_suffix(".zkm")).predict(benchmark) == labels).all()
+
+
+def write_onnx(pipeline, features, directory):
+    path = directory / "model.onnx"
+    path.write_bytes(skl2onnx.to_onnx(pipeline, features[:1]).SerializeToString())
+    return path
+
+
+def test_float64_export_that_differs_from_its_forest_is_refused(tmp_path):
+    rng = np.random.default_rng(0)
+    rows = pd.DataFrame(rng.integers(100, size=(4000, 3)), columns=["a", "b", "c"], dtype=float)
+    rows["fraud"] = (np.sin(rows["a"]) + rng.logistic(size=len(rows)) > 0).astype(int)
+    features, labels = split_labels(rows[:2000])
+    pipeline = make_pipeline(StandardScaler(), RandomForestClassifier(9, random_state=0))
+    path = write_onnx(pipeline.fit(features, labels), features, tmp_path)
+    check_refusal(path, Benchmark.from_rows(rows, "fraud"), "rounds them to float32")
+
+
+def test_stated_category_that_only_an_encoder_lists_is_accepted(tmp_path):
+    rows = generate_coded_rows([0, 1, 2, 7]).astype({"code": np.float32, "amount": np.float32})
+    rows["fraud"] |= (rows["code"] == 7) & (rows["amount"] > 4)
+    encoder = OrdinalEncoder(handle_unknown="use_encoded_value", unknown_value=-1)
+    columns = make_column_transformer((encoder, ["code"]), ("passthrough", ["amount"]))
+    pipeline = make_pipeline(columns, RandomForestClassifier(5, random_state=0))
+    path = write_onnx(pipeline.fit(*split_labels(rows)), split_labels(rows)[0], tmp_path)
+    rows = rows[rows["code"] != 7].replace({"code": {0: np.nan}})
+    benchmark = Benchmark.from_rows(rows, "fraud", categorical_columns=["code"])
+    check_refusal(path, benchmark, "", "--missing-category=code=0", "--missing-value=nan")
+    assert (Model.load(path.with_suffix(".zkm")).predict(benchmark) == rows["fraud"]).all()
+
+
+@pytest.mark.xfail(raises=InputError, strict=True, reason="the file lacks the last features")
+def test_catboost_without_its_last_feature_takes_all_input_columns():
+    rows = generate_coded_rows([1, 2]).astype({"code": int}).assign(constant=1)
+    features, labels = split_labels(rows)
+    classifier = clone(BOOSTERS["catboost"]).fit(features.to_numpy(), labels)
+    classifier.drop_unused_features()
+    benchmark = Benchmark.from_rows(rows, "fraud")
+    Model.from_estimator(classifier, benchmark, input_columns=list(features))
+
+
+@pytest.mark.xfail(raises=InputError, strict=True, reason="all columns are converted")
+def test_validation_rows_may_have_an_extra_column_of_any_type():
+    rows = generate_coded_rows(["pos", "web"])
+    validation = rows.assign(band=pd.cut(rows["amount"], 3))
+    benchmark = Benchmark.from_rows(rows, "fraud")
+    Model.from_estimator(fit_classifier("lightgbm", rows), benchmark, validation=validation)
+
+
+@pytest.mark.xfail(raises=InputError, strict=True, reason="the export casts NaN to an integer")
+def test_one_encoder_may_read_a_categorical_column_with_nan_and_a_numeric_one():
+    rows = generate_coded_rows([None, 1, 2]).astype({"code": float})
+    pipeline = make_pipeline(OneHotEncoder(handle_unknown="ignore"), LogisticRegression())
+    benchmark = Benchmark.from_rows(rows, "fraud", categorical_columns=["code"])
+    Model.from_estimator(pipeline.fit(*split_labels(rows)), benchmark)

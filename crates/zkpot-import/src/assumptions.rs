@@ -177,6 +177,13 @@ impl ImportedModel {
         if self.is_class_order_assumed {
             check_class_order(&count_outcomes(benchmark, &predictions))?;
         }
+        if let Some(rounded) = self.may_round_inputs.then(|| forest.round_inputs()).flatten() {
+            let pairs = rounded.predict_labels(benchmark, values).into_iter().zip(&predictions);
+            let changed_row_count = pairs.filter(|(first, second)| first != *second).count();
+            if changed_row_count > TOLERATED_CHANGE_COUNT {
+                return Err(UnstatedFact::InputPrecision { changed_row_count });
+            }
+        }
         for column in &self.hashed_columns {
             column.check_hashes(forest, benchmark, values, &predictions)?;
         }

@@ -28,6 +28,8 @@ pub struct ImportedModel {
     pub(crate) unstated_column_indexes: Vec<usize>,
     /// Whether neither the file nor the user says which class is positive.
     pub(crate) is_class_order_assumed: bool,
+    /// Whether the library may round the trees' inputs to float32, although the file does not.
+    pub(crate) may_round_inputs: bool,
     /// The index of each column whose unnamed categories are read as a sentinel, and that number.
     pub(crate) sentinel_columns: Vec<(usize, f64)>,
     /// The same for each column in which a `missing_value` of NaN limits the sentinel to empty
@@ -61,6 +63,7 @@ impl ImportedModel {
             missing_value_record: MissingValueRecord::Complete,
             unstated_column_indexes: Vec::new(),
             is_class_order_assumed: false,
+            may_round_inputs: false,
         }
     }
 }

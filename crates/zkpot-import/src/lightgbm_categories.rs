@@ -53,8 +53,15 @@ pub(super) fn assign_lists(
     let domains = descriptions.iter().map(|text| Domain::parse_description(text));
     let domains: Vec<_> =
         domains.collect::<Option<_>>().ok_or(ImportError::Malformed { item: "feature_infos" })?;
-    let categorical_count =
-        domains.iter().filter(|domain| matches!(domain, Domain::Codes(_))).count();
+    let mut categorical_features =
+        domains.iter().enumerate().filter(|(_, domain)| matches!(domain, Domain::Codes(_)));
+    // A constant feature would take any list that the rule below denies to its own.
+    let may_all_be_unordered = !domains.iter().any(|domain| matches!(domain, Domain::Unused))
+        && lists.iter().all(|list| {
+            categorical_features.any(|(index, domain)| {
+                can_be_codes(domain, list, columns.find_column(index).ok(), builder)
+            })
+        });
     let list_ranges = Vec::from_iter(
         lists
             .iter()
@@ -73,7 +80,7 @@ pub(super) fn assign_lists(
                 values.end() < levels.start() || levels.end() < values.start()
             });
             // The column's mean rules the list out only if each list may be an unordered category's.
-            let is_plain = lists.len() <= categorical_count
+            let is_plain = may_all_be_unordered
                 && codes.contains(&column.centre)
                 && !levels.contains(&column.centre);
             !is_disjoint && !is_plain

@@ -5,15 +5,15 @@
 //! has one code for all categories that it does not name. So only the user can tell.
 
 use std::cmp::Reverse;
-use std::collections::{BTreeSet, HashSet};
+use std::collections::{BTreeMap, BTreeSet, HashSet};
 
-use zkpot_model::{Benchmark, FeatureColumn, FeatureSchema, MAX_CATEGORY_COUNT, MISSING_CODE};
+use zkpot_model::{Benchmark, FeatureSchema, MAX_CATEGORY_COUNT, MISSING_CODE, to_code};
 use zkpot_tables::{
     CategoryMatcher, OriginalValues, USUAL_SENTINELS, format_numeral, is_marker, to_key,
 };
 use zkpot_train::{
-    ANY_NUMBER, OriginalRows, SourceForest, SourceModel, SourceTest, TOLERATED_CHANGE_COUNT,
-    hash_category, is_placeholder,
+    ANY_NUMBER, OriginalRows, SourceForest, SourceModel, SourceSplit, SourceTest, hash_category,
+    is_placeholder,
 };
 
 use crate::imported_model::ImportedModel;
@@ -32,8 +32,8 @@ const MAX_SMALL_CATEGORY_COUNT: usize = 20;
 /// splits separate from an empty cell.
 const TRIED_CATEGORY_COUNT: usize = 3;
 const MAX_COUNTED_SPLIT_COUNT: usize = 1 << 10;
-/// The most rows with an empty cell on which each is tried.
-const MAX_TRIED_ROW_COUNT: usize = 1 << 12;
+/// The most rows with an empty cell on which they are tried.
+const MAX_TRIED_ROW_COUNT: usize = 1 << 13;
 /// The standard deviations of a sign test from which the labels favour a category for empty cells.
 const MIN_SIGN_DEVIATION_COUNT: f64 = 3.0;
 
@@ -95,29 +95,27 @@ impl ImportedModel {
         stated_text: Option<&String>,
     ) -> Option<UnnamedCodes> {
         let column = &schema.get_columns()[column_index];
-        let (mut texts, lists_unseen_integers) = match &self.source {
+        let (mut texts, has_integer_sets) = match &self.source {
             SourceModel::Network(network) if network.get_imputed_value(column_index).is_some() => {
                 return None;
             }
             SourceModel::Network(_) => {
                 (self.source.list_unnamed_categories(schema, column_index), false)
             }
-            SourceModel::Forest(forest) => (
-                forest.list_unnamed_categories(column_index, column),
-                self.missing_value_record != MissingValueRecord::Complete
-                    && (self
-                        .file_forest
-                        .as_deref()
-                        .unwrap_or(forest)
-                        .iter_number_splits(column_index))
-                    .any(|split| matches!(split.test, SourceTest::InSet(_))),
-            ),
+            SourceModel::Forest(forest) => {
+                let is_set = |split: &SourceSplit| matches!(split.test, SourceTest::InSet(_));
+                let file_forest = self.file_forest.as_deref().unwrap_or(forest);
+                let has_sets = file_forest.iter_number_splits(column_index).any(is_set);
+                (forest.list_unnamed_categories(column_index, column), has_sets)
+            }
         };
+        let lists_unseen_integers =
+            has_integer_sets && self.missing_value_record != MissingValueRecord::Complete;
         let reads_any_number = texts.remove(ANY_NUMBER);
         let hashed_texts = find_hashed_texts(&mut texts);
         texts.extend(hashed_texts);
-        let numbers = Vec::from_iter(texts.iter().filter_map(|text| parse_number(text)));
-        if numbers.iter().any(|&number| self.source.is_imputed_category(column_index, number)) {
+        let mut numbers = texts.iter().filter_map(|text| parse_number(text));
+        if numbers.any(|number| self.source.is_imputed_category(column_index, number)) {
             return None;
         }
         let bound_texts = self.categories.texts.get(column_index).into_iter().flatten();
@@ -125,14 +123,19 @@ impl ImportedModel {
             let key = to_key(text);
             let is_stated = |other: &String| to_key(other) == key;
             let names = column.get_categories().unwrap_or_default();
-            // Such sets show their largest category only by ending below it.
-            let last_number = numbers.iter().copied().reduce(f64::max).map(|max| max + 1.0);
+            // No set of plain integers can have a negative one.
+            let is_unlisted_number = |number: f64| match &self.source {
+                SourceModel::Forest(forest) => {
+                    forest.has_number_key(column_index, number) || number < 0.0 && has_integer_sets
+                }
+                SourceModel::Network(_) => false,
+            };
             if is_marker(text.trim())
                 || reads_any_number
                 || texts.iter().any(is_stated)
                 || bound_texts.clone().any(is_stated)
                 || !CategoryMatcher::new(names).list_spellings(text).is_empty()
-                || lists_unseen_integers && parse_number(text) == last_number
+                || parse_number(text).is_some_and(is_unlisted_number)
             {
                 return None;
             }
@@ -157,10 +160,26 @@ impl ImportedModel {
     /// Refuses the model if it has a category that may be its code for a missing value. Other
     /// misreadings also leave categories unnamed, so this follows [`Self::check_assumptions`].
     pub fn check_unnamed_codes(&self, row_sets: &[RowSet]) -> Result<(), UnstatedFact> {
+        let mut found_codes = BTreeMap::new();
+        for &(benchmark, values) in row_sets {
+            let mut fills = Vec::new();
+            for codes in &self.unnamed_codes {
+                let (code, candidates) = self.examine_column(codes, benchmark);
+                match code {
+                    Some(code) => _ = found_codes.entry(codes.column_index).or_insert(code),
+                    None => {
+                        fills.extend(candidates.into_iter().map(|text| (codes.column_index, text)))
+                    }
+                }
+            }
+            if let (SourceModel::Forest(forest), true) = (&self.source, found_codes.is_empty()) {
+                found_codes.extend(select_favoured_fills(forest, fills, benchmark, values));
+            }
+        }
         let columns = row_sets[0].0.get_schema().get_columns();
         let mut matches = self.unnamed_codes.iter().filter_map(|codes| {
-            let column = &columns[codes.column_index];
-            Some((column.name.clone(), codes, self.find_likeliest_code(codes, column, row_sets)?))
+            let code = found_codes.get(&codes.column_index)?.to_string();
+            Some((columns[codes.column_index].name.clone(), codes, code))
         });
         let Some((name, codes, code)) = matches.next() else { return Ok(()) };
         Err(match codes.absent_text.clone() {
@@ -172,26 +191,28 @@ impl ImportedModel {
         })
     }
 
-    fn find_likeliest_code(
+    /// Returns the one of `codes` that looks most like a code for a missing value beside the rows of
+    /// `benchmark`. If none does, it returns those on which the labels are to be consulted.
+    fn examine_column<'a>(
         &self,
-        codes: &UnnamedCodes,
-        column: &FeatureColumn,
-        row_sets: &[RowSet],
-    ) -> Option<String> {
+        codes: &'a UnnamedCodes,
+        benchmark: &Benchmark,
+    ) -> (Option<&'a str>, Vec<&'a str>) {
         let UnnamedCodes { column_index, separated_texts, other_texts, .. } = codes;
-        let has_empty_cells = row_sets.iter().any(|(rows, _)| has_empty_cells(rows, *column_index));
+        let column = &benchmark.get_schema().get_columns()[*column_index];
+        let has_empty_cells = has_empty_cells(benchmark, *column_index);
         // A full schema names every frequent category, and a numeric column has a code for each number.
         // Only empty cells could be misread there.
         if !has_empty_cells
             && column.get_categories().is_none_or(|names| names.len() >= MAX_CATEGORY_COUNT)
         {
-            return None;
+            return (None, Vec::new());
         }
         let mut texts = Vec::from_iter(separated_texts.union(other_texts));
         let named = column.get_categories().map(NamedCategories::new).unwrap_or_else(|| {
             // The values of the rows are the categories of a numeric column.
-            let cells = row_sets.iter().flat_map(|(rows, _)| iter_codes(rows, *column_index));
-            let cells = HashSet::<_>::from_iter(cells.filter(|&code| code != MISSING_CODE));
+            let cells = iter_codes(benchmark, *column_index).filter(|&code| code != MISSING_CODE);
+            let cells = HashSet::<_>::from_iter(cells);
             let occurs = |number| cells.contains(&column.encode_value(number));
             texts.retain(|text| !parse_number(text).is_some_and(occurs));
             let names = cells.iter().map(|&code| column.decode_value(code).to_string());
@@ -203,8 +224,11 @@ impl ImportedModel {
         };
         let mut suspects = texts.clone();
         suspects.retain(|text| named.may_be_code(text) || has_empty_cells && named.is_complete());
-        suspects.retain(|text| !codes.lists_unseen_integers || parse_number(text) > named.max);
-        // The message names the likeliest one.
+        // Such sets need not have the stated category, so only the labels can contradict it.
+        suspects.retain(|text| {
+            !codes.lists_unseen_integers
+                || codes.absent_text.is_none() && parse_number(text) > named.max
+        });
         suspects.sort_by_cached_key(|text| {
             let magnitude = parse_number(text).map_or(u64::MAX, |number| number.abs() as u64);
             Reverse((named.may_be_code(text), magnitude))
@@ -213,47 +237,53 @@ impl ImportedModel {
             separated_texts.contains(*text)
                 || forest.is_some_and(|forest| forest.has_split_between(*column_index, text))
         };
-        let code = suspects.into_iter().find(is_separated).or_else(|| {
-            let forest = forest.filter(|_| has_empty_cells)?;
-            find_favoured_category(forest, *column_index, &texts, row_sets)
-        });
-        code.cloned()
+        let code = suspects.into_iter().find(is_separated).map(String::as_str);
+        let Some(forest) = forest.filter(|_| has_empty_cells && code.is_none()) else {
+            return (code, Vec::new());
+        };
+        let counts = forest.count_separating_splits(*column_index, &texts, MAX_COUNTED_SPLIT_COUNT);
+        let mut candidates =
+            Vec::from_iter(counts.into_iter().zip(texts).filter(|entry| entry.0 > 0));
+        candidates.sort_by_key(|&(count, _)| Reverse(count));
+        (None, candidates.iter().take(TRIED_CATEGORY_COUNT).map(|entry| entry.1.as_str()).collect())
     }
 }
 
-/// Returns one of `texts` with which `forest` predicts the labels of the rows that have an empty cell in
-/// the column at `column_index` clearly better than with a missing value.
-fn find_favoured_category<'a>(
+/// Returns those of `fills`, each a column's index and a category, with which `forest` predicts the labels
+/// of the rows that have an empty cell there clearly better than with a missing value.
+fn select_favoured_fills<'a>(
     forest: &SourceForest,
-    column_index: usize,
-    texts: &[&'a String],
-    row_sets: &[RowSet],
-) -> Option<&'a String> {
-    let counts = forest.count_separating_splits(column_index, texts, MAX_COUNTED_SPLIT_COUNT);
-    let mut candidates = Vec::from_iter(counts.into_iter().zip(texts).filter(|entry| entry.0 > 0));
-    candidates.sort_by_key(|&(count, _)| Reverse(count));
-    candidates.truncate(TRIED_CATEGORY_COUNT);
-    row_sets.iter().filter(|_| !candidates.is_empty()).find_map(|&(benchmark, values)| {
-        let cells = iter_codes(benchmark, column_index).enumerate();
-        let row_indexes = cells.filter(|&(_, code)| code == MISSING_CODE).map(|(index, _)| index);
-        let row_indexes = Vec::from_iter(row_indexes);
-        let step = row_indexes.len().div_ceil(MAX_TRIED_ROW_COUNT).max(1);
-        let row_indexes = Vec::from_iter(row_indexes.into_iter().step_by(step));
-        let (rows, labels) = (OriginalRows::new(benchmark, values), benchmark.get_labels());
-        let predictions = forest.predict_rows(&rows, &row_indexes);
-        candidates.iter().map(|&(_, &text)| text).find(|text| {
-            let alternatives = forest.predict_filled_rows(&rows, &row_indexes, column_index, text);
-            let changes = (row_indexes.iter().zip(&predictions).zip(alternatives))
-                .filter(|((_, prediction), alternative)| *prediction != alternative)
-                .map(
-                    |((&index, _), alternative)| if alternative == labels[index] { 1 } else { -1 },
-                );
-            let (change_count, gain) =
-                changes.fold((0, 0), |(count, gain), change| (count + 1, gain + change));
-            change_count > TOLERATED_CHANGE_COUNT
-                && f64::from(gain) >= MIN_SIGN_DEVIATION_COUNT * (change_count as f64).sqrt()
-        })
-    })
+    fills: Vec<(usize, &'a str)>,
+    benchmark: &Benchmark,
+    values: Option<&OriginalValues>,
+) -> Vec<(usize, &'a str)> {
+    if fills.is_empty() {
+        return fills;
+    }
+    let rows = benchmark.get_features().chunks(benchmark.get_feature_count()).enumerate();
+    let rows =
+        rows.filter(|(_, row)| fills.iter().any(|fill| to_code(row[fill.0]) == MISSING_CODE));
+    let row_indexes = Vec::from_iter(rows.map(|(index, _)| index));
+    let step = row_indexes.len().div_ceil(MAX_TRIED_ROW_COUNT).max(1);
+    let row_indexes = Vec::from_iter(row_indexes.into_iter().step_by(step));
+    let changes =
+        forest.list_fill_changes(&OriginalRows::new(benchmark, values), &row_indexes, &fills);
+    // The rows that each fill makes wrong, and right.
+    let mut counts = vec![[0.0; 2]; fills.len()];
+    for (fill_index, row_index, label) in changes {
+        counts[fill_index][usize::from(label == benchmark.get_labels()[row_index])] += 1.0;
+    }
+    // The chance that any of the tests errs stays about that of one.
+    let min_square = MIN_SIGN_DEVIATION_COUNT.powi(2) + 2.0 * (fills.len() as f64).ln();
+    let is_favoured =
+        |[losses, gains]: [f64; 2]| gains - losses > (min_square * (gains + losses)).sqrt();
+    fills
+        .into_iter()
+        .zip(counts)
+        .filter(|entry| is_favoured(entry.1))
+        .map(|entry| entry.0)
+        .rev()
+        .collect()
 }
 
 /// What the categories that a schema names in one column look like.

@@ -113,9 +113,15 @@ pub enum UnstatedFact {
     )]
     UnnamedCode { name: String, code: String, other_names: Vec<String> },
     #[error(
-        "the model has no category {text:?} in column {name:?}, but has {code}, which may stand for a \
-         missing value; state one of its categories with --missing-category COLUMN=TEXT. If they are \
-         all ordinary, pass --missing-category COLUMN"
+        "the graph gives its trees float64 values, but scikit-learn rounds them to float32, which \
+         changes {changed_row_count} predictions; fit and export the pipeline on float32 columns, or \
+         pass it to the Python package"
+    )]
+    InputPrecision { changed_row_count: usize },
+    #[error(
+        "the model's file has no category {text:?} in column {name:?}, but has {code}, which may stand \
+         for a missing value; state the right one with --missing-category COLUMN=TEXT. If {text:?} is \
+         right, no split distinguishes it from a new category, so pass --missing-category COLUMN"
     )]
     AbsentMissingCategory { name: String, text: String, code: String },
 }

@@ -100,6 +100,20 @@ struct Wrapper {
     #[serde(rename = "classes_")]
     classes: Option<Vec<Label>>,
     num_parallel_tree: Option<u32>,
+    n_estimators: Option<u32>,
+    /// The estimator's class, before release 1.4.
+    #[serde(rename = "type")]
+    class_name: Option<String>,
+}
+
+impl Wrapper {
+    fn get_parallel_tree_count(&self) -> Option<u32> {
+        match self.class_name.as_deref() {
+            Some("XGBRFClassifier") => self.n_estimators,
+            Some("XGBClassifier") => self.num_parallel_tree.or(Some(1)),
+            _ => self.num_parallel_tree,
+        }
+    }
 }
 
 fn deserialize_present<'de, D: serde::Deserializer<'de>>(
@@ -207,7 +221,9 @@ pub(super) fn import_forest(
     let wrapper = learner.attributes.scikit_learn.as_ref().map(|json| {
         serde_json::from_slice::<Wrapper>(&replace_non_finite_numbers(json.as_bytes()))
     });
-    let Wrapper { missing, classes, num_parallel_tree } = wrapper.transpose()?.unwrap_or_default();
+    let wrapper = wrapper.transpose()?.unwrap_or_default();
+    let num_parallel_tree = wrapper.get_parallel_tree_count();
+    let Wrapper { missing, classes, .. } = wrapper;
     decision.classes = classes.and_then(|labels| super::json::to_texts(labels).try_into().ok());
     let mut ensemble = read_ensemble(learner.gradient_booster)?;
     let tree_count = count_predicting_trees(
@@ -303,21 +319,12 @@ fn count_predicting_trees(
         parse_count(&ensemble.gbtree_model_param.num_parallel_tree, "num_parallel_tree")?
             .or(parse_count(&attributes.num_parallel_tree, "num_parallel_tree")?)
             .or(wrapper_parallel_count.map(|count| count as usize))
-            .or(tree_limit.zip(best).map(|(limit, best)| limit / best))
-            // A classifier that stops early is no random forest, and saves that parameter if it has one.
-            .or((best.is_some() && attributes.scikit_learn.is_some()).then_some(1));
+            .or(tree_limit.zip(best).map(|(limit, best)| limit / best));
     let iteration_size = parallel_count.unwrap_or(1).max(1) * class_count;
     let actual = ensemble.trees.len().div_ceil(iteration_size);
     let iteration_count = match (options.iteration_count, best) {
         (Some(expected), _) if expected > actual => {
             return Err(ImportError::IterationCount { expected, actual });
-        }
-        // Whole iterations of several trees would need a divisor of the count.
-        (Some(count), _)
-            if parallel_count.is_none()
-                && (2..=actual / count.max(1)).any(|divisor| actual.is_multiple_of(divisor)) =>
-        {
-            return Err(unsupported::XGBOOST_PARALLEL_TREES);
         }
         (Some(count), _) => count,
         (None, Some(best)) if best < actual && attributes.scikit_learn.is_none() => {
@@ -325,6 +332,12 @@ fn count_predicting_trees(
         }
         (None, best) => best.unwrap_or(actual).min(actual),
     };
+    // Whole iterations of several trees would need a divisor of their number.
+    if parallel_count.is_none()
+        && (2..=actual / iteration_count.max(1)).any(|divisor| actual.is_multiple_of(divisor))
+    {
+        return Err(unsupported::XGBOOST_PARALLEL_TREES);
+    }
     Ok(iteration_count * iteration_size)
 }
 

@@ -67,10 +67,14 @@ pub(crate) fn import_graph(
     if let Some(state) = &interpreter.forest {
         let stated_categories = options.index_categories(schema);
         let column_indexes = 0..schema.get_feature_count();
+        let missing_value_record = infer_missing_value_record(graph, producer_name);
         return Ok(ImportedModel {
+            // Any other record is that of XGBoost or LightGBM.
+            may_round_inputs: producer_name == "skl2onnx"
+                && missing_value_record == MissingValueRecord::Complete,
             is_column_order_assumed,
             is_class_order_assumed,
-            missing_value_record: infer_missing_value_record(graph, producer_name),
+            missing_value_record,
             unstated_column_indexes: column_indexes
                 .filter(|index| !stated_categories.contains_key(index))
                 .collect(),

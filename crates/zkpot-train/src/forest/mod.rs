@@ -5,6 +5,7 @@ mod builder;
 pub(crate) mod category_hash;
 mod cutting;
 mod error;
+mod fills;
 mod float16_inputs;
 mod histogram;
 pub(crate) mod input;
@@ -33,6 +34,7 @@ pub use self::error::SourceForestError;
 use self::input::CategoryIds;
 pub use self::input::{Cell, ForestInput, Operation};
 pub(crate) use self::sum_ranges::{SumBuffers, SumRanges};
+use crate::input_type::InputType;
 use crate::original_rows::OriginalRows;
 
 /// The most input values that a thread holds. One-hot encoders can give thousands per row.
@@ -122,6 +124,22 @@ impl SourceForest {
         self
     }
 
+    /// Returns the forest that rounds each input to float32, unless all have that type or a narrower one.
+    pub fn round_inputs(&self) -> Option<Self> {
+        let is_wide = |input: &ForestInput| {
+            let last_type = input.operations.iter().rev().find_map(|operation| match operation {
+                Operation::Convert(input_type) => Some(*input_type),
+                _ => None,
+            });
+            last_type == Some(InputType::Float64)
+        };
+        let mut forest = self.inputs.iter().any(is_wide).then(|| self.clone())?;
+        for input in &mut forest.inputs {
+            input.operations.push(Operation::Convert(InputType::Float32));
+        }
+        Some(forest)
+    }
+
     /// Returns the CatBoost forest that gives `hash` to each cell of a column that has none.
     pub fn with_default_hash(mut self, column_index: usize, hash: i32) -> Self {
         for input in self.inputs.iter_mut().filter(|input| input.column_index == column_index) {
@@ -203,19 +221,13 @@ impl SourceForest {
 
     /// Returns the predictions for the rows at `row_indexes`.
     pub fn predict_rows(&self, rows: &OriginalRows, row_indexes: &[usize]) -> Vec<bool> {
-        InputConverter::new(self, rows).predict_rows(rows, row_indexes)
-    }
-
-    /// Equals [`Self::predict_rows`] if each missing cell of the column at `column_index` had `text`.
-    pub fn predict_filled_rows(
-        &self,
-        rows: &OriginalRows,
-        row_indexes: &[usize],
-        column_index: usize,
-        text: &str,
-    ) -> Vec<bool> {
-        let fill = Some((column_index, text));
-        InputConverter { fill, ..InputConverter::new(self, rows) }.predict_rows(rows, row_indexes)
+        let converter = InputConverter::new(self, rows);
+        let block_row_count =
+            Forest::BLOCK_ROW_COUNT.min(MAX_BLOCK_VALUE_COUNT.div_ceil(self.inputs.len().max(1)));
+        let blocks = row_indexes.par_chunks(block_row_count);
+        let sums =
+            blocks.flat_map_iter(|indexes| converter.compute_sums(&rows.select_rows(indexes)));
+        sums.map(|sum| sum >= self.min_sum).collect()
     }
 
     /// Returns how far the sum exceeds the threshold for each row of `values`, which are some of `rows`.
@@ -276,8 +288,6 @@ struct InputConverter<'a> {
     forest: &'a SourceForest,
     /// For each input on a categorical column, its value for each category and then for any other.
     category_values: Vec<Option<Vec<f64>>>,
-    /// The index of a column, and the category that its missing cells get.
-    fill: Option<(usize, &'a str)>,
 }
 
 impl<'a> InputConverter<'a> {
@@ -288,16 +298,7 @@ impl<'a> InputConverter<'a> {
                 categories.iter().map(|name| Cell::Category(name)).chain([Cell::OtherCategory]);
             Some(cells.map(|cell| input.compute_value(cell, &forest.category_ids, stack)).collect())
         });
-        Self { forest, category_values: category_values.collect(), fill: None }
-    }
-
-    fn predict_rows(&self, rows: &OriginalRows, row_indexes: &[usize]) -> Vec<bool> {
-        let SourceForest { inputs, min_sum, .. } = self.forest;
-        let block_row_count =
-            Forest::BLOCK_ROW_COUNT.min(MAX_BLOCK_VALUE_COUNT.div_ceil(inputs.len().max(1)));
-        let blocks = row_indexes.par_chunks(block_row_count);
-        let sums = blocks.flat_map_iter(|indexes| self.compute_sums(&rows.select_rows(indexes)));
-        sums.map(|sum| sum >= *min_sum).collect()
+        Self { forest, category_values: category_values.collect() }
     }
 
     /// Returns the sum of the leaves for each row of `values`.
@@ -318,16 +319,9 @@ impl<'a> InputConverter<'a> {
         let SourceForest { inputs, category_ids, .. } = self.forest;
         let mut stack = Vec::new();
         let columns = inputs.iter().zip(&self.category_values).map(|(input, category_values)| {
-            let fill = self.fill.filter(|&(column_index, _)| column_index == input.column_index);
-            let fill_value = fill.map(|(_, text)| {
-                input.compute_value(Cell::Category(text), category_ids, &mut stack)
-            });
             Vec::from_iter(values.column(input.column_index).iter().map(|&value| {
-                match (category_values, fill_value) {
-                    (_, Some(fill_value)) if value.is_nan() => fill_value,
-                    (Some(table), _) if !value.is_nan() => {
-                        table[(value as usize).min(table.len() - 1)]
-                    }
+                match category_values {
+                    Some(table) if !value.is_nan() => table[(value as usize).min(table.len() - 1)],
                     _ => input.compute_value(Cell::Number(value), category_ids, &mut stack),
                 }
             }))

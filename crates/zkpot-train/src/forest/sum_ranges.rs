@@ -41,7 +41,7 @@ impl<'a> SumRanges<'a> {
         cell_values: &[Vec<f64>],
         SumBuffers { input_values, operands, node_indexes }: &mut SumBuffers,
     ) -> Option<[bool; 2]> {
-        let InputConverter { forest, category_values, .. } = &self.converter;
+        let InputConverter { forest, category_values } = &self.converter;
         input_values.resize(forest.inputs.len(), Vec::new());
         let mut is_separated = false;
         for (index, (input, values)) in forest.inputs.iter().zip(&mut *input_values).enumerate() {

@@ -27,6 +27,16 @@ impl SourceForest {
         inputs.map(|input| input.column_index).collect()
     }
 
+    /// Returns whether an encoder of the column at `column_index` has the number `value` as a key.
+    pub fn has_number_key(&self, column_index: usize, value: f64) -> bool {
+        let inputs = self.inputs.iter().filter(|input| {
+            input.column_index == column_index && input.operations.contains(&Operation::ReadNumber)
+        });
+        inputs.flat_map(|input| &input.operations).any(|operation| {
+            matches!(operation, Operation::Lookup { entries, .. } if entries.iter().any(|entry| entry.0 == value))
+        })
+    }
+
     /// Returns the categories outside `column` that some split sends to another side than a
     /// category that the model has never seen. A numeric `column` names none.
     pub fn list_unnamed_categories(

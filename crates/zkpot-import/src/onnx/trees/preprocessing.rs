@@ -180,6 +180,9 @@ fn clip_features(node: &mut Node, mut tensor: Tensor) -> Result<Tensor, NodeErro
             .get_attribute(name)
             .map(|bound| Tensor::from_scalar(bound.float.into(), tensor.data_type));
         if let Some(bound) = node.load_optional_input(index)?.or(attribute) {
+            if bound.elements.iter().any(|element| element.get_number().is_ok_and(f64::is_nan)) {
+                return Err(NodeError::NonFinite);
+            }
             tensor = apply_operation(node, operation, [&tensor, &bound], tensor.data_type)?;
         }
     }
