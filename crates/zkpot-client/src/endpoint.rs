@@ -51,6 +51,8 @@ pub(crate) const REPORT_WAIT: Duration = Duration::from_secs(2);
 const MAX_CONCURRENT_REQUESTS: usize = 512;
 /// A read without a response is repeated after this time, which leaves 2 s of the shortest timeout.
 const REPEAT_DELAY: Duration = Duration::from_secs(3);
+/// An upload of this length fits the timeout of an ordinary request on any usable link.
+const MAX_POOLED_BODY_LENGTH: usize = 16 << 10;
 
 /// The limits on one response.
 #[derive(Clone, Copy)]
@@ -519,25 +521,26 @@ impl Endpoint {
         release: BenchmarkRelease,
         file: Bytes,
     ) -> Result<(), RequestError> {
-        self.upload_file(paths::BENCHMARK, digest, release, file, &UploadProgress::default()).await
+        self.upload_file(paths::BENCHMARK, digest, release, file, None).await
     }
 
-    /// Like [`Endpoint::store_benchmark`], by the route with the path `template`.
+    /// Like [`Endpoint::store_benchmark`], by the route with the path `template`. A `file` that is long,
+    /// or whose `progress` is measured, gets a connection of its own.
     pub(crate) async fn upload_file(
         &self,
         template: &str,
         digest: BenchmarkDigest,
         release: BenchmarkRelease,
         file: Bytes,
-        progress: &UploadProgress,
+        progress: Option<&UploadProgress>,
     ) -> Result<(), RequestError> {
         let request = self.build_request(Method::PUT, template, &[&digest]).query(&release);
-        if !file.is_empty() {
+        if file.len() > progress.map_or(MAX_POOLED_BODY_LENGTH, |_| 0) {
             let request = self.pool.build_request(Method::PUT, &request.path, file)?;
-            return self.pool.send_upload(request, progress).await;
+            return self.pool.send_upload(request, progress.unwrap_or(&Default::default())).await;
         }
-        self.fetch_value(request, Limits { timeout: LARGE_RESPONSE.timeout, ..SMALL_RESPONSE })
-            .await
+        let limits = Limits { timeout: LARGE_RESPONSE.timeout, ..SMALL_RESPONSE };
+        self.fetch_value(RequestBuilder { body: file, ..request }, limits).await
     }
 
     pub(crate) fn close_idle_connections(&self) {

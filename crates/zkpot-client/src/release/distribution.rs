@@ -247,7 +247,7 @@ impl Distribution {
         let mut first_failure_time = None;
         loop {
             let result = endpoint
-                .upload_file(route, self.digest, self.release, body.clone(), progress)
+                .upload_file(route, self.digest, self.release, body.clone(), Some(progress))
                 .await;
             let is_transient = result.as_ref().is_err_and(|error| {
                 matches!(error.get_code(), None | Some(ReleaseTooEarly | Recovering | Overloaded))
