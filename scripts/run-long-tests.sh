@@ -43,6 +43,7 @@ run_faults() {
   for script in tests/faults/old_logs/{frame,missing,proof}_*.py tests/faults/clients/silent_*.py; do
     python3 "$script" target/release/zkpot || status=1
   done
+  ZKPOT_LONG_TESTS=1 .ci/checks/known-bugs.sh || status=1
   return "$status"
 }
 

@@ -73,7 +73,7 @@ TEST_LANES = [
     Lane(12, select_checks("client-commands")),
     Lane(4, select_checks("explorer", "minimal-client", "ci-guards")),
     Lane(8, select_checks("card-data")),
-    Lane(4, select_checks("known-bugs")),
+    Lane(8, select_checks("known-bugs")),
     Lane(12, select_test_group("compute")),
     Lane(4, select_checks("constant-time", "processor")),
     Lane(4, select_checks("upgrade")),

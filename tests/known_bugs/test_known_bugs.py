@@ -2,6 +2,7 @@
 
 A script takes the zkpot binary, and 400 ports from BASE_PORT. It prints `BUG: ` and exits with 1 if its bug shows,
 and exits with 0 if not, with 2 if its harness failed, and with 77 if it lacks a privilege. `--control` leaves its trigger out.
+The scripts in `limits/` take minutes on five idle cores, and run only with ZKPOT_LONG_TESTS=1.
 """
 
 import os
@@ -18,8 +19,9 @@ REPOSITORY = DIRECTORY.parents[1]
 BINARY_DIRECTORY = REPOSITORY / "target/release"
 FIRST_PORT = 16_000
 PORTS_PER_WORKER = 400
-CORES_PER_WORKER = 2
-TIMEOUT_SECONDS = 400
+IS_LONG_RUN = os.environ.get("ZKPOT_LONG_TESTS") == "1"
+CORES_PER_WORKER = 5 if IS_LONG_RUN else 2
+TIMEOUT_SECONDS = 900 if IS_LONG_RUN else 400
 # Many triggers must fall into a window of a round, which a run can miss.
 MAX_RUN_COUNT = 3
 
@@ -35,7 +37,8 @@ def list_scripts():
         sources = "".join(sibling.read_text() for sibling in path.parent.glob("*.py"))
         return f"from {path.stem} import" in sources or f"import {path.stem}\n" in sources
 
-    return [path for path in sorted(DIRECTORY.glob("*/*.py")) if not is_imported(path)]
+    paths = [path for path in sorted(DIRECTORY.glob("*/*.py")) if (path.parent.name == "limits") == IS_LONG_RUN]
+    return [path for path in paths if not is_imported(path)]
 
 
 def run_script(script, temporary_directory):
@@ -47,10 +50,11 @@ def run_script(script, temporary_directory):
     environment = {
         **os.environ,
         "BASE_PORT": str(FIRST_PORT + worker_index * PORTS_PER_WORKER),
-        "PYTHONPATH": str(DIRECTORY.parent),
+        "PYTHONPATH": f"{DIRECTORY.parent}:{DIRECTORY.parent}/faults/checker",
         "TMPDIR": str(temporary_directory),
     }
-    command = ["taskset", "-c", core_list, sys.executable, script, BINARY_DIRECTORY / "zkpot"]
+    command = ["taskset", "-c", core_list, REPOSITORY / ".ci/isolate-network"]
+    command += [sys.executable, script, BINARY_DIRECTORY / "zkpot"]
     output_path = temporary_directory / "output.txt"
     with output_path.open("wb") as output_file:
         process = subprocess.Popen(command, env=environment, stdout=output_file, start_new_session=True)
