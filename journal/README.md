@@ -192,10 +192,13 @@ its writing, so [the manual](../README.md#manual) is the authority on today's be
 - [An independent trial of relayed proofs](independent-trial-relays.md)
 - [Fault tests that changed with batches](changed-fault-tests-batches.md)
 - [Fault tests that changed with relays and edits of the members](changed-fault-tests-relays.md)
+- [Independent trials for release 0.6](independent-trials-0.6.md)
+- [Comparing imports with a bank's own preprocessing](random-pipelines.md)
 
 ## Bugs
 
 - [Removed keys kept reading the ledger](bug-access-after-removal.md)
+- [A passphrase file that was added to a running hosted bank was ignored](bug-added-passphrase-file.md)
 - [A change of all peer addresses stranded validators](bug-address-change-strands-validators.md)
 - [A record listed a proof that no validator held](bug-admission-without-proof.md)
 - [The agent missed a change that became final late](bug-agent-misses-late-change.md)
@@ -204,8 +207,10 @@ its writing, so [the manual](../README.md#manual) is the authority on today's be
 - [A request to a recovering validator lost its arrival](bug-arrival-during-recovery.md)
 - [Audits ignored and erased the hashes of earlier audits](bug-audit-log-evidence.md)
 - [A pruned validator that lost its log never finished its backfill](bug-backfill-after-lost-log.md)
+- [A bank beyond its quota cost another its round, or held the record](bug-background-clients-delay-foreground.md)
 - [A bank could be the curator of a scheduled holdout](bug-bank-curates-scheduled-holdout.md)
 - [Two banks in one state directory took each other's files](bug-banks-share-state-directory.md)
+- [A refusal inside a batch response kept its control characters](bug-batch-refusal-prints-escapes.md)
 - [A rolling rebuild lost released benchmarks, and their index by schema](bug-benchmarks-lost-in-rebuild.md)
 - [A blocked standard error stopped a validator](bug-blocked-standard-error.md)
 - [`bootstrap_peers` overrode later changes](bug-bootstrap-peers-override-changes.md)
@@ -216,73 +221,103 @@ its writing, so [the manual](../README.md#manual) is the authority on today's be
 - [A checkpoint erased the verified changes](bug-checkpoint-erases-changes.md)
 - [CI passed checks that did not run](bug-ci-passes-without-tests.md)
 - [An outage published a benchmark that was only for comparison](bug-comparison-benchmark-published.md)
+- [Valid additions of banks made every validator exit](bug-configuration-outgrows-decoder.md)
 - [A curator reported errors while validators of release 0.2 ran beside newer ones](bug-curator-errors-beside-release-0.2.md)
 - [The curator ignored Parquet directories and symbolic links](bug-curator-ignores-inputs.md)
 - [The curator left rounds without a new holdout](bug-curator-skips-rounds.md)
 - [Damage to the oldest record stopped the backfill for good](bug-damage-during-record-backfill.md)
 - [`ZkpotDamageFound` missed some damage](bug-damage-without-alert.md)
+- [Damage to a curator's history weakened or stopped it](bug-damaged-curator-samples.md)
 - [A validator with a damaged journal counted as one that had forgotten nothing](bug-damaged-journal.md)
+- [One damaged file under `benchmarks` cost the rounds of all other benchmarks](bug-damaged-local-benchmark.md)
 - [A client reused connections that a firewall had dropped](bug-dead-connections.md)
 - [Decoders allocated before they checked a count](bug-decoding-memory.md)
 - [Deleted states and subdirectories were not repaired while the validator ran](bug-deleted-files-not-repaired.md)
 - [One member exhausted a validator's file descriptors](bug-descriptor-exhaustion.md)
 - [A devnet did not resume after the removal of a validator](bug-devnet-after-removal.md)
+- [`submit --model` skipped an open round after a long download](bug-download-counted-as-proving.md)
 - [`submit --model` did not retry its download](bug-download-without-retries.md)
+- [Rows that banks could download scored again](bug-downloadable-rows-score-again.md)
 - [An early clock at a start disabled the rollback rules](bug-early-clock-at-start.md)
 - [One early clock lowered the answer count of rule R8](bug-early-clock-lowers-answer-count.md)
+- [A starting validator refused its peers](bug-early-peer-refusal.md)
 - [One faulty validator failed a read of the balances](bug-early-reporter-fails-balances.md)
 - [Python's comparison passed another model](bug-estimator-comparison.md)
 - [Faulty peers could evict a large message](bug-evicted-large-frames.md)
+- [A full budget evicted the newcomer](bug-eviction-order.md)
 - [The explorer misreported silent validators and changed keys](bug-explorer-in-outages-and-changes.md)
 - [A resumed export mixed two histories](bug-export-across-fork.md)
 - [An export from a checkpoint was unusable](bug-export-from-checkpoint.md)
+- [After a failback, a hosted bank submitted its previous model for good](bug-failback-kept-old-model.md)
+- [A backlog cancelled the fallback of a failed relay](bug-fallback-skipped-behind-backlog.md)
 - [Rule S6 omitted an acked transaction within the fault model](bug-false-denials-in-sealing.md)
 - [More than f fast clocks refuse an on-time submission (open)](bug-fast-clocks.md)
 - [A faulty bank can delay a record by the settlement interval](bug-faulty-bank-delays-record.md)
 - [A faulty relay could stall a recovery](bug-faulty-relay-stalls-recovery.md)
 - [Files of other rounds misled the bank's client](bug-files-of-other-rounds.md)
+- [A batch waited 10 s for an ack that a final round ruled out](bug-final-round-delays-batch.md)
 - [A submission's time showed the size of its forest](bug-forest-size-in-submission-time.md)
 - [Bytes of a proof were replayed as log frames](bug-forged-log-frames.md)
 - [A fork that dropped a configuration change was not detected](bug-fork-across-a-change.md)
 - [The remedy for a fork destroyed the pruned proofs](bug-fork-remedy-destroys-pruned-proofs.md)
 - [The remedy for a fork stranded rounds that the survivor had not backfilled](bug-fork-remedy-during-backfill.md)
 - [The remedy for a fork left running clients failing](bug-fork-remedy-omits-restart.md)
+- [Under a memory limit, freed memory counted as used](bug-freed-memory-counted.md)
+- [A failed write of the benchmark cache cost all banks every later round](bug-full-benchmark-cache.md)
+- [An agent that once failed to start its threads never proved again](bug-global-pool-failed-once.md)
 - [A model's columns were guessed or rebound](bug-guessed-column-order.md)
 - [A file error hid the warning about an outdated configuration](bug-hidden-outdated-warning.md)
+- [Missed submissions in the round that releases a holdout](bug-holdout-release-load.md)
 - [A hung file system hung the health checks](bug-hung-file-system.md)
+- [The limit on a round's ids omitted registrars](bug-id-limit.md)
+- [A new `identity.age` got a passphrase that had been replaced](bug-identity-with-former-passphrase.md)
 - [An inconsistent history let released rows score again](bug-inconsistent-curator-history.md)
 - [Some damage to the index aborted the validator](bug-index-damage-aborts.md)
 - [A damaged index hid records](bug-index-hides-values.md)
 - [`--positive-label 0` inverted the validation labels](bug-inverted-validation-labels.md)
 - [A validator that joined with an HTTP `api_url` served TLS](bug-joined-validator-serves-tls.md)
 - [New validators waited for proofs that had been pruned](bug-joiners-wait-for-pruned-proofs.md)
+- [The cache of file keys lost keys](bug-key-cache-overwritten.md)
+- [The routine replacement of a key cost an agent a round](bug-key-replaced-early.md)
 - [On-time submissions went missing on loaded machines](bug-late-answers-under-load.md)
 - [A validator answered `late` before its own deadline](bug-late-before-own-deadline.md)
 - [Restarted validators reported a round 40 s late (no bug)](bug-late-report-after-restart.md)
 - [A late submission was paid after a suspension](bug-late-submission-after-suspension.md)
 - [Empty validators refused a survivor that had joined after the genesis](bug-later-validator-is-refused.md)
+- [Length prefixes evicted a processor's batches](bug-length-prefixes.md)
 - [A liar's slow pieces delayed a repair without bound](bug-liar-doubles-allowance.md)
 - [A bank over its limit was told `no_quorum`](bug-limit-reported-as-no-quorum.md)
+- [The listen queue dropped notices during a pause](bug-listen-queue.md)
 - [A validator with its own `heartbeat_interval` kept losing its quorum](bug-local-heartbeat-interval.md)
+- [Copies of models were encrypted to an identity that no file had](bug-lost-identity-file.md)
 - [XGBoost's number for a missing value was lost](bug-lost-missing-value.md)
 - [A lost period blocked the pruning of all later ones](bug-lost-period-blocks-pruning.md)
 - [An agent trusted a registration that a restore had lost](bug-lost-registration.md)
 - [The manual contradicted itself](bug-manual-contradictions.md)
+- [Smaller wrong results of the members' commands and proposals](bug-member-commands-small.md)
+- [Python took the members from one validator that was cut off](bug-members-of-lagging-validator.md)
 - [A validator exceeded 4 GiB on the largest benchmarks](bug-memory-at-the-largest-benchmark.md)
 - [Idle connections to the metrics address stopped the agent](bug-metrics-connections.md)
 - [A threshold applied to twice an ONNX model's raw score](bug-mirrored-raw-score.md)
+- [Four misreadings of a model's file gave another model](bug-misread-model-files.md)
 - [Tables were silently misread](bug-misread-tables.md)
 - [The agent reported the wrong missed rounds, and no last result](bug-missed-round-events.md)
 - [Mistyped peer ports in a change stopped the ledger](bug-mistyped-peer-ports.md)
 - [The simulator's exemption for deferred requests was too wide](bug-monitor-exempts-deferred-requests.md)
 - [The simulator expected `refused` from a bank that could not know it](bug-monitor-expects-refusal-from-stale-bank.md)
+- [The agent created a moved subdirectory again](bug-moved-bank-recreated.md)
 - [A submission kept waiting at a validator's old address](bug-moved-validator.md)
 - [A new bank's agent proved for, or missed, a holdout round that could not admit it](bug-new-bank-misses-holdout-round.md)
 - [New validators that missed one round stayed restored](bug-new-validators-stay-restored.md)
+- [A restarted processor proved the next round before a large model's open one](bug-next-round-proved-first.md)
+- [An on-time request was not repeated after `no_quorum`](bug-no-repetition-after-deadline.md)
 - [Damage started no scrub of the shards](bug-no-shard-scrub-after-damage.md)
 - [Removed validators counted as peers](bug-non-members-count-as-peers.md)
 - [A notice never expired](bug-notice-without-expiry.md)
+- [Notices did not cover a processor's on-time requests](bug-notices-lapse.md)
+- [Obsolete steps of the agent blocked the next ones](bug-obsolete-steps.md)
 - [Release 0.3 counted provisional answers](bug-old-release-counts-early-answers.md)
+- [LightGBM's ordered categories were bound to another column](bug-ordered-categories.md)
 - [An outage ended Python's wait for a holdout](bug-outage-ends-holdout-wait.md)
 - [A bank over its limit let faulty validators delay the record](bug-over-limit-bank-holds-record.md)
 - [A holdout of known frauds was released if its columns had few values](bug-oversampled-rows-score-again.md)
@@ -290,65 +325,95 @@ its writing, so [the manual](../README.md#manual) is the authority on today's be
 - [The `change` commands counted a partitioned validator as a holder](bug-partitioned-holder-in-change.md)
 - [A burst of plaintext connections evicted new ones instead of idle ones](bug-plaintext-burst-evicts-new-connections.md)
 - [Models stayed in plaintext despite a passphrase](bug-plaintext-models.md)
+- [The download of the next benchmark aborted an agent whose proof fitted](bug-prefetch-memory.md)
+- [A processor sent only 256 submissions while validators were silent](bug-processor-sends-only-256.md)
 - [A proof of any length was stored before it was checked](bug-proof-of-any-length-is-stored.md)
 - [Proofs stayed queued after their round](bug-proofs-queued-after-their-round.md)
+- [One operator vetoed every change of the validators](bug-proposal-veto.md)
 - [A proposer waited for a view that could not become final](bug-proposer-waits-for-nullified-view.md)
 - [Pruning deleted a model that a holdout admitted](bug-pruned-admitted-model.md)
 - [Pruning deleted a holdout that other rounds used as a public benchmark](bug-pruned-public-benchmark.md)
 - [Pruning deleted the last intact copies while shards were damaged](bug-pruning-trusts-unread-shards.md)
+- [`zkpot.Agent` did nothing if its metrics port was in use](bug-python-agent-metrics-port.md)
 - [The repair of lost packs was quadratic in the ledger's age](bug-quadratic-pack-repair.md)
 - [A `binary:logitraw` booster was divided at a margin of 0.5](bug-raw-booster-boundary.md)
 - [One member's reads starved all other reads](bug-read-queue.md)
 - [Readbacks timed out in the queue of a slow uplink](bug-readback-timeout-on-slow-uplinks.md)
+- [After new keys, a distant processor's banks lost holdout round after holdout round](bug-reads-after-new-keys.md)
 - [A rebuilt validator was ready before it held the open round's proofs](bug-ready-before-open-proofs.md)
 - [A balancer's `/ready` check made a restart permanent](bug-ready-health-check.md)
 - [`/ready` blamed the quorum for other causes](bug-ready-names-wrong-cause.md)
+- [A rolling rebuild lost the pruned proofs](bug-rebuild-ends-before-shards.md)
 - [A rolling rebuild lost a holdout without a proof](bug-rebuild-loses-holdout-without-proof.md)
+- [`receipt verify` refused a receipt from before the checkpoint](bug-receipt-before-checkpoint.md)
 - [A client with only the genesis accepts a receipt of retired keys (open)](bug-receipt-by-retired-keys.md)
+- [A processor that could not store a configuration change discarded all later receipts](bug-receipt-discarded-with-configuration.md)
 - [A recorded submission was reported as refused](bug-refused-although-recorded.md)
+- [Ordinary models and frames were refused](bug-refused-ordinary-imports.md)
 - [Refusing a benchmark for one round hid it from all earlier rounds](bug-refused-stored-benchmark.md)
 - [Models that the manual supports were refused](bug-refused-supported-models.md)
+- [A registrar's thief kept powers that the manual denied it](bug-registrar-powers.md)
+- [The repair of a registrar undid the wrong edits](bug-registrar-repair.md)
+- [One registration kept the curator from releasing a holdout](bug-registration-holds-back-holdout.md)
 - [A registration did not stand after the clock was set back](bug-registration-order.md)
 - [A validator reported the reward of a proof that it had rejected](bug-rejected-proof-is-reported.md)
+- [One plan for two rounds disabled all relay timeouts](bug-relay-plan-in-two-rounds.md)
 - [A release was refused right after its upload](bug-release-overtakes-upload.md)
 - [Released rows scored a later holdout](bug-released-rows-score-again.md)
+- [A renamed hosted bank was a duplicate of its former name](bug-renamed-bank-duplicate.md)
 - [A correct bank that reached no quorum delayed every record](bug-renewals-without-quorum.md)
 - [One validator that repeated a false response cost a bank its round](bug-repeated-responses.md)
+- [An agent noticed another registration only when a holdout refused its model](bug-replaced-registration.md)
+- [A replayed proposal let retired keys give an empty validator a false state](bug-replayed-proposal.md)
+- [Reports by name lost the rewards of a discarded bank](bug-reports-by-reused-name.md)
 - [Python's recovery returned the receipt of a registration](bug-resend-of-a-registration.md)
 - [A restart before a change took effect waited for the new validators](bug-restart-before-activation.md)
 - [A short restart during a long stall counts as a long outage](bug-restart-during-a-stall.md)
+- [A restart of a benchmark's only holder stalled its transfer](bug-restart-stalls-compressed-transfer.md)
 - [A restored chain could begin in the past, or without its benchmark](bug-restore-checks.md)
 - [`genesis restore` dropped the public benchmark in force](bug-restore-drops-benchmark.md)
 - [After a restore, an agent with the next schema missed every holdout](bug-restore-during-schema-change.md)
 - [`genesis restore` accepted a rules version that no release has](bug-restore-unknown-rules.md)
 - [A restored chain used the holdouts of the previous one](bug-restored-chain-reuses-holdouts.md)
+- [The hash of a genesis restored with edits covered no bank](bug-restored-genesis-hash.md)
+- [After an outage, a processor's results fell further behind in every round](bug-results-after-outage.md)
 - [A provisional validator skipped the gap check of rule R9](bug-resumed-provisional-validator.md)
 - [A rebuilding validator served holdouts to removed validators](bug-retired-peers-of-a-rebuild.md)
 - [Retired validators end the submission of a client that does not retry](bug-retired-validators-refuse-stale-client.md)
 - [Retired validators did not serve the public benchmarks of old rounds](bug-retired-validators-withhold-benchmark.md)
 - [A rotated key did not work until the next round](bug-rotated-key-in-a-round.md)
+- [Old releases and mistyped API ports passed the check of the running quorum](bug-running-quorum-gaps.md)
+- [A correction in the round of its mistake was lost, and reported as applied](bug-same-round-corrections.md)
 - [A schema change deleted waiting holdouts](bug-schema-change-deletes-holdouts.md)
+- [No scrub read a holdout without a proof](bug-scrub-skips-benchmarks.md)
 - [A scrub after a damaged file skipped the identity, and counted its finds late](bug-scrub-skips-identity.md)
 - [With rounds of 1 s, the scrub stayed paused](bug-scrub-with-short-rounds.md)
+- [A restarted processor tried every frozen key before a new one](bug-search-among-frozen-keys.md)
 - [Repeated and concurrent Python calls diverged](bug-second-python-run.md)
 - [A restart reset the limit of transactions per sender](bug-sender-limit-after-restart.md)
 - [The workloads with 12,000 banks were shrunk after failing runs](bug-shrunk-workloads.md)
 - [Three alerts stayed silent](bug-silent-alerts.md)
+- [A silent outage of 5 s stalled a download for 20 s](bug-silent-download-sources.md)
 - [Silent validators delayed a submission by 5 s each](bug-silent-validators-delay-submit.md)
 - [A benchmark never arrived over a slow link](bug-slow-benchmark-exchange.md)
 - [A slow export omitted a stored holdout](bug-slow-export-omits-holdout.md)
 - [A slow token made submissions fail or hang](bug-slow-token.md)
+- [Over a slow uplink, a holdout's upload never ended](bug-slow-uplink-never-uploads.md)
+- [A bank with an unknown uplink uploaded directly where only a relay was in time](bug-slow-uplink-uploads-directly.md)
 - [One slow validator supplied all benchmarks of an export](bug-slow-validator-captures-export.md)
 - [Snapshots from a stall decided reported rounds again](bug-snapshots-from-a-stall.md)
 - [A stale address that accepted TCP hid a peer](bug-stale-address-accepts-tcp.md)
 - [The `change` commands decided on a stale census](bug-stale-census-in-change.md)
 - [An isolated validator voted again when only its inbound links returned](bug-stale-heartbeat.md)
 - [Stalled downloads hung for 300 s](bug-stalled-downloads.md)
+- [An agent that started beside silent validators sent nothing for 30 s](bug-start-beside-silent-validators.md)
+- [A new ledger stalled if round 1 opened during the import of its benchmark](bug-start-during-import.md)
 - [The manual told a removed validator's operator to run `zkpot status`](bug-status-after-own-removal.md)
 - [`status` gave no report on a full disk](bug-status-on-full-disk.md)
 - [One validator could write terminal escapes into `zkpot status`](bug-status-prints-escapes.md)
 - [`zkpot status` gave three wrong verdicts](bug-status-verdicts.md)
 - [`Keep running` omitted a retired validator that was stopped](bug-stopped-retired-validator-not-named.md)
+- [One submission without a quorum let faulty validators delay every record](bug-straddling-submission-holds-record.md)
 - [Strangers could have members' reads of pruned rounds refused](bug-strangers-fill-restorations.md)
 - [With a curator, a submission hung until the deadline](bug-submit-hangs-in-an-outage.md)
 - [A test sent a request before its validator had opened the round](bug-test-sends-before-round-opens.md)
@@ -356,6 +421,7 @@ its writing, so [the manual](../README.md#manual) is the authority on today's be
 - [Rows whose value is an XGBoost threshold changed sides](bug-threshold-value-changes-sides.md)
 - [Token keys crashed at the exit, and services repeated a wrong PIN](bug-token-at-exit.md)
 - [A token's brief failure became a final refusal](bug-token-failure-becomes-refusal.md)
+- [A category that stood for a missing value raised no question](bug-unasked-missing-categories.md)
 - [A restored quorum could replace reported rounds](bug-undetected-restores.md)
 - [No test detected the removal of S4's wait for announced admissions](bug-undetected-rule-removal.md)
 - [Three failures contradicted the page of the API](bug-undocumented-failures.md)
@@ -364,10 +430,12 @@ its writing, so [the manual](../README.md#manual) is the authority on today's be
 - [One gap made the rest of a log of release 0.3 unreadable](bug-untagged-log-skipped.md)
 - [An audit passed silently although it could not store its result](bug-unwritten-audit-log.md)
 - [One bank's invalid uploads blocked the curator's holdout](bug-upload-queue.md)
+- [A curator's uploads filled the disks and stopped the ledger](bug-uploads-fill-disks.md)
 - [A TCP urgent byte delayed a record](bug-urgent-byte.md)
 - [An outage gave verdicts from an outdated configuration](bug-verdicts-in-an-outage.md)
 - [`verify` used an outdated configuration](bug-verify-without-synchronization.md)
 - [Byzantine view timeouts can leave a short round empty (open)](bug-view-timeouts-empty-a-round.md)
 - [Proofs that awaited a benchmark delayed the previous round's report](bug-waiting-proofs-block-report.md)
+- [A waiting proposal overwrote its correction](bug-waiting-proposal-order.md)
 - [A withdrawn holdout scored rounds](bug-withdrawal-lost.md)
 - [More tests with their fixes disabled](tests-with-disabled-fixes.md)

@@ -1,0 +1,51 @@
+# Independent trials for release 0.6
+
+Each trial was model-run, by an author of none of the code, on real processes. Each bug has its own entry or a [known issue](../docs/known-issues.md).
+
+## Trials of release 0.5.0
+
+| Part | New bugs by tier 1, 2, 3 | What held |
+| --- | --- | --- |
+| Admission and agreement | 1, 2, 1 | Nine runs of [a new checker](../tests/faults/core/README.md): 88 promises, 170 rounds, 69 power losses and 17 full disks, without a lost receipt, fork or wrong record. A validator refused all 805 forgeries of the crate's cheating provers. No submission of about 780 was lost to pauses. |
+| Clients | 2, 4, 3 | A real curator, agent and processor with holdouts of 500,000 rows; 1,677 entries of 43 banks under 37 random faults; CPU quotas of 5%. |
+| The operator's tools | 2, 2, 3 | 194 random steps of changes, backups, rebuilds and deletions, each run with a passing audit; the pruning of 35,000 proofs, a twelfth of a real day's bytes. |
+
+Failed and unfinished runs:
+
+- Six of the checker's nine runs reported violations. One was the bug of SIGTERM; the others came from its harness, its limits or overloaded cores. One receipt of 4.4 s was not traced. It ran only on 0.5.0.
+- `prlimit` on a validator was refused, so a lack of descriptors was not among its faults. No memory control group was tested.
+- One random run of the operator's steps ended with an error of its harness, and was repeated with the same seed. Two scripts needed a second design.
+
+Leads without a reproduction:
+
+- TLS records or HTTP chunks of one byte stay in the foreground. A liar that answers padding early raises a bank's measured uplink for good.
+- A failed piece restarts a period's encoding from its first round. A record of 256 registrars with 1 MB each reaches the limit of a catch-up message.
+- `genesis restore` does not warn of a damaged scheduled benchmark. An export that was interrupted with `--allow-lost-holdouts` resumes without it.
+- A token that returns after an absence is not found again. A curator takes a file whose modification time is in the future while it is written, and `curator withdraw` can take another file of the same name.
+- Not tried: torn writes, validators that sign contradictions, a log beyond 1 GiB, and a period of full size.
+
+## Trials of the fixes
+
+| Fixes | Bugs | Of those, new with the fixes | Changed checks |
+| --- | --- | --- | --- |
+| Imports | 6 | 3 | none |
+| The agent | 6 | 4 | four weaker |
+| Storage and holdouts | 7 | not separated | one weaker |
+| Members | 7 | 5 | two cases lost |
+| Admission | 3, and a false alarm of the checker | 3 | four weaker |
+| Connections | 4 | 2 | none weaker |
+
+Every group's first fix had a bug of tier 1 left or added. The fixes that followed these trials have had no trial of their own.
+
+Mixed ledgers of 0.5.0 and the new build held in five of the trials. Two had the black-box checker: 33,169 cases with mixed validators, and 27,691 with old clients.
+
+**A disagreement.** The trial of admission lost a submission that started 0.39 s before the deadline, and that 0.5.0 saved: one needed vote came 2.5 s late, after the final withdrawal. It calls the simulator's exemption for that
+case weaker, and advises removing the withdrawal of such starts. It stays, because the manual promises nothing for the last 0.4 s, and because without it lying validators hold every record for the settlement interval. The case is a known issue.
+
+Failed runs:
+
+- Three trials got a wrong binary. Two were copied before their build had ended, and one was built with its fixes disabled for a test. Each trial noticed, discarded at least 18 runs in all, and used another build.
+- A script of `undo-registrar`'s thief no longer set up its case, because one state directory now defers a second edit of a bank. Its copy in `tests/known_bugs` gives each edit a directory.
+- The script of the export on a narrow link failed in its setup with 31 validators on two cores.
+
+Leads: a damaged `identity.age` is accepted while an old copy exists; a connection that waits for a slot may hold a record; owners that reopen transfers can keep a budget closed; a silent notice handshake holds requests for up to 10 s.
