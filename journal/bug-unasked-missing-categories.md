@@ -22,6 +22,8 @@ Asking about every unnamed category beside empty cells would close it. It was re
 
 **Cost.** More questions, and one more prediction of up to 8,192 rows of each table, if a column has unnamed categories and empty cells.
 
+The comparison with the libraries' releases had a LightGBM model whose ordinary category `unknown` the benchmark lacks. It failed in CI, and now requires the question, and an exact import after the answer.
+
 ## Review
 
 An independent, model-run test of these fixes found three faults.

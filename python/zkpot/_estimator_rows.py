@@ -111,9 +111,9 @@ class EstimatorRows:
                     column = np.where(np.isin(column, known_codes), column, np.nan)
                 column = decode_categories(column, texts, names, missing_text)
             elif texts is None:
-                name = None if index is None else rows.feature_names[index]
+                name = "" if index is None else rows.feature_names[index]
                 with suppress(KeyError, ValueError):
-                    fill_value = float(feature_format.missing_categories[name or ""])
+                    fill_value = float(feature_format.missing_categories[name])
                     column = np.where(np.isnan(column), fill_value, column)
                 if feature_format.float_type == WIDENED_FLOAT32:
                     column = column.astype(np.float32).astype(np.float64)

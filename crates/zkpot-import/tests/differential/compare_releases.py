@@ -111,7 +111,8 @@ def list_lightgbm_cases(lightgbm: Any) -> Iterator[tuple[str, Case]]:
     yield "decomposed", fit_model(rows, rows.assign(code=decomposed.astype("category")), {})
     case = fit_model(rows, features, {})
     is_kept = (rows["code"] != "unknown").to_numpy()
-    yield "absent word", Case(case.save_model, rows[is_kept], case.predictions[is_kept])
+    statement = ["--missing-category", "code"]
+    yield "absent word", Case(case.save_model, rows[is_kept], case.predictions[is_kept], statement)
     case = fit_model(rows, rows.fillna({"code": ""}).astype({"code": "category"}), {})
     case.statement = ["--missing-category", "code="]
     yield "placeholder", case
