@@ -49,3 +49,7 @@ Failed runs:
 - The script of the export on a narrow link failed in its setup with 31 validators on two cores.
 
 Leads: a damaged `identity.age` is accepted while an old copy exists; a connection that waits for a slot may hold a record; owners that reopen transfers can keep a budget closed; a silent notice handshake holds requests for up to 10 s.
+
+## CI
+
+The first full run on the merged fixes failed in three steps: a test of a survivor's backfill after a fork, a comparison with LightGBM that expected no question, and a type error in the Python package.
