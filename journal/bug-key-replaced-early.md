@@ -14,3 +14,6 @@
 
 **A regression.** An independent, model-run test renamed the key and the model of another, not yet active bank onto a hosted bank's files, and the previous key sent that model. A new model now ends the use of the previous key,
 unless the new key is known to be the same bank's. The test is `the_previous_key_does_not_send_a_model_that_came_with_an_unknown_key`.
+
+**Another.** A promise check once saw a lone agent send its new key's submission on the previous key's connections, which was refused and then repeated. It had learned the new members after it had selected the connections' key.
+It now selects that key again whenever its own changes. That race was not reproduced, and has no test.

@@ -1,11 +1,15 @@
 //! Checks that a saved registration still stands, before a holdout's refusal would show that it does not.
 
+use std::sync::Mutex;
 use std::sync::atomic::{AtomicU64, Ordering};
 
 use zkpot_client::TransactionKind;
-use zkpot_ledger::{Outcome, Round};
+use zkpot_ledger::{Commitment, Outcome, Round};
 
 use crate::{Bank, BankError};
+
+/// A registration that has stood in this many checks in a row has no running competitor.
+const UNCONTESTED_CHECK_COUNT: u32 = 6;
 
 /// What a process has checked of one bank's registrations.
 #[derive(Default)]
@@ -14,12 +18,29 @@ pub(crate) struct RegistrationChecks {
     checked_round: AtomicU64,
     /// The last such round whose record lacked one.
     lost_round: AtomicU64,
+    /// The commitment that was last repeated after a replacement, and the checks in which it has stood since.
+    contested: Mutex<Option<(Commitment, u32)>>,
 }
 
 impl RegistrationChecks {
     /// Returns whether the record of `round` does not count a saved registration.
     pub fn is_lost(&self, round: Round) -> bool {
         self.lost_round.load(Ordering::Relaxed) == round
+    }
+
+    /// Notes the result of a check, and returns whether to register `commitment` again. If that was done
+    /// and it is replaced once more, another agent is running. The one that was replaced first then yields
+    /// first, so the later agent's registration stays.
+    fn add_result(&self, commitment: Commitment, is_replaced: bool) -> bool {
+        let mut contested = self.contested.lock().expect("the lock is never held across a panic");
+        let count = contested.filter(|(other, _)| *other == commitment).map(|(_, count)| count);
+        *contested = match is_replaced {
+            true => Some((commitment, 0)),
+            false => count
+                .map(|count| (commitment, count + 1))
+                .filter(|(_, count)| *count < UNCONTESTED_CHECK_COUNT),
+        };
+        is_replaced && count.is_none()
     }
 }
 
@@ -37,7 +58,7 @@ impl Bank {
     /// that, after a freeze or a restore of the validators. Each round is looked up once.
     async fn find_lost_registration(&self, final_round: Round) -> Result<Option<Round>, BankError> {
         let (reader, send_log) = (self.get_reader().to_background(), self.session.get_send_log());
-        let RegistrationChecks { checked_round, lost_round } = &*self.registration_checks;
+        let RegistrationChecks { checked_round, lost_round, .. } = &*self.registration_checks;
         let first_round = (checked_round.load(Ordering::Relaxed) + 1)
             .max(reader.get_chain().get_trusted().activation_round);
         let rounds = send_log.list_rounds(TransactionKind::Registration)?.into_iter().rev();
@@ -87,7 +108,7 @@ impl Bank {
         let is_replaced =
             reader.is_registration_replaced(final_round, bank_id, saved.commitment).await?;
         // The answer may be for a round in which this directory has registered since.
-        Ok(is_replaced
-            && self.find_registration(self.session.get_next_round()).await? == Some(saved))
+        Ok(self.find_registration(self.session.get_next_round()).await? == Some(saved)
+            && self.registration_checks.add_result(saved.commitment, is_replaced))
     }
 }

@@ -116,3 +116,38 @@ fn exits_if_it_cannot_start_the_threads_of_its_proofs() {
         "{output:?}"
     );
 }
+
+#[test]
+fn of_two_lone_agents_with_one_key_the_later_one_keeps_the_registration() {
+    let cluster = start_cluster(1, 2_000, 0);
+    cluster.write_text("other.toml", "genesis = 'genesis.zkc'\nkey = 'bank-0/bank.key'");
+    let earlier = cluster.spawn_command(format!("agent {} --model model-0", select_bank(0)));
+    cluster.read_record(&wait_for_event(&earlier, "registration", 1)["round"]);
+    let later = cluster.spawn_command("agent --config other.toml --model model-1");
+    let list_saved = |agent| {
+        Vec::from_iter(
+            list_events(agent, "registration").into_iter().filter(|e| e["outcome"] == "saved"),
+        )
+    };
+    wait_until("the later agent repeats its registration", || list_saved(&later).len() > 1);
+    cluster.read_record(cluster.get_open_round() + 4);
+    assert_eq!([&earlier, &later].map(|agent| list_saved(agent).len()), [2, 2]);
+}
+
+/// Expected to fail: see `journal/bug-replaced-registration.md`.
+#[test]
+#[should_panic(expected = "the hosted bank has not registered its model again")]
+fn a_hosted_bank_registers_again_after_another_registration_under_its_key() {
+    let cluster = start_cluster(1, 2_000, 0);
+    host_bank(&cluster, "hosted/north", 0, "model-0");
+    let agent = cluster.spawn_command(format!("agent {AUDITOR} --bank-directory hosted"));
+    cluster.read_record(&wait_for_event(&agent, "registration", 1)["round"]);
+    let other = cluster.run_command(format!("model register model-1 {}", select_bank(0))).unwrap();
+    let round = other["round"].as_u64().unwrap();
+    cluster.read_record(round + 4);
+    let events = list_events(&agent, "registration");
+    assert!(
+        events.iter().any(|event| event["round"].as_u64() > Some(round)),
+        "the hosted bank has not registered its model again"
+    );
+}

@@ -70,7 +70,9 @@ fn an_agent_registers_again_in_the_first_round_of_a_new_key() {
     cluster.read_record(second["round"].as_u64().unwrap() + 1);
     // It may also have replaced the other registration under the old key.
     let saved = list_events(&agent, "registration").into_iter().filter(|e| e["outcome"] == "saved");
-    assert_eq!(saved.filter(|event| event["round"].as_u64() >= Some(first_round)).count(), 1);
+    let (new, old): (Vec<_>, Vec<_>) =
+        saved.partition(|event| event["round"].as_u64() >= Some(first_round));
+    assert!(new.len() == 1 && old.len() <= 2, "{old:?}, {new:?}");
 }
 
 #[test]
@@ -82,7 +84,8 @@ fn an_agent_registers_again_after_another_registration_under_its_key() {
     let other = cluster.run_command("model register model-1 --config other.toml").unwrap();
     let round = other["round"].as_u64().unwrap();
     // No holdout ever refuses the model.
-    wait_for_event(&agent, "registration", round + 1);
+    let event = wait_for_event(&agent, "registration", round + 1);
+    assert!(event["round"].as_u64() <= Some(round + 4), "{event}");
 }
 
 /// Expected to fail: the validators deny a frozen key as they do an unknown one.

@@ -291,6 +291,13 @@ impl BankAgent {
         // Edits of other banks change no input.
         let inputs = read_ledger_inputs(&self.context.bank, round);
         if std::mem::replace(&mut self.ledger_inputs, inputs) != inputs {
+            // Validators refuse a submission on a connection of the previous key. A processor's connections
+            // have one key for all banks, which its synchronization selects.
+            if !self.tasks.state.shared.is_processor
+                && let Err(error) = self.tasks.state.identities.select_key()
+            {
+                self.report_error(Step::ReadKey, round, error);
+            }
             self.change_inputs();
         } else if is_new_round {
             self.publish_inputs();
