@@ -17,13 +17,25 @@ A curator and `benchmark release` read a benchmark from any one holder. For an u
 
 **What remains.** A sole holder that is unreachable at that moment is missed. So is one that lags behind the ledger and completes the upload later, if the uploading curator has not seen the record either.
 
+## A scheduled holdout whose upload ended after its last round
+
+**Found by** an independent, model-run test of that fix. **How it showed.** One validator stored and served the rows after the schedule's next entry had begun, and a running curator released them.
+
+**Cause.** The check at the end of an upload covered only the queue, but curators also stop looking for a scheduled holdout.
+
+**Fix.** The same check applies to it, unless a past proof or a damaged file needs the holdout. **Test.** `an_upload_that_ends_after_the_last_round_of_a_scheduled_holdout_is_refused` fails without the fix.
+
+**Cost.** `benchmark release` of a holdout whose rounds are over now fails, unless validators store it.
+
+**What remains.** A past public benchmark is still accepted, because it can be its schema's only one. Like an unscheduled one, curators read it only once more than f validators store it.
+
 ## A public benchmark that another had replaced
 
 **How it showed.** A new curator released the rows of a schema's former public benchmark, which all validators still served.
 
 **Cause.** No record names a published benchmark, and validators named only the last one of each schema.
 
-**Fix.** `GET /v1/public-benchmarks` lists all, and curators read those that more than f validators name. The scrub lists the files of earlier releases.
+**Fix.** `GET /v1/public-benchmarks` lists all, and curators read those that more than f validators name.
 
 An independent, model-run test of the operator's tools found that rebuilding all validators in turn lost the benchmark of a former schema, whose rows were then released.
 A validator now asks its peers for the same list at each start and scrub, and fetches what more than f name. `backfilled_round` waits for those files, and in a rebuild also for the lists, or 3 s for a silent peer.
@@ -32,6 +44,25 @@ A validator now asks its peers for the same list at each start and scrub, and fe
 
 **Cost.** One more request to each validator in each round. `--compare-from-round` no longer skips a public benchmark that validators still store. Release 0.5 lists nothing, so the fix needs a quorum with more than f upgraded validators.
 No export has such a benchmark, and a rebuild from at most f holders does not fetch it.
+
+### After an upgrade, and on an old directory
+
+**Found by** an independent, model-run test of that fix. **How it showed.** After an upgrade from 0.5, no validator listed a replaced benchmark, and a new curator released its rows. Rebuilds in turn lost all four copies of a former schema's benchmark.
+On an old data directory, `backfilled_round` reached `reported_round` without that benchmark.
+
+**Cause.** Only the scrub marked the files of release 0.5 as public, which can take hours, and the list looked complete meanwhile. Only an empty directory waited for the peers' lists.
+
+**Fix.** The first start reads the preamble of each stored benchmark, and then writes `benchmarks/public/complete`. Without that file, a request for the list repeats the work or fails. A new file's marker now precedes it.
+After every start, `backfilled_round` stays at its stored value until the peers have answered.
+
+**Tests.** `the_first_list_after_an_upgrade_has_a_replaced_public_benchmark` and `a_backfill_on_an_old_directory_waits_for_a_replaced_public_benchmark` fail without the fix.
+
+**Cost.** The first start after the upgrade opens each benchmark file, which was not timed on a large directory. After a restart beside a silent peer or one of release 0.5, `backfilled_round` advances about 4 s later, or 30 s without a quorum. No vote waits for it.
+
+A full test run then showed that the first fix kept the survivor of a fork from completing its backfill: it awaited lists, but asks for none during recovery, which it cannot leave beside one peer.
+The wait now applies only outside recovery. `a_survivor_finishes_its_backfill_from_a_validator_of_the_abandoned_history` failed without that.
+
+**What remains.** A file that release 0.5 stores during a downgrade is listed only after the next scrub, unless `benchmarks/public/` is deleted before the second upgrade.
 
 ## A withdrawal from a backup
 

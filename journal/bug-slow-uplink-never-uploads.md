@@ -20,3 +20,5 @@ A minimum rate was rejected, because a faulty validator could read just above it
 **Cause.** The curator checked the withdrawal only before the upload. **Fix.** It cancels the upload within 50 ms of a withdrawal in its state directory, and once a record no longer lists the holdout.
 
 **Test.** `a_withdrawal_cancels_the_upload` fails without the fix. The command still does not say whether rows were sent; the input directory's `.uploaded/` does.
+
+That fix gave every upload its own connection, which broke two tests of the connection pool. `Endpoint::store_benchmark` sends up to 16 KiB on a pooled connection again.

@@ -17,7 +17,7 @@ pub(crate) enum ImportError {
     UnsupportedSize(BenchmarkError),
     #[error("the benchmark is a holdout that is not scheduled or announced")]
     UnscheduledHoldout,
-    #[error("the holdout was withdrawn or overtaken during its upload")]
+    #[error("the holdout was withdrawn, overtaken or replaced before the end of its upload")]
     LeftQueue,
     #[error(
         "the curator has already stored {count} unscheduled benchmarks of schema {schema_digest}"

@@ -22,9 +22,11 @@ use crate::{NodeError, StorageError};
 pub(crate) enum Origin {
     /// The queue of rolling holdouts lists it. Curators stop looking for it once that ends.
     Queue,
+    /// A configuration schedules it as a holdout. Curators stop looking for it after its last round.
+    Schedule,
     /// This curator has signed it, and it is not scheduled.
     Curator(PublicKey),
-    /// A configuration schedules it, or peers have it.
+    /// A configuration schedules it as a public benchmark, or peers have it.
     Other,
 }
 
@@ -156,11 +158,18 @@ impl BenchmarkStore {
             self.create_staging_directory().map_err(StorageError::Io)?.join(digest.to_string());
         write_atomically_with(&staged_path, create_content, Benchmark::ACCESS, IfExists::Replace)
             .map_err(StorageError::File)?;
-        let is_permitted = |inventory: &Inventory| {
-            origin != Origin::Queue || inventory.scheduled.contains_key(&digest)
+        let is_permitted = |inventory: &Inventory| match origin {
+            // If a proof or a repair needs a past holdout, it has been stored before.
+            Origin::Schedule if inventory.historical.contains(&digest) => true,
+            Origin::Queue | Origin::Schedule => inventory.scheduled.contains_key(&digest),
+            Origin::Curator(_) | Origin::Other => true,
         };
         if !is_permitted(&self.inventory.borrow()) {
             return fs::remove_file(staged_path).map(|()| false).map_err(StorageError::Io);
+        }
+        if !benchmark.is_salted() {
+            // In this order, no kill leaves a file that the list lacks.
+            self.mark_public(digest)?;
         }
         fs::rename(staged_path, self.get_path(digest))
             .and_then(|()| self.sync_directory())

@@ -42,6 +42,8 @@ pub(super) struct Inventory {
     pub answers: BTreeMap<BenchmarkDigest, Answers>,
     /// The history counts as backfilled only up to this round, after which such a benchmark is awaited.
     pub round_limit: Round,
+    /// The same until the peers have listed their public benchmarks. It does not apply during recovery.
+    pub public_round_limit: Round,
     /// The current and the next feature schema, each of which should have a public benchmark.
     pub schemas: BTreeSet<Digest>,
     /// The current validators, whose answers name those benchmarks.

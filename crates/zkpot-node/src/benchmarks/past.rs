@@ -38,16 +38,21 @@ impl BenchmarkStore {
         answers.unwrap_or(Answers::None)
     }
 
-    pub fn set_round_limit(&self, round: Option<Round>) {
+    pub fn set_round_limits(&self, round: Option<Round>, public_round: Option<Round>) {
         self.inventory.send_if_modified(|inventory| {
             inventory.round_limit = round.unwrap_or(Round::MAX);
+            inventory.public_round_limit = public_round.unwrap_or(Round::MAX);
             false
         });
     }
 
     /// Returns the last round up to `backfilled_round` for which no past benchmark is awaited.
-    pub fn limit_backfilled_round(&self, backfilled_round: Round) -> Round {
-        backfilled_round.min(self.inventory.borrow().round_limit)
+    ///
+    /// A validator that `is_recovering` asks for no lists, and the survivor of a fork backfills in that state.
+    pub fn limit_backfilled_round(&self, backfilled_round: Round, is_recovering: bool) -> Round {
+        let inventory = self.inventory.borrow();
+        let public_limit = if is_recovering { Round::MAX } else { inventory.public_round_limit };
+        backfilled_round.min(inventory.round_limit).min(public_limit)
     }
 
     /// Returns the last value of [`Self::store_complete_round`], or 0.

@@ -7,7 +7,10 @@ use std::path::{Path, PathBuf};
 
 use zkpot_files::{Access, IfExists, create_directory, write_atomically};
 use zkpot_ledger::{BenchmarkDigest, Digest, PublicKey, get_fault_limit};
+use zkpot_model::Benchmark;
+use zkpot_storage::is_transient;
 
+use super::schemas::read_preamble;
 use super::{BenchmarkStore, ImportError, list_digests};
 use crate::StorageError;
 
@@ -15,6 +18,8 @@ use crate::StorageError;
 pub(crate) const PUBLIC_LIST_DIGEST: BenchmarkDigest = BenchmarkDigest([0xff; 32]);
 /// Has an empty file for each public benchmark, named by its digest.
 const PUBLIC_DIRECTORY: &str = "public";
+/// Exists in that directory once the files of releases up to 0.5, which wrote no markers, have theirs.
+const COMPLETE_FILE: &str = "complete";
 /// Has such a directory for each schema and curator.
 const UNSCHEDULED_DIRECTORY: &str = "unscheduled";
 /// A curator publishes one benchmark of a schema, and may correct it once.
@@ -23,7 +28,27 @@ const MAX_UNSCHEDULED_COUNT: usize = 2;
 impl BenchmarkStore {
     /// Returns the stored public benchmarks of all schemas, in ascending order. It blocks.
     pub fn list_public(&self) -> Result<Vec<BenchmarkDigest>, StorageError> {
+        self.mark_stored_public()?;
         self.list_marked(&self.get_subdirectory(PUBLIC_DIRECTORY))
+    }
+
+    /// Marks all stored public benchmarks, unless that has been done for this directory. It blocks.
+    pub fn mark_stored_public(&self) -> Result<(), StorageError> {
+        let directory = self.get_subdirectory(PUBLIC_DIRECTORY);
+        if directory.join(COMPLETE_FILE).exists() {
+            return Ok(());
+        }
+        for digest in self.list_stored()? {
+            match read_preamble(&self.get_path(digest)) {
+                Ok(preamble) if preamble.salt == Benchmark::PUBLIC_SALT => {
+                    self.mark_public(digest)?
+                }
+                Err(error) if is_transient(&error) => return Err(error.into()),
+                // The repair of a damaged file marks it.
+                _ => {}
+            }
+        }
+        create_marker(&directory, COMPLETE_FILE)
     }
 
     pub(super) fn add_public_list(&self, peer: PublicKey, digests: BTreeSet<BenchmarkDigest>) {
@@ -95,8 +120,8 @@ impl BenchmarkStore {
     }
 }
 
-fn create_marker(directory: &Path, digest: BenchmarkDigest) -> Result<(), StorageError> {
-    let path = directory.join(digest.to_string());
+fn create_marker(directory: &Path, name: impl ToString) -> Result<(), StorageError> {
+    let path = directory.join(name.to_string());
     if path.exists() {
         return Ok(());
     }

@@ -477,7 +477,11 @@ async fn check_release(
     let rolling = view.ledger.get_holdout_queue().find_holdout(digest);
     let scheduled = view.get_configurations().into_iter().find_map(|configuration| {
         let entry = configuration.schedule.iter().copied().find(|entry| entry.digest == digest);
-        let origin = if entry.is_some() { Origin::Other } else { Origin::Queue };
+        let origin = match entry.map(|entry| entry.evaluation) {
+            Some(Evaluation::Public) => Origin::Other,
+            Some(Evaluation::Holdout { .. }) => Origin::Schedule,
+            None => Origin::Queue,
+        };
         Some((configuration, entry.or(rolling.map(|holdout| holdout.to_scheduled()))?, origin))
     });
     let newest = view.ledger.get_newest_configuration();

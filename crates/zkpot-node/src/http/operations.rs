@@ -224,7 +224,7 @@ pub(super) async fn get_metrics(State(api): ApiState) -> Response {
     set_gauge(&metrics.open_round, gateway.open_round);
     set_gauge(&metrics.final_round, status.final_round);
     set_gauge(&metrics.reported_round, status.reported_round);
-    let backfilled_round = api.archive.compute_complete_round(status.backfilled_round);
+    let backfilled_round = api.archive.compute_complete_round(&status);
     set_gauge(&metrics.backfilled_round, backfilled_round);
     set_gauge(&metrics.first_stored_round, status.first_stored_round);
     let admitted_counts = status.active_rounds.iter().map(|round| round.admitted_count);

@@ -113,6 +113,10 @@ fn open_benchmarks(
     let directory = node.directory.get_benchmark_directory();
     let benchmarks = BenchmarkStore::open(directory, node.inbox.clone(), &node.supervisor);
     let benchmarks = benchmarks.map_err(StorageError::Io)?;
+    // A peer's rebuild waits only seconds for the list, so the first request must not do this work.
+    if let Err(error) = benchmarks.mark_stored_public() {
+        tracing::warn!(%error, "cannot list the public benchmarks at present");
+    }
     config.benchmarks.iter().try_for_each(|path| benchmarks.import_file(path))?;
     Ok(Arc::new(benchmarks))
 }

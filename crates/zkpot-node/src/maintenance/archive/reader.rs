@@ -103,8 +103,8 @@ impl ArchiveReader {
     }
 
     /// Limits the replica's `backfilled_round` to the rounds for which no file is awaited.
-    pub fn compute_complete_round(&self, backfilled_round: Round) -> Round {
-        self.archive.compute_complete_round(backfilled_round)
+    pub fn compute_complete_round(&self, replica: &zkpot_consensus::Status) -> Round {
+        self.archive.compute_complete_round(replica)
     }
 
     /// Returns whether the period of `round` has a pack, so that shards may restore it.

@@ -12,9 +12,10 @@ impl Archive {
     /// Returns the round up to which this validator holds all that it must, apart from what is lost:
     /// the transactions, or else their pack and its shard, and the benchmarks. This ends a rebuild.
     ///
-    /// `backfilled_round` is the replica's, which covers only the transactions, and skips pruned ones.
-    pub(super) fn compute_complete_round(&self, backfilled_round: Round) -> Round {
-        let round = self.benchmarks.limit_backfilled_round(backfilled_round);
+    /// The `backfilled_round` of `replica` covers only the transactions, and skips pruned ones.
+    pub(super) fn compute_complete_round(&self, replica: &zkpot_consensus::Status) -> Round {
+        let round =
+            self.benchmarks.limit_backfilled_round(replica.backfilled_round, replica.is_recovering);
         let archived_round = self.archived_round.load(Ordering::SeqCst);
         let unlogged_round = self.store.get_skipped_round().max(self.store.get_pruned_round());
         if archived_round < unlogged_round { round.min(archived_round) } else { round }
@@ -44,7 +45,7 @@ impl Archive {
         let (view, last_availability) = (self.view.get_ledger_view(), self.status.lock().clone());
         let (round, newest) = (view.reported_round?, view.ledger.get_newest_configuration());
         let replica = self.view.get_status();
-        let backfilled_round = self.compute_complete_round(replica.backfilled_round);
+        let backfilled_round = self.compute_complete_round(&replica);
         let lag = replica.reported_round.saturating_sub(backfilled_round + ACTIVATION_DELAY);
         let missing_round_count = lag + self.metrics.damaged_rounds.get().unsigned_abs();
         // A former validator stays a peer exactly while rule V3 or H9 needs it.

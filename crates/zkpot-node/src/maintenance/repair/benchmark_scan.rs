@@ -82,8 +82,8 @@ pub(super) struct BenchmarkScan {
     missing: BTreeMap<BenchmarkDigest, MissingBenchmark>,
     /// The weight of the queries in the current search for public benchmarks, which no record need name.
     pub public_query_count: Option<u32>,
-    /// Whether no round is complete until that search has ended, as in a rebuild.
-    pub is_awaiting_public: bool,
+    /// No later round is complete until the first search has ended, because the directory may be old.
+    pub public_round_limit: Option<Round>,
 }
 
 impl BenchmarkScan {
@@ -97,7 +97,7 @@ impl BenchmarkScan {
             is_awaiting_packs: false,
             missing: BTreeMap::new(),
             public_query_count: None,
-            is_awaiting_public: false,
+            public_round_limit: None,
         }
     }
 
@@ -156,7 +156,7 @@ impl BenchmarkScan {
 
     /// Ends that search, which has found the `missing` benchmarks. Any round may have needed them.
     pub fn finish_public_search(&mut self, missing: Vec<BenchmarkDigest>, now: Instant) {
-        (self.public_query_count, self.is_awaiting_public) = (None, false);
+        (self.public_query_count, self.public_round_limit) = (None, None);
         for digest in missing {
             self.missing.entry(digest).or_insert(MissingBenchmark::new(1, true, now));
         }
@@ -223,9 +223,6 @@ impl BenchmarkScan {
 
     /// Returns the round before the first one that is unscanned or lists an awaited benchmark.
     pub fn get_complete_round(&self) -> Round {
-        if self.is_awaiting_public {
-            return 0;
-        }
         let awaited = self.missing.values().filter(|entry| entry.is_awaited);
         awaited.map(|entry| entry.round - 1).fold(self.scanned_round, Round::min)
     }

@@ -105,7 +105,7 @@ pub(crate) fn start_repairer(
     let first_check_time = Instant::now() + settings.scrub_interval.min(HEAD_INTERVAL);
     let complete_round =
         settings.benchmarks.load_complete_round().min(settings.store.get_backfilled_round());
-    settings.benchmarks.set_round_limit(Some(complete_round));
+    settings.benchmarks.set_round_limits(Some(complete_round), Some(complete_round));
     let mut repairer = Repairer {
         suspected_rounds: BTreeSet::new(),
         retry: (Instant::now(), POLL_INTERVAL),
@@ -130,7 +130,7 @@ pub(crate) fn start_repairer(
         settings,
     };
     repairer.benchmark_scan.public_query_count = Some(0);
-    repairer.benchmark_scan.is_awaiting_public = complete_round == 0;
+    repairer.benchmark_scan.public_round_limit = Some(complete_round);
     supervisor.spawn_thread("storage-repair", move || {
         lower_thread_priority(BACKGROUND_NICENESS);
         let mut pause = Duration::ZERO;

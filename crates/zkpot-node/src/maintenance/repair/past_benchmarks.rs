@@ -7,7 +7,7 @@ use std::sync::Arc;
 use std::time::Instant;
 
 use zkpot_ledger::{
-    BenchmarkDigest, Configuration, ConfigurationTransition, RecordHeader, get_quorum_size,
+    BenchmarkDigest, Configuration, ConfigurationTransition, RecordHeader, Round, get_quorum_size,
 };
 use zkpot_transport::{BenchmarkMessage, PeerMessage};
 
@@ -69,9 +69,9 @@ impl Repairer {
                 settings.transport.send_message(&peers, &query);
             }
         }
-        settings.benchmarks.set_round_limit(scan.get_round_limit());
+        settings.benchmarks.set_round_limits(scan.get_round_limit(), scan.public_round_limit);
         settings.metrics.lost_holdouts.set(scan.count_lost_holdouts() as i64);
-        let round = scan.get_complete_round();
+        let round = scan.get_complete_round().min(scan.public_round_limit.unwrap_or(Round::MAX));
         if std::mem::replace(&mut self.stored_complete_round, round) != round
             && let Err(error) = settings.benchmarks.store_complete_round(round)
         {

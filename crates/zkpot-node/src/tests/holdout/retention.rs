@@ -148,10 +148,73 @@ fn a_rebuild_waits_for_a_replaced_public_benchmark() {
 }
 
 #[test]
+fn the_first_list_after_an_upgrade_has_a_replaced_public_benchmark() {
+    let mut fixture = HoldoutCluster::with_rolling_holdout(1);
+    fixture.cluster.start_nodes([0]);
+    for seed in [11, 12] {
+        let benchmark = generate_benchmark(64, 4, ValueDistribution::Uniform, seed);
+        fixture.upload_unscheduled(0, &benchmark).unwrap();
+    }
+    fixture.announce_holdout();
+    fixture.upload_rows();
+    let list_digests = |cluster: &TestCluster| {
+        cluster.runtime.block_on(cluster.connect_to(0).list_public_benchmarks()).unwrap()
+    };
+    let expected = list_digests(&fixture.cluster);
+    assert_eq!(expected.len(), 3);
+    fixture.cluster.stop_node(0);
+    // Release 0.5 does not write this directory.
+    fs::remove_dir_all(fixture.cluster.get_path("data-0/benchmarks/public")).unwrap();
+    fixture.cluster.start_nodes([0]);
+    assert_eq!(list_digests(&fixture.cluster), expected);
+}
+
+#[test]
+fn a_backfill_on_an_old_directory_waits_for_a_replaced_public_benchmark() {
+    let mut fixture = HoldoutCluster::with_rolling_holdout(4);
+    fixture.cluster.start_nodes(0..4);
+    fixture.cluster.finalize_round(1);
+    let read_complete_round = || fs::read(fixture.cluster.get_path("data-3/benchmarks-complete"));
+    wait_until(|| read_complete_round().is_ok());
+    fixture.cluster.stop_node(3);
+    let benchmarks =
+        [11, 12].map(|seed| generate_benchmark(64, 4, ValueDistribution::Uniform, seed));
+    for benchmark in &benchmarks {
+        (0..3).for_each(|index| fixture.upload_unscheduled(index, benchmark).unwrap());
+    }
+    fixture.cluster.finalize_round(2);
+    // The search for the peers' lists lasts longer beside a silent one.
+    fixture.cluster.stop_node(2);
+    fixture.cluster.start_nodes([3]);
+    wait_until(|| fixture.has_metric(3, "zkpot_backfilled_round 2"));
+    let digest = BenchmarkDigest::from(benchmarks[0].get_digest());
+    assert!(fixture.cluster.get_path(&format!("data-3/benchmarks/{digest}")).exists());
+}
+
+#[test]
 fn an_upload_that_ends_after_the_withdrawal_is_refused() {
     let mut fixture = HoldoutCluster::with_rolling_holdout(1);
     fixture.cluster.start_nodes([0]);
     fixture.announce_holdout();
+    assert_late_upload_is_refused(&fixture, || {
+        let withdrawal = Body::Withdrawal(Withdrawal { digest: fixture.digest, source_id: None });
+        fixture.cluster.submit_to(0, &fixture.sign_body(3, withdrawal)).unwrap();
+        fixture.cluster.finalize_round(3);
+    });
+}
+
+#[test]
+fn an_upload_that_ends_after_the_last_round_of_a_scheduled_holdout_is_refused() {
+    let mut fixture = HoldoutCluster::new(1, 64);
+    let schedule = &mut fixture.cluster.consortium.settings.schedule;
+    schedule.push(ScheduledBenchmark { first_round: 4, ..schedule[0] });
+    fixture.cluster.start_nodes([0]);
+    fixture.cluster.finalize_round(1);
+    assert_late_upload_is_refused(&fixture, || drop(fixture.cluster.finalize_round(3)));
+}
+
+/// Calls `unlist_holdout` between the header and the body of an upload to validator 0.
+fn assert_late_upload_is_refused(fixture: &HoldoutCluster, unlist_holdout: impl FnOnce()) {
     let (digest, file) = (fixture.digest, fixture.holdout.encode_file());
     let mut stream = fixture.cluster.open_stream(0, Some(&fixture.curator));
     write!(
@@ -165,9 +228,7 @@ fn an_upload_that_ends_after_the_withdrawal_is_refused() {
     let mut response = [0; 25];
     stream.read_exact(&mut response).unwrap();
     assert_eq!(&response, b"HTTP/1.1 100 Continue\r\n\r\n");
-    let withdrawal = Body::Withdrawal(Withdrawal { digest, source_id: None });
-    fixture.cluster.submit_to(0, &fixture.sign_body(3, withdrawal)).unwrap();
-    fixture.cluster.finalize_round(3);
+    unlist_holdout();
     stream.write_all(&file).unwrap();
     stream.read_exact(&mut response[..10]).unwrap();
     assert_eq!(&response[..10], b"HTTP/1.1 4");
