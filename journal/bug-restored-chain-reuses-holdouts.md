@@ -133,3 +133,17 @@ Refusing all waiting files at every restore was rejected, because it would also 
 
 **What remains.** A snapshot of the whole file system keeps creation times, and a backup that release 0.5 wrote has no `.origin`. Rows of the lost rounds that are delivered again later are unknown too.
 `a_holdout_that_was_released_after_the_last_export_is_not_used_if_it_is_delivered_again` is the expected failure.
+
+## Three ways to hide that backup
+
+**Found by** an independent, model-run test of that fix. In each case, rows that the lost chain had released paid rewards again.
+
+| Trigger | Cause | Fix |
+| --- | --- | --- |
+| The restored curator started once with the lost chain's genesis. | Every start wrote `.origin` again. | It is written only after a scan up to a recent record, or after the files are refused. |
+| The state directory was a backup, and the input directory was empty. | That looked like a first start. | An input directory without its hidden files is marked as a copy if it has `accepted/`, or the state directory has waiting holdouts. |
+| The copy had new modification times. | The refusal skipped files under 2 s old, as the intake does. | It takes files of any age. |
+
+**Tests.** `a_start_on_the_lost_chain_does_not_hide_a_copied_or_new_input_directory` and `refuses_the_files_of_a_copied_input_directory_although_they_are_recent` fail without the fixes.
+
+**Cost.** A curator that enters a restored chain with a new input directory refuses its waiting holdouts once.

@@ -18,6 +18,7 @@ use zkpot_model::ProofVersion;
 use crate::demand::{Activity, Demand};
 use crate::history::Integrity;
 use crate::input_origin::InputOrigin;
+use crate::intake::ACCEPTED_DIRECTORY;
 use crate::ledger_scan::LedgerScan;
 use crate::markers::Marker;
 use crate::previous_chain::{PreviousExport, check_previous_chain};
@@ -56,6 +57,8 @@ pub struct Curator {
     has_read_exports: bool,
     /// Whether the input directory is new on a restored chain, and awaits the check of those exports.
     is_input_unused: bool,
+    /// Whether this process has marked the input directory as the original.
+    is_input_marked: bool,
     next_verification_time: Instant,
     /// The value of `final_round` when the history last had all benchmarks of the ledger.
     scanned_round: Option<Round>,
@@ -93,6 +96,9 @@ impl Curator {
     ) -> Result<Self, CuratorError> {
         session.get_key()?;
         let state_directory = session.get_state_path("");
+        let trusted = session.get_reader().get_chain().get_trusted().clone();
+        let lacks_hidden_files = InputOrigin::lacks_hidden_files(&intake.input_directory);
+        let was_input_used = intake.input_directory.join(ACCEPTED_DIRECTORY).exists();
         let is_lost = Store::is_database_lost(&state_directory)?;
         if is_lost {
             intake.requeue_sources(&state_directory)?;
@@ -104,6 +110,14 @@ impl Curator {
             }
             result => (result?, is_lost),
         };
+        if lacks_hidden_files
+            && (was_input_used || is_damaged || !store.list_holdouts()?.is_empty())
+        {
+            // A curator has run before, so the markers of its uploads are lost.
+            let checked_chain_id =
+                store.has_entered_chain(trusted.chain_id)?.then_some(trusted.chain_id);
+            InputOrigin::mark_copied(&intake.input_directory, checked_chain_id)?;
+        }
         intake.create_subdirectories()?;
         intake.requeue_unlisted_sources(&store, &state_directory)?;
         intake.archive_accepted_files(&store)?;
@@ -121,6 +135,7 @@ impl Curator {
             ignores_missing_exports,
             has_read_exports: false,
             is_input_unused: false,
+            is_input_marked: false,
             next_verification_time: Instant::now(),
             scanned_round: None,
             queue: HoldoutQueue::default(),
@@ -141,7 +156,6 @@ impl Curator {
             curator.report_failure(round, Err(CuratorError::DamagedDatabase))?;
         }
         let integrity = curator.verify_hashes()?;
-        let trusted = curator.session.get_reader().get_chain().get_trusted().clone();
         if let Some(predecessor) = trusted.predecessor.as_ref() {
             curator.store.exclude_announced_holdouts(trusted.chain_id, predecessor.round)?;
         }
@@ -157,21 +171,26 @@ impl Curator {
         curator.add_local_rows()?;
         match InputOrigin::detect_origin(&curator.intake.input_directory, trusted.chain_id)? {
             InputOrigin::Unused if trusted.predecessor.is_some() => curator.is_input_unused = true,
-            origin => curator.adopt_input_directory(
-                origin == InputOrigin::Copied && trusted.predecessor.is_some(),
-            )?,
+            InputOrigin::Copied if trusted.predecessor.is_some() => {
+                curator.refuse_copied_input()?
+            }
+            // This chain may be lost, so a copy stays one until a scan has read a recent record.
+            _ => {}
         }
         Ok(curator)
     }
 
-    /// Trusts the input directory's markers from now on. If it `lacks_markers`, its files are refused.
-    fn adopt_input_directory(&mut self, lacks_markers: bool) -> Result<(), CuratorError> {
-        if lacks_markers {
-            self.unreported_events.extend(self.intake.refuse_waiting_files(&self.store)?);
-        }
+    /// Refuses the files of an input directory that lacks the markers of the previous chain.
+    fn refuse_copied_input(&mut self) -> Result<(), CuratorError> {
+        self.unreported_events.extend(self.intake.refuse_waiting_files(&self.store)?);
+        self.adopt_input_directory()
+    }
+
+    /// Trusts the input directory's markers from now on.
+    fn adopt_input_directory(&mut self) -> Result<(), CuratorError> {
         let chain_id = self.session.get_reader().get_chain().get_trusted().chain_id;
         InputOrigin::mark_original(&self.intake.input_directory, chain_id)?;
-        self.is_input_unused = false;
+        self.is_input_marked = true;
         Ok(())
     }
 
@@ -405,7 +424,10 @@ impl Curator {
         let has_previous_chain = self.read_previous_exports()?;
         if self.is_input_unused {
             let exports = self.previous_exports.iter().map(PreviousExport::lacks_listed_holdout);
-            self.adopt_input_directory(exports.collect::<Result<Vec<_>, _>>()?.contains(&true))?;
+            if exports.collect::<Result<Vec<_>, _>>()?.contains(&true) {
+                self.refuse_copied_input()?;
+            }
+            self.is_input_unused = false;
         }
         let holdouts = self.store.list_holdouts()?;
         let given = self.intake.inspector.benchmarks.iter().map(|rows| rows.get_digest().into());
@@ -425,6 +447,9 @@ impl Curator {
             self.store.lock_history()?.write_covered_round(chain_id, self.final_round)?;
         }
         self.apply_recorded_withdrawals()?;
+        if !self.is_input_marked {
+            self.adopt_input_directory()?;
+        }
         self.scanned_round = Some(self.final_round);
         Ok(())
     }

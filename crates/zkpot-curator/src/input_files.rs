@@ -15,13 +15,15 @@ pub(crate) const APPROVED_MARK: &str = ".approved";
 /// The length of the Unix time in milliseconds that begins a prefix.
 const TIME_DIGIT_COUNT: usize = 13;
 /// A file that was modified more recently may still be being written.
-const MIN_FILE_AGE: Duration = Duration::from_secs(2);
+pub(crate) const MIN_FILE_AGE: Duration = Duration::from_secs(2);
 const TEMPORARY_SUFFIXES: [&str; 4] = [".tmp", ".part", ".partial", ".filepart"];
 
-/// Returns the complete input with the first name that is none of `reserved_names`.
+/// Returns the complete input with the first name that is none of `reserved_names`, and that was last
+/// modified at least `min_age` ago.
 pub(crate) fn find_first_file(
     directory: &Path,
     reserved_names: &[&str],
+    min_age: Duration,
 ) -> Result<Option<PathBuf>, FileError> {
     let is_complete = |entry: &fs::DirEntry| {
         let (name, path) = (entry.file_name().to_string_lossy().into_owned(), entry.path());
@@ -29,10 +31,10 @@ pub(crate) fn find_first_file(
             return false;
         }
         if path.is_dir() {
-            return !reserved_names.contains(&&*name) && is_complete_parquet(&path, &name);
+            return !reserved_names.contains(&&*name) && is_complete_parquet(&path, &name, min_age);
         }
         // A dangling link is taken too, so that its refusal is reported.
-        (path.is_file() || path.is_symlink() && !path.exists()) && is_settled(&path)
+        (path.is_file() || path.is_symlink() && !path.exists()) && is_settled(&path, min_age)
     };
     let entries = attach_path(directory, || Ok(fs::read_dir(directory)?))?;
     Ok(entries.flatten().filter(is_complete).map(|entry| entry.path()).min())
@@ -42,16 +44,16 @@ fn is_temporary(name: &str) -> bool {
     name == "_temporary" || TEMPORARY_SUFFIXES.iter().any(|suffix| name.ends_with(suffix))
 }
 
-/// Returns whether `path` was last modified at least [`MIN_FILE_AGE`] ago.
-fn is_settled(path: &Path) -> bool {
+/// Returns whether `path` was last modified at least `min_age` ago.
+fn is_settled(path: &Path, min_age: Duration) -> bool {
     fs::metadata(path).or_else(|_| fs::symlink_metadata(path)).is_ok_and(|metadata| {
         let age = metadata.modified().ok().and_then(|time| time.elapsed().ok());
-        age.is_none_or(|age| age >= MIN_FILE_AGE)
+        age.is_none_or(|age| age >= min_age)
     })
 }
 
 /// Other directories may be the operator's own, such as one in which files are staged.
-fn is_complete_parquet(path: &Path, name: &str) -> bool {
+fn is_complete_parquet(path: &Path, name: &str, min_age: Duration) -> bool {
     let Ok(names) = list_names(path) else { return name.ends_with(".parquet") };
     let is_part = |name: &String| name.starts_with("part") && name.ends_with(".parquet");
     let is_parquet = name.ends_with(".parquet")
@@ -59,8 +61,8 @@ fn is_complete_parquet(path: &Path, name: &str) -> bool {
         || names.iter().all(is_part);
     is_parquet
         && !names.is_empty()
-        && is_settled(path)
-        && names.iter().all(|name| !is_temporary(name) && is_settled(&path.join(name)))
+        && is_settled(path, min_age)
+        && names.iter().all(|name| !is_temporary(name) && is_settled(&path.join(name), min_age))
 }
 
 /// Like [`move_file`], but a relative symbolic link keeps its target.

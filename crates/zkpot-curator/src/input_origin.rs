@@ -7,7 +7,8 @@ use std::path::Path;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use zkpot_files::{
-    Access, FileError, FileFormat, IfExists, compute_file_id, list_directory, write_atomically_with,
+    Access, FileError, FileFormat, IfExists, compute_file_id, list_directory, write_atomically,
+    write_atomically_with,
 };
 use zkpot_ledger::ChainId;
 
@@ -20,7 +21,7 @@ const ORIGIN_FILE: &str = ".origin";
 pub(crate) enum InputOrigin {
     /// It has their markers, or its files were checked on the current chain.
     Original,
-    /// It is a copy of unknown age.
+    /// It is a copy of unknown age, or has lost its markers.
     Copied,
     /// No curator has used it, or it is a backup from before that.
     Unused,
@@ -50,6 +51,24 @@ impl InputOrigin {
             record.chain_id == chain_id || record.file_id == compute_file_id(&metadata)
         });
         Ok(if is_original { Self::Original } else { Self::Copied })
+    }
+
+    /// Returns whether `input_directory` exists without the hidden files that a curator creates in it.
+    pub fn lacks_hidden_files(input_directory: &Path) -> bool {
+        input_directory.is_dir()
+            && !input_directory.join(ORIGIN_FILE).exists()
+            && !Marker::Uploaded.get_directory(input_directory).exists()
+    }
+
+    /// Makes [`Self::detect_origin`] return `Copied` for each chain but `checked_chain_id`.
+    pub fn mark_copied(
+        input_directory: &Path,
+        checked_chain_id: Option<ChainId>,
+    ) -> Result<(), FileError> {
+        let record =
+            OriginRecord { chain_id: checked_chain_id.unwrap_or([0; 32].into()), file_id: 0 };
+        let path = input_directory.join(ORIGIN_FILE);
+        write_atomically(&path, &record.encode_file(), Access::OwnerOnly, IfExists::Replace)
     }
 
     pub fn mark_original(input_directory: &Path, chain_id: ChainId) -> Result<(), FileError> {

@@ -4,6 +4,7 @@
 //! in `processing/` has been accepted exactly if the database lists it.
 
 use std::path::{Path, PathBuf};
+use std::time::Duration;
 
 use zkpot_client::get_time_ms;
 use zkpot_files::FileError;
@@ -11,8 +12,8 @@ use zkpot_ledger::Digest;
 
 use crate::history::UnrecordedWithdrawal;
 use crate::input_files::{
-    APPROVED_MARK, copy_file, create_private_directory, find_first_file, iterate_earlier_names,
-    list_names, move_file, move_new_input, remove_input,
+    APPROVED_MARK, MIN_FILE_AGE, copy_file, create_private_directory, find_first_file,
+    iterate_earlier_names, list_names, move_file, move_new_input, remove_input,
 };
 use crate::markers::Marker;
 use crate::source_id::hash_source;
@@ -23,7 +24,7 @@ use crate::{CuratorError, Event, History, Inspector, NewRows};
 const APPROVED_DIRECTORY: &str = "approved";
 const WITHDRAWN_DIRECTORY: &str = "withdrawn";
 const PROCESSING_DIRECTORY: &str = "processing";
-const ACCEPTED_DIRECTORY: &str = "accepted";
+pub(crate) const ACCEPTED_DIRECTORY: &str = "accepted";
 const REFUSED_DIRECTORY: &str = "refused";
 const SUBDIRECTORIES: [&str; 5] = [
     APPROVED_DIRECTORY,
@@ -136,7 +137,8 @@ impl Intake {
                 result => result?,
             }
         }
-        while let Some(file_name) = self.claim_next_file()? {
+        // A copy can have new modification times.
+        while let Some(file_name) = self.claim_file_with_age(Duration::ZERO)? {
             self.move_if_present(&file_name, PROCESSING_DIRECTORY, REFUSED_DIRECTORY)?;
             let message =
                 "the input directory may be from a backup, and nothing shows whether the \
@@ -265,15 +267,22 @@ impl Intake {
 
     /// Returns the name of a file in `processing/`, after moving a new one there if it is empty.
     pub(crate) fn claim_next_file(&self) -> Result<Option<String>, FileError> {
+        self.claim_file_with_age(MIN_FILE_AGE)
+    }
+
+    /// Like [`Self::claim_next_file`], for the files that were last modified at least `min_age` ago.
+    fn claim_file_with_age(&self, min_age: Duration) -> Result<Option<String>, FileError> {
+        let find_in_subdirectory =
+            |name: &str| find_first_file(&self.input_directory.join(name), &[], min_age);
         let get_name =
             |path: &Path| path.file_name().unwrap_or_default().to_string_lossy().into_owned();
-        if let Some(path) = find_first_file(&self.input_directory.join(PROCESSING_DIRECTORY), &[])?
-        {
+        if let Some(path) = find_in_subdirectory(PROCESSING_DIRECTORY)? {
             return Ok(Some(get_name(&path)));
         }
-        let approved_path = find_first_file(&self.input_directory.join(APPROVED_DIRECTORY), &[])?;
+        let approved_path = find_in_subdirectory(APPROVED_DIRECTORY)?;
         let mark = if approved_path.is_some() { APPROVED_MARK } else { "" };
-        let Some(path) = approved_path.or(find_first_file(&self.input_directory, &SUBDIRECTORIES)?)
+        let Some(path) =
+            approved_path.or(find_first_file(&self.input_directory, &SUBDIRECTORIES, min_age)?)
         else {
             return Ok(None);
         };

@@ -226,7 +226,7 @@ impl Store {
         Ok(())
     }
 
-    fn has_entered_chain(&self, chain_id: ChainId) -> Result<bool, Error> {
+    pub fn has_entered_chain(&self, chain_id: ChainId) -> Result<bool, Error> {
         match self.database.begin_read()?.open_table(CHAIN_IDS) {
             Err(TableError::TableDoesNotExist(_)) => Ok(false),
             table => Ok(table?.get(chain_id.0)?.is_some()),

@@ -93,6 +93,17 @@ fn ignores_a_file_that_may_still_be_being_written() {
 }
 
 #[test]
+fn refuses_the_files_of_a_copied_input_directory_although_they_are_recent() {
+    let fixture = Fixture::new();
+    fixture.intake.create_subdirectories().unwrap();
+    for name in ["a.csv", "approved/b.csv", "processing/c.csv"] {
+        fs::write(fixture.directory.path().join(name), "amount,fraud\n1,0\n2,1\n").unwrap();
+    }
+    assert_eq!(fixture.intake.refuse_waiting_files(&fixture.store).unwrap().len(), 3);
+    assert_eq!(fixture.count_files(), [0, 0, 3]);
+}
+
+#[test]
 fn accepts_a_file_once_after_a_kill_before_or_after_the_commit() {
     let fixture = Fixture::new();
     fixture.write_rows("a", 0..100);

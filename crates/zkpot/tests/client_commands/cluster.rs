@@ -139,8 +139,17 @@ impl Workspace {
         arguments: impl Into<String>,
         variables: &[(&str, &str)],
     ) -> Process {
+        self.spawn_program(Command::new(PROGRAM), arguments, variables)
+    }
+
+    /// Like [`Self::spawn_with_environment`], with the program and the user of `command`.
+    pub fn spawn_program(
+        &self,
+        mut command: Command,
+        arguments: impl Into<String>,
+        variables: &[(&str, &str)],
+    ) -> Process {
         let (arguments, output_file) = (arguments.into(), tempfile::NamedTempFile::new().unwrap());
-        let mut command = Command::new(PROGRAM);
         command.arg("--json").args(arguments.split_whitespace()).current_dir(self.0.path());
         // A client that honoured this invalid proxy on loopback would reach no validator.
         command

@@ -4,6 +4,7 @@ use std::collections::BTreeSet;
 use std::ffi::OsString;
 use std::fs;
 use std::os::unix::fs::{MetadataExt, PermissionsExt, chown};
+use std::os::unix::process::CommandExt;
 use std::path::Path;
 use std::process::Command;
 use std::thread;
@@ -265,16 +266,38 @@ fn a_holdout_that_an_export_shows_as_released_is_not_used_although_it_has_scored
     assert_no_announcement(&cluster, "--previous-export export");
 }
 
-#[test]
-fn a_holdout_that_was_released_after_the_last_export_is_not_used_if_both_directories_are_restored()
-{
-    let mut cluster = start_cluster_with_backup();
+/// Returns a cluster that has released its only file after the backup and after `export`.
+fn release_after_last_export() -> Cluster {
+    let cluster = start_cluster_with_backup();
     cluster.read_record(1);
     cluster.run_command(format!("ledger export {AUDITOR} --output export")).unwrap();
     release_first_file(&cluster);
+    cluster
+}
+
+#[test]
+fn a_holdout_that_was_released_after_the_last_export_is_not_used_if_both_directories_are_restored()
+{
+    let mut cluster = release_after_last_export();
     restore_chain(&mut cluster, "");
     restore_backup(&cluster);
     assert_no_announcement(&cluster, "--previous-export export");
+}
+
+#[test]
+fn a_start_on_the_lost_chain_does_not_hide_a_copied_or_new_input_directory() {
+    for is_input_new in [false, true] {
+        let mut cluster = release_after_last_export();
+        cluster.devnet.supervisor.kill_validators(&[0]).unwrap();
+        restore_backup(&cluster);
+        if is_input_new {
+            fs::remove_dir_all(cluster.get_path("incoming")).unwrap();
+            fs::create_dir(cluster.get_path("incoming")).unwrap();
+        }
+        wait_for_event(&spawn_curator(&cluster, ""), "error", "");
+        restore_chain(&mut cluster, "");
+        assert_no_announcement(&cluster, "--previous-export export");
+    }
 }
 
 #[test]
@@ -707,32 +730,56 @@ fn an_edited_copy_of_a_released_file_is_refused_after_damage_to_its_sample() {
     assert!(verdict.contains("sampled rows of"), "{verdict}");
 }
 
-#[test]
-fn a_check_by_root_writes_files_with_the_owner_of_the_state_directory() {
-    let cluster = start_cluster_with_backup();
-    let state = cluster.get_path("curator/state");
-    fs::remove_file(state.join("history.lock")).unwrap();
+/// Runs `curator check` with `options`, and then a curator. If the test runs as root, the curator and its
+/// directories have another user, as in a service.
+fn assert_curator_runs_after_check(cluster: &Cluster, options: &str) {
+    const SERVICE_USER_ID: u32 = 65534;
+    let mut command = Command::new(PROGRAM);
     if rustix::process::geteuid().is_root() {
+        let mut chown = Command::new("chown");
+        chown.args(["-R", &format!("{SERVICE_USER_ID}:{SERVICE_USER_ID}")]);
+        chown.args(["curator", "incoming", "public"].map(|name| cluster.get_path(name)));
         assert!(
-            Command::new("chown")
-                .args(["-R", "65534:65534"])
-                .arg(&state)
-                .status()
-                .unwrap()
-                .success()
+            chown.arg(cluster.devnet.get_layout().get_genesis_path()).status().unwrap().success()
         );
-        for path in ["", "curator"] {
-            fs::set_permissions(cluster.get_path(path), PermissionsExt::from_mode(0o755)).unwrap();
-        }
+        fs::set_permissions(cluster.get_path(""), PermissionsExt::from_mode(0o755)).unwrap();
+        // That user may be unable to reach `PROGRAM`.
+        let path = cluster.get_path("zkpot");
+        assert!(Command::new("cp").arg(PROGRAM).arg(&path).status().unwrap().success());
+        command = Command::new(path);
+        command.uid(SERVICE_USER_ID).gid(SERVICE_USER_ID);
     }
-    write_files(&cluster, "rows", 1..2);
-    let options = "--schema-from public --schema-from holdout";
+    write_files(cluster, "fresh", 1..2);
+    fs::rename(cluster.get_path("incoming/fresh-0001.csv"), cluster.get_path("fresh.csv")).unwrap();
     cluster
-        .run_command(format!("curator check incoming/rows-0001.csv {CURATOR} {options}"))
+        .run_command(format!("curator check fresh.csv {CURATOR} --schema-from public {options}"))
         .unwrap();
+    let state = cluster.get_path("curator/state");
     let owner = state.metadata().unwrap().uid().to_string();
     let output = Command::new("find").arg(&state).args(["!", "-uid", &owner]).output().unwrap();
     assert!(output.status.success() && output.stdout.is_empty(), "{output:?}");
+    let arguments = format!("curator {CURATOR} --directory incoming --schema-from public");
+    let (_agent, curator) = (spawn_agent(cluster), cluster.spawn_program(command, arguments, &[]));
+    wait_for_event(&curator, "released", "rows-0000.csv");
+}
+
+#[test]
+fn a_curator_runs_after_a_check_by_root_with_another_benchmark() {
+    assert_curator_runs_after_check(&start_cluster_with_backup(), "--schema-from holdout");
+}
+
+#[test]
+fn a_curator_runs_after_a_check_by_root_of_a_backup_without_the_lock_file() {
+    let cluster = start_cluster_with_backup();
+    fs::remove_file(cluster.get_path("curator/state/history.lock")).unwrap();
+    assert_curator_runs_after_check(&cluster, "");
+}
+
+#[test]
+fn a_curator_runs_after_a_check_by_root_that_precedes_its_first_start() {
+    let cluster = start_cluster(1, 2000, 1);
+    fs::create_dir_all(cluster.get_path("curator/state")).unwrap();
+    assert_curator_runs_after_check(&cluster, "");
 }
 
 #[test]
