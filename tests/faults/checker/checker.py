@@ -389,12 +389,21 @@ class HistoryCheck(LedgerCheck):
         expected = claim, event["round"], event["validator"]
         return is_signed and (content["claim"], content["round"], keys[content["signer"]]) == expected
 
+    def has_lasting_notices(self, number):
+        return self.get_configuration(number)["rules_version"] >= 4
+
+    def get_earliest_arrival(self, event):
+        """Returns the start of a direct request, or the time of its body if its notice has lapsed."""
+        has_lapsed = event["label"] == "slow_notice" and not self.has_lasting_notices(event["round"])
+        return event.get("request_time", event["start"]) if has_lapsed else event["start"]
+
     def check_direct_answers(self):
         acks, voted_ids, first_times, ack_times = defaultdict(set), defaultdict(set), {}, {}
         events = [event for event in self.events["direct"] if event["round"] <= self.last_round]
         for event in events:
             pair = event["validator"], event["id"]
-            first_times[pair] = min(event["start"], first_times.get(pair, event["start"]))
+            time = self.get_earliest_arrival(event)
+            first_times[pair] = min(time, first_times.get(pair, time))
         for event in events:
             pair = key, transaction_id = event["validator"], event["id"]
             number, answer, content = event["round"], event["answer"], event["content"]
@@ -428,9 +437,10 @@ class HistoryCheck(LedgerCheck):
                     self.require("AD-1 witnesses_count", is_accepted or errors, case)
             if event["label"] in ("notice", "slow_notice") and "request_time" in event:
                 margin = 0.2 + self.clock_error + self.latency_seconds
+                max_delay = 4.6 if self.has_lasting_notices(number) else 1.6
                 if (
                     event["notice_time"] + margin < deadline
-                    and event["request_time"] - event["notice_time"] < 4.6
+                    and event["request_time"] - event["notice_time"] < max_delay
                     and self.list_healthy_validators(number, event["start"], event["time"]) == keys
                 ):
                     self.require("AD-7 notice_counts", content.get("code") != "late", case)
