@@ -139,6 +139,8 @@ async fn a_request_that_waits_for_the_uplink_keeps_its_notice() {
     let result = processor.submit_burst(200, 0.1).await;
     let age = processor.network.lock_conditions().max_notice_age;
     assert!(age > Duration::from_secs(2), "no notice has overtaken the uploads: {age:?}");
+    let pause = processor.network.lock_conditions().max_request_pause;
+    assert!(pause < zkpot_ledger::VOTE_TIMEOUT, "a validator has stopped waiting after {pause:?}");
     assert_eq!(result.lost_count, 0, "{result:?}");
 }
 

@@ -29,6 +29,10 @@ pub struct Conditions {
     pub relay_delay: Duration,
     /// The longest time from a batch's notice to its vote request, at any validator.
     pub max_notice_age: Duration,
+    /// The longest time for which a validator has awaited the request of a notice, and got no vote request.
+    pub max_request_pause: Duration,
+    /// When each validator last got a vote request.
+    request_times: HashMap<PublicKey, Instant>,
     /// When each notice first arrived.
     notice_times: HashMap<Notice, Instant>,
     idle_time: Instant,
@@ -43,8 +47,11 @@ impl Conditions {
             ClientFrame::Request(_, DirectRequest::Batch(BatchRequest::Vote(request))) => {
                 let time =
                     self.notice_times.get(&request.attempt.compute_notice(request.validator));
-                self.max_notice_age =
-                    time.map_or(Duration::ZERO, Instant::elapsed).max(self.max_notice_age);
+                let age = time.map_or(Duration::ZERO, Instant::elapsed);
+                let previous_time = self.request_times.insert(request.validator, Instant::now());
+                let pause = previous_time.map_or(age, |time| time.elapsed().min(age));
+                self.max_notice_age = self.max_notice_age.max(age);
+                self.max_request_pause = self.max_request_pause.max(pause);
             }
             _ => {}
         }
@@ -209,6 +216,8 @@ impl DelayedNetwork {
             request_delay: Duration::ZERO,
             relay_delay: Duration::ZERO,
             max_notice_age: Duration::ZERO,
+            max_request_pause: Duration::ZERO,
+            request_times: HashMap::new(),
             notice_times: HashMap::new(),
             idle_time: Instant::now(),
         };
