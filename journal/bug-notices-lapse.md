@@ -27,9 +27,11 @@
 ## Tests
 
 Five tests in `saturation/lasting_notices.rs` failed before the change, and a sixth shows that a non-member's notice still lapses. The five earlier tests of lapsing notices now run under rules version 3.
-`a_request_that_waits_for_the_uplink_keeps_its_notice` required a request within 2 s of its notice, which no client can do on that uplink. It now requires that the notices overtake the uploads, and that nothing is lost.
-The black-box checker took a request 2.8 s after its notice for late. It now requires a vote for it, and found no violation in 29,932 cases.
+`a_request_that_waits_for_the_uplink_keeps_its_notice` required a request within 2 s of its notice, which no client can do on that uplink. It now requires that the notices overtake the uploads, and that no validator waits 5 s for the next request.
+The black-box checker took a request 2.8 s after its notice for late. From rules version 4 on it now requires that the answer is not `late`, and found no violation in 29,932 cases.
 That run missed a planted violation, which selected only the shorter notices, none of which met a healthy round. It now selects both kinds, and the same history detects all 69.
+An independent, model-run review found that the new limit also applied under rules version 3, where it gave four false violations, and that no lapse was checked any more. Both checks now depend on the round's rules version.
+That review found two regressions too: [the notice of a retry](bug-retry-notice-is-not-awaited.md) and [an auditor's notice](bug-auditor-notice-holds-round.md).
 
 ## Cost
 

@@ -49,6 +49,8 @@ impl Client {
             .into_iter()
             .find(|(configuration, _)| configuration.has_version_4_rules())
             .and_then(|(_, round)| self.quota.member_key.and(Some(round)));
-        NoticeRules { timing: next.timing, first_lasting_round, sponsor_count }
+        let is_bank = (self.quota.member_key)
+            .is_some_and(|key| [newest, next].iter().any(|each| each.find_bank_id(&key).is_some()));
+        NoticeRules { timing: next.timing, first_lasting_round, sponsor_count, is_bank }
     }
 }

@@ -6,10 +6,11 @@
 //! request is a separate decision. See `journal/bug-notices-lapse.md`.
 
 use std::collections::VecDeque;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
-use parking_lot::Mutex;
+use parking_lot::{Mutex, MutexGuard};
 use zkpot_consensus::Timestamp;
 use zkpot_ledger::{Notice, Round, Timing, VOTE_TIMEOUT};
 
@@ -29,6 +30,8 @@ pub(crate) struct NoticeRules {
     /// The notices that arrive while this round or a later one is open are lasting.
     pub first_lasting_round: Option<Round>,
     pub sponsor_count: usize,
+    /// Whether the client's key is a bank's.
+    pub is_bank: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -36,8 +39,11 @@ enum State {
     /// Only its own connection awaits the request.
     Attached,
     Detached,
-    /// Its request has been read.
-    Used,
+    /// Its request has been read. A notice that arrives from the monotonic `retry_time` on announces
+    /// a repetition of that request, and an earlier one may only have been overtaken by it.
+    Used {
+        retry_time: Duration,
+    },
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -62,6 +68,10 @@ impl Entry {
         Self { notice, arrival, round, deadline_ms, state, state_time }
     }
 
+    fn is_used(&self) -> bool {
+        matches!(self.state, State::Used { .. })
+    }
+
     fn is_repetition_of(&self, other: &Self) -> bool {
         self.notice == other.notice && self.round == other.round
     }
@@ -73,6 +83,8 @@ pub(crate) struct DetachedNotices {
     /// In the order of insertion. A notice that is detached repeatedly has several entries.
     entries: Mutex<VecDeque<Entry>>,
     sockets: Mutex<Vec<Weak<ClientSocket>>>,
+    /// Whether the client is a bank or has a sponsor, and could thus also keep a round open with votes.
+    is_submitter: AtomicBool,
 }
 
 impl DetachedNotices {
@@ -86,15 +98,26 @@ impl DetachedNotices {
         self.sockets.lock().iter().filter_map(Weak::upgrade).collect()
     }
 
+    /// Applies the client's current `rules`, and returns the entry of a notice with the locked entries.
+    fn create_entry(
+        &self,
+        notice: Notice,
+        arrival: Timestamp,
+        rules: NoticeRules,
+    ) -> (Entry, MutexGuard<'_, VecDeque<Entry>>) {
+        self.is_submitter.store(rules.is_bank || rules.sponsor_count > 0, Ordering::Relaxed);
+        (Entry::new(notice, arrival, rules), self.entries.lock())
+    }
+
     /// Adds `notice`, unless it is known from the round of `arrival`.
     pub(super) fn insert_notice(&self, notice: Notice, arrival: Timestamp, rules: NoticeRules) {
-        let (entry, mut entries) = (Entry::new(notice, arrival, rules), self.entries.lock());
+        let (entry, mut entries) = self.create_entry(notice, arrival, rules);
         if !entries.iter().rev().any(|other| entry.is_repetition_of(other)) {
             push_entry(&mut entries, entry, rules);
         }
     }
 
-    /// Makes all connections await the request of `notice`, unless that has been read.
+    /// Makes all connections await the request of `notice`, unless that has overtaken it.
     pub(super) fn detach_notice(
         &self,
         notice: Notice,
@@ -102,14 +125,14 @@ impl DetachedNotices {
         rules: NoticeRules,
         now: Duration,
     ) {
-        let (entry, mut entries) = (Entry::new(notice, arrival, rules), self.entries.lock());
+        let (entry, mut entries) = self.create_entry(notice, arrival, rules);
         let (mut is_known, state) = (false, State::Detached);
         for other in entries.iter_mut().filter(|other| other.notice == notice) {
             if other.state == State::Attached {
                 (other.state, other.state_time) = (state, now);
             }
-            is_known |= other.state == State::Used && other.round == entry.round
-                || other.arrival.monotonic == arrival.monotonic;
+            is_known |= other.arrival.monotonic == arrival.monotonic
+                || matches!(other.state, State::Used { retry_time } if arrival.monotonic < retry_time);
         }
         // The earlier entry of a repetition may have lapsed, or been overtaken.
         if !is_known {
@@ -152,12 +175,15 @@ impl DetachedNotices {
         rules: NoticeRules,
         now: Duration,
     ) {
-        let (entry, mut entries) = (Entry::new(notice, arrival, rules), self.entries.lock());
+        let can_overtake = self.sockets.lock().iter().filter(|s| s.strong_count() > 0).count() > 1;
+        let retry_time = if can_overtake { now + NOTICE_TIMEOUT } else { now };
+        let (entry, mut entries) = self.create_entry(notice, arrival, rules);
         if !entries.iter().rev().any(|other| entry.is_repetition_of(other)) {
             push_entry(&mut entries, entry, rules);
         }
-        for other in entries.iter_mut().filter(|e| e.notice == notice && e.state != State::Used) {
-            (other.state, other.state_time) = (State::Used, now);
+        for other in entries.iter_mut().filter(|other| other.notice == notice) {
+            other.state_time = if other.is_used() { other.state_time } else { now };
+            other.state = State::Used { retry_time };
         }
     }
 
@@ -168,11 +194,11 @@ impl DetachedNotices {
         self.entries.lock().iter().any(is_awaited)
     }
 
-    /// Returns whether the client is still delivering the requests of lasting notices from before the
-    /// monotonic `time`, whose deadline has passed. `uploaded_notice` names a request of which a byte has
-    /// been read within [`VOTE_TIMEOUT`].
+    /// Returns whether a submitter is still delivering the requests of lasting notices from before the
+    /// monotonic `time`, whose deadline has passed. `uploaded_notice` names the next request of a
+    /// connection on which a byte has been read within [`VOTE_TIMEOUT`].
     ///
-    /// Only such requests count as progress, and no other traffic. A client sends them in about the order of
+    /// Other traffic does not count as progress. A client sends its requests in about the order of
     /// their notices, so it has dropped one that a much later one has overtaken.
     pub(super) fn is_delivering(
         &self,
@@ -180,12 +206,15 @@ impl DetachedNotices {
         time: Duration,
         now: Timestamp,
     ) -> bool {
+        if !self.is_submitter.load(Ordering::Relaxed) {
+            return false;
+        }
         let entries = self.entries.lock();
         let mut entries = entries.iter().filter(|entry| {
             entry.arrival.monotonic < time && entry.deadline_ms.is_some_and(|ms| ms <= now.wall_ms)
         });
         let (mut last_used_arrival, mut last_use_time) = (Duration::ZERO, Duration::ZERO);
-        for entry in entries.clone().filter(|entry| entry.state == State::Used) {
+        for entry in entries.clone().filter(|entry| entry.is_used()) {
             last_used_arrival = last_used_arrival.max(entry.arrival.monotonic);
             last_use_time = last_use_time.max(entry.state_time);
         }
@@ -263,6 +292,7 @@ mod tests {
         timing: Timing { start_time_ms: 0, round_duration_ms: 100_000 },
         first_lasting_round: Some(1),
         sponsor_count: 0,
+        is_bank: true,
     };
 
     fn create_time(seconds: u64) -> Timestamp {
@@ -328,6 +358,29 @@ mod tests {
         notices.receive_request(1, 105);
         notices.receive_request(9, 108);
         assert!(notices.is_round_held_at(109) && !notices.is_round_held_at(110));
+    }
+
+    #[test]
+    fn only_a_notice_that_arrives_after_its_request_announces_a_retry() {
+        let notices = DetachedNotices::default();
+        notices.receive_request(0, 99);
+        notices.receive_notice(0, 98, RULES);
+        assert!(!notices.is_round_held_at(100));
+        notices.receive_request(1, 98);
+        notices.receive_notice(1, 99, RULES);
+        assert!(notices.is_round_held_at(100));
+        notices.receive_request(1, 101);
+        assert!(!notices.is_round_held_at(101));
+    }
+
+    #[test]
+    fn a_key_that_is_no_banks_keeps_a_round_waiting_only_with_a_sponsor() {
+        for sponsor_count in [0, 1] {
+            let notices = DetachedNotices::default();
+            notices.receive_notice(0, 99, NoticeRules { is_bank: false, sponsor_count, ..RULES });
+            assert_eq!(notices.is_round_held_at(102), sponsor_count > 0);
+            assert_eq!(notices.find_lasting_time(create_notice(0), 1), Some(create_time(99)));
+        }
     }
 
     #[test]

@@ -243,10 +243,12 @@ impl ClientSocket {
         input.hello_notices = input.notice.map(|(_, time)| (notices, time));
     }
 
-    /// Like [`Self::set_notice`], and remembers the arrival of `notice` beyond this connection.
+    /// Like [`Self::set_notice`], and remembers the arrival of a lasting `notice` beyond this connection.
     pub fn record_notice(&self, notice: Notice, rules: NoticeRules) {
         self.set_notice(Some(notice));
-        if let Some((notices, time)) = self.find_shared_notice(notice) {
+        if rules.first_lasting_round.is_some()
+            && let Some((notices, time)) = self.find_shared_notice(notice)
+        {
             notices.insert_notice(notice, time, rules);
         }
     }

@@ -1,6 +1,9 @@
 //! A member's notices from rules version 4 on, whose requests wait for its uplink or for the validator.
 
+use std::sync::mpsc::RecvTimeoutError;
+
 use futures::future::join_all;
+use zkpot_ledger::Participant;
 use zkpot_ledger::testing::derive_key;
 
 use super::*;
@@ -57,6 +60,87 @@ fn the_round_waits_for_a_slow_upload_but_not_for_a_silent_or_pinging_member() {
     // The submitter timeout is 10 s.
     let delay_ms = cluster.get_deadline_offset_ms();
     assert!(delay_ms < 9_000, "final after {delay_ms} ms");
+}
+
+/// The withdrawal ends the wait for the first vote, so only the second notice keeps the round open.
+#[test]
+fn the_round_waits_for_the_detached_notice_of_a_retry() {
+    let cluster = TestCluster::start_in_real_time(ApiAccess::Members);
+    let transaction = cluster.prove_score(0, 1);
+    let request = cluster.sign_vote_request(0, &transaction);
+    let [mut notice_stream, mut proof_stream] = [0, 0].map(|bank| cluster.connect_bank(bank));
+    proof_stream.exchange_request(request.clone()).unwrap();
+    cluster.send_direct(0, &sign_withdrawal(&cluster, &request)).unwrap();
+    cluster.wait_until_offset(-1_000);
+    notice_stream.send_frames(&list_detached_frames(compute_notice(&request)));
+    cluster.wait_until_offset(1_000);
+    let admission =
+        build_admission(&transaction, &[proof_stream.exchange_request(request).unwrap()]);
+    proof_stream.exchange_request(DirectRequest::Admission(admission)).unwrap();
+    assert_recorded(&cluster.fetch_first_record(), &[&transaction]);
+}
+
+/// `request` is a vote request of bank 0.
+fn sign_withdrawal(cluster: &TestCluster, request: &DirectRequest) -> DirectRequest {
+    let DirectRequest::Vote(request) = request else { panic!("{request:?} is no vote request") };
+    let (key, attempt) = (&cluster.consortium.bank_keys[0], request.compute_attempt());
+    DirectRequest::Intent(SignedIntent::sign(key, 1, attempt, request.validator, Intent::Withdraw))
+}
+
+/// A notice that has arrived just after its request must not make the round wait for a further one.
+#[test]
+fn the_round_does_not_wait_for_a_notice_that_its_request_has_overtaken() {
+    let cluster = TestCluster::start_in_real_time(ApiAccess::Members);
+    let request = cluster.sign_vote_request(0, &cluster.prove_score(0, 1));
+    let [mut notice_stream, mut proof_stream] = [0, 0].map(|bank| cluster.connect_bank(bank));
+    cluster.wait_until_offset(-700);
+    proof_stream.exchange_request(request.clone()).unwrap();
+    notice_stream.send_frames(&list_detached_frames(compute_notice(&request)));
+    cluster.send_direct(0, &sign_withdrawal(&cluster, &request)).unwrap();
+    cluster.fetch_first_record();
+    // The notice would be awaited until 4.3 s after the deadline.
+    let delay_ms = cluster.get_deadline_offset_ms();
+    assert!(delay_ms < 4_000, "final after {delay_ms} ms");
+}
+
+/// Returns how long after the deadline round 1 is final, while `key` sends a notice once a second.
+fn measure_delay_of_repeated_notice(cluster: &TestCluster, key: &SecretKey) -> i64 {
+    let mut stream = cluster.open_frame_stream(Some(key));
+    let notice: Notice = "0".repeat(64).parse().unwrap();
+    let (stop_sender, stop_receiver) = mpsc::channel::<()>();
+    cluster.wait_until_offset(-1_000);
+    std::thread::scope(|scope| {
+        scope.spawn(move || {
+            stream.send_frames(&[ClientFrame::Notice(notice)]);
+            while stop_receiver.recv_timeout(Duration::from_secs(1))
+                == Err(RecvTimeoutError::Timeout)
+            {
+                stream.send_frames(&[ClientFrame::Notice(notice)]);
+            }
+        });
+        let _stop_sender = stop_sender;
+        cluster.fetch_first_record();
+        cluster.get_deadline_offset_ms()
+    })
+}
+
+/// The submitter timeout is 10 s, and the settlement interval 30 s.
+#[test]
+fn a_repeated_notice_delays_the_record_until_the_cutoff_only_if_it_is_a_banks() {
+    let auditor_key = derive_key(0, "auditor", 0);
+    let cluster = TestCluster::start_with_real_clock(|| {
+        let mut cluster = TestCluster::new(1, ApiAccess::Members);
+        let auditor =
+            Participant { name: "auditor".to_owned(), public_key: auditor_key.get_public_key() };
+        cluster.consortium.settings.auditors.push(auditor);
+        cluster
+    });
+    let delay_ms = measure_delay_of_repeated_notice(&cluster, &auditor_key);
+    assert!(delay_ms < 8_000, "final after {delay_ms} ms beside an auditor");
+    drop(cluster);
+    let cluster = TestCluster::start_in_real_time(ApiAccess::Members);
+    let delay_ms = measure_delay_of_repeated_notice(&cluster, &cluster.consortium.bank_keys[0]);
+    assert!(delay_ms < 25_000, "final after {delay_ms} ms beside a bank");
 }
 
 #[test]
