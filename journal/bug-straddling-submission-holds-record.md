@@ -9,7 +9,7 @@ Validators alone cannot end that wait: the same messages occur if the silent one
 
 ## Fix
 
-The submitter knows more, and now says so with a **final withdrawal**. It sends one once the member has ended. It also does so from T + 1 s on, if the member started in the last 400 ms, for which nothing is promised, and a quorum has answered with at most f votes.
+The submitter knows more, and now says so with a **final withdrawal**. It sends one once the member has ended. It also does so from T + 1 s on, if the member started in the last 400 ms, which the README's limits allow to miss its round, and a quorum has answered with at most f votes.
 A transaction whose attempts are all finally withdrawn no longer counts. A validator that becomes exhaustive after its `Closed` announces again. Exhaustiveness only times the seal, so receipts and agreement are as before.
 
 | Attempt | Result |
@@ -32,6 +32,8 @@ A transaction whose attempts are all finally withdrawn no longer counts. A valid
 
 A new intent, which a client sends on a stream only if the validator selects the ALPN protocol `zkpot/4`. It needs no rules or wire version, but helps only once the client and the validators are upgraded. A failed submission costs up to one more signature for each validator.
 A submission that starts in the last 400 ms can now be lost if a validator that it needs answers over 1 s after T.
+That narrows the protocol's guarantee, which covered every submission that is on time at f + 1 validators, and the simulator's checks have the same exemption.
+An independent, model-run review showed it with four correct validators: `zkpot submit` started 0.39 s before T, two validators had the request on time, and one of their votes arrived at T + 2.5 s. It was refused as `late` in four of four runs, and release 0.5.0 saved it.
 
 ## Still open
 
