@@ -2,11 +2,12 @@
 
 use std::cell::OnceCell;
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 
 use crate::bank_index::BankIndex;
 use crate::{
     ACTIVATION_DELAY, Bank, BankId, ChangeError, Configuration, Departure, Edit, EditList,
-    ModelLimit, Round, ScheduledBenchmark, Settings,
+    ModelLimit, OpenProposal, Round, ScheduledBenchmark, Settings,
 };
 
 /// Begins the name of a discarded bank.
@@ -29,6 +30,8 @@ pub(crate) struct Draft<'a> {
     added_ids: BTreeMap<String, BankId>,
     /// Whether the round that records the edits has rules version 5, which `parent` has a round earlier.
     pub has_version_5_rules: bool,
+    /// The proposals that the record leaves open, once it has applied the others.
+    pub open_proposals: Vec<Arc<OpenProposal>>,
     /// The registrars of each group's banks, once a registrar's edit has needed them.
     pub group_registrars: OnceCell<BTreeMap<String, BTreeSet<Option<String>>>>,
     /// The highest `recovery_count` of a discarded bank, once an addition has needed it.
@@ -46,6 +49,7 @@ impl<'a> Draft<'a> {
             frozen_ids: BTreeSet::new(),
             added_ids: BTreeMap::new(),
             has_version_5_rules: parent.has_version_5_rules(),
+            open_proposals: Vec::new(),
             group_registrars: OnceCell::new(),
             first_recovery_count: OnceCell::new(),
         }
@@ -85,7 +89,7 @@ impl<'a> Draft<'a> {
         edits.check_bulk_edit_count(MAX_BULK_EDIT_COUNT)?;
         let (mut draft, base) = (self.clone(), &self.settings);
         for (index, edit) in edits.iter().enumerate() {
-            draft.apply_operator_edit(edit).map_err(|error| locate_error(index, error))?;
+            draft.apply_operator_edit(edit, base).map_err(|error| locate_error(index, error))?;
         }
         let settings = &mut draft.settings;
         let activation_round = settings.activation_round;
@@ -134,17 +138,21 @@ impl<'a> Draft<'a> {
             .ok_or_else(|| ChangeError::UnknownName { role: "bank", name: name.to_owned() })
     }
 
-    fn apply_operator_edit(&mut self, edit: Edit) -> Result<(), ChangeError> {
+    /// `base` has the settings before the list that contains `edit`.
+    fn apply_operator_edit(&mut self, edit: Edit, base: &Settings) -> Result<(), ChangeError> {
         edit.check_available(self.parent)?;
         // Otherwise the registrar could readmit the bank.
         if let Edit::RemoveBank { name } = &edit {
             self.set_registrar(self.find_bank_id(name)?, None);
         }
         // The bank may have installed the same key while a proposal to freeze and replace it was open.
-        if let Edit::RotateBankKey { name, .. } = &edit
+        // A freeze by anyone else concerns the new key, and stays.
+        if let Edit::RotateBankKey { name, public_key } = &edit
             && self.has_version_5_rules
         {
-            self.find_bank(name)?.is_frozen = false;
+            let index = self.find_bank_id(name)? as usize;
+            let earlier = base.banks.get(index).filter(|bank| bank.public_key == Some(*public_key));
+            self.settings.banks[index].is_frozen &= earlier.is_some_and(|bank| bank.is_frozen);
         }
         self.apply_edit(edit)
     }

@@ -7,7 +7,7 @@ use crate::draft::{DISCARDED_NAME_PREFIX, Draft};
 use crate::scoring::Headers;
 use crate::{
     Bank, BankId, Banks, Body, ChangeError, Configuration, Edit, EditList, MAX_BANK_COUNT, Outcome,
-    PublicKey, Settings, TransactionId,
+    PublicKey, Registrar, Settings, TransactionId,
 };
 
 /// The most edits in a transaction of a bank's key or recovery key.
@@ -86,19 +86,6 @@ impl Settings {
     pub fn find_frozen_registrar<'a>(&self, bank: &'a Bank) -> Option<&'a String> {
         let is_frozen = |name: &&String| self.find_registrar(name).is_some_and(|r| r.is_frozen);
         bank.registrar.as_ref().filter(is_frozen)
-    }
-
-    /// Returns the registrars of each group's banks. A registrar counts for its own `group` too.
-    fn list_group_registrars(&self) -> BTreeMap<String, BTreeSet<Option<String>>> {
-        let banks =
-            (0..).zip(&self.banks).map(|(id, b)| (self.get_group(id), b.registrar.as_ref()));
-        let registrars = self.registrars.iter().map(|r| (r.group.as_deref(), Some(&r.name)));
-        let pairs = banks.chain(registrars).filter_map(|(group, name)| Some((group?, name)));
-        let mut groups = BTreeMap::<_, BTreeSet<_>>::new();
-        for (group, name) in BTreeSet::from_iter(pairs) {
-            groups.entry(group.to_owned()).or_default().insert(name.cloned());
-        }
-        groups
     }
 
     pub(super) fn is_key_in_use(&self, index: &BankIndex, key: &PublicKey) -> bool {
@@ -189,7 +176,7 @@ impl Draft<'_> {
         if self.settings.find_registrar(registrar).is_some_and(|entry| entry.group.is_some()) {
             return self.apply_member_edit(addition);
         }
-        let groups = self.group_registrars.get_or_init(|| self.settings.list_group_registrars());
+        let groups = self.group_registrars.get_or_init(|| self.list_group_registrars());
         let own_name = Some(registrar.to_owned());
         if groups.get(&group).is_some_and(|names| !names.contains(&own_name)) {
             return Err(ChangeError::ForeignGroup(group));
@@ -199,6 +186,31 @@ impl Draft<'_> {
             groups.entry(group).or_default().insert(own_name);
         }
         Ok(())
+    }
+
+    /// Returns the registrars of each group's banks. A registrar counts for its own `group` too. A group that
+    /// only open proposals name has none.
+    fn list_group_registrars(&self) -> BTreeMap<String, BTreeSet<Option<String>>> {
+        let settings = &self.settings;
+        let banks = (0..)
+            .zip(&settings.banks)
+            .map(|(id, b)| (settings.get_group(id), b.registrar.as_ref()));
+        let registrars = settings.registrars.iter().map(|r| (r.group.as_deref(), Some(&r.name)));
+        let pairs = banks.chain(registrars).filter_map(|(group, name)| Some((group?, name)));
+        let mut groups = BTreeMap::<_, BTreeSet<_>>::new();
+        for (group, name) in BTreeSet::from_iter(pairs) {
+            groups.entry(group.to_owned()).or_default().insert(name.cloned());
+        }
+        for edit in self.open_proposals.iter().flat_map(|open| open.signed.proposal.edits.iter()) {
+            if let Edit::SetGroup { group: Some(group), .. }
+            | Edit::EnrollBank { group: Some(group), .. }
+            | Edit::AddRegistrar(Registrar { group: Some(group), .. })
+            | Edit::ReplaceRegistrar(Registrar { group: Some(group), .. }) = edit
+            {
+                groups.entry(group).or_default();
+            }
+        }
+        groups
     }
 
     /// Returns `edit` as it applies if `role` may send it. A new bank gets its registrar.

@@ -235,6 +235,7 @@ impl Proposals {
         if is_version_5 {
             self.add_co_proposers(&new_proposers, configuration);
         }
+        draft.open_proposals = self.open.values().cloned().collect();
         for (id, hash, ..) in named {
             let result = match (self.closed.get(&hash), self.open.get(&hash)) {
                 (Some(closed), _) if closed.round < round => ProposalResult::AlreadyClosed,

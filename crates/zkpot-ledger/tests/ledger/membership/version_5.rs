@@ -50,6 +50,34 @@ fn a_registrar_adds_no_bank_to_a_group_of_only_others() {
 }
 
 #[test]
+fn a_registrar_adds_no_bank_to_a_group_that_only_an_open_proposal_names() {
+    for (rules_version, expected) in [(4, describe_edited(1, 0)), (5, describe_edited(0, 1))] {
+        let mut ledger = create_ledger_with(rules_version, |_| {});
+        let edit = Edit::SetGroup { name: format_name(5), group: Some("proposed".into()) };
+        ledger.settle_round(&[ledger.sign_proposal(&ledger.create_proposal(vec![edit]), 2)]);
+        let addition =
+            ledger.sign_member_edits(&derive_registrar_key(0), enroll_in_group(6, "proposed"));
+        assert_eq!(ledger.record_outcomes([addition]), [expected]);
+    }
+}
+
+#[test]
+#[should_panic(expected = "the key has left its group")]
+fn a_registrar_takes_no_key_out_of_its_group_under_a_new_name() {
+    let mut ledger = create_ledger_with(5, |settings| settings.banks[0].group = Some("own".into()));
+    let public_key = ledger.consortium.bank_keys[0].get_public_key();
+    for edit in [
+        Edit::RemoveBank { name: format_name(0) },
+        Edit::AddBank { name: format_name(6), public_key, delegate: None },
+    ] {
+        ledger.activate_edits(ledger.sign_member_edits(&derive_registrar_key(0), vec![edit]));
+    }
+    let newest = ledger.get_newest();
+    let id = newest.find_bank_id(&public_key);
+    assert!(id.is_none_or(|id| newest.get_group(id) == Some("own")), "the key has left its group");
+}
+
+#[test]
 fn a_recovery_key_lifts_no_freeze_while_its_registrar_is_frozen() {
     for rules_version in [4, 5] {
         let mut ledger = create_ledger_with(rules_version, |_| {});
@@ -77,6 +105,18 @@ fn the_operators_rotation_lifts_a_freeze_of_the_same_key() {
         );
         ledger.activate_edits(ledger.sign_operator_edits(vec![freeze_bank(0), rotate_key(0, 0)]));
         assert_eq!(ledger.get_newest().banks[0].is_frozen, rules_version == 4);
+    }
+}
+
+#[test]
+fn the_operators_rotation_to_the_same_key_lifts_no_freeze_of_the_bank() {
+    for edits in [vec![rotate_key(0, 0)], vec![freeze_bank(0), rotate_key(0, 0)]] {
+        let mut ledger = create_ledger_with(5, |_| {});
+        for edit in [rotate_key(0, 0), freeze_bank(0)] {
+            ledger.activate_edits(ledger.sign_member_edits(&derive_recovery_key(0), vec![edit]));
+        }
+        ledger.activate_edits(ledger.sign_operator_edits(edits));
+        assert!(ledger.get_newest().banks[0].is_frozen);
     }
 }
 
