@@ -12,6 +12,7 @@ Known trusted edits count even if they change nothing, such as a freeze of a fro
 banks that others have added leave the registrar while `discard_banks` applies.
 
 **Remaining.** The registrar's legitimate edits cannot be told from the thief's, so a key that it had replaced after the first round returns. A bank that operators give it while the proposal is open is discarded if the proposal has `discard_banks`.
+The expected-failure tests are `a_stolen_key_that_the_registrar_has_replaced_stays_inactive` and `a_bank_that_operators_add_while_the_repair_is_open_stays`.
 
 **Cost.** Both commands download every record since `--since-round`.
 

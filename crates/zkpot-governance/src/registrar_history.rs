@@ -19,6 +19,8 @@ pub struct RegistrarHistory {
     registrar: String,
     /// The key that has replaced the stolen one. Its edits are not suspect.
     new_key: Option<PublicKey>,
+    /// The key of the restoring command. It becomes `new_key` once the registrar is seen with another one.
+    present_key: Option<PublicKey>,
     next_round: Round,
     /// The result of the records before `next_round`.
     configuration: Arc<Configuration>,
@@ -44,6 +46,7 @@ impl RegistrarHistory {
         Self {
             registrar: registrar.to_owned(),
             new_key: None,
+            present_key: None,
             next_round: since_round,
             target_banks: earlier.banks.clone(),
             configuration: earlier,
@@ -52,10 +55,9 @@ impl RegistrarHistory {
         }
     }
 
-    /// Keeps the edits of the registrar's present `key`, unless it already had that key at the start.
+    /// Keeps the edits of the registrar's present `key`, unless it has had no other one since the start.
     pub fn trust_new_key(&mut self, key: PublicKey) {
-        let registrar = self.configuration.find_registrar(&self.registrar);
-        self.new_key = registrar.is_none_or(|entry| entry.public_key != key).then_some(key);
+        self.present_key = Some(key);
     }
 
     pub(crate) fn get_registrar(&self) -> &str {
@@ -98,13 +100,17 @@ impl RegistrarHistory {
 
     /// Adds the next `record`, whose edits have made `result`.
     pub fn add_record(&mut self, record: &Record, result: Arc<Configuration>) {
-        let (edits, has_bulk_freeze) = self.attribute_edits(record);
-        let (parent, no_edits) = (&self.configuration, BankEdits::default());
+        let registrar = self.configuration.find_registrar(&self.registrar);
+        if registrar.is_some_and(|entry| Some(entry.public_key) != self.present_key) {
+            self.new_key = self.present_key;
+        }
+        let (mut edits, has_bulk_freeze) = self.attribute_edits(record, &result);
+        let parent = &self.configuration;
         let mut ids = BTreeSet::from_iter(result.banks.list_changed_ids(&parent.banks));
         ids.extend(edits.keys().filter_map(|name| result.find_bank_by_name(name)));
         for id in ids {
             let (index, after) = (id as usize, &result.banks[id as usize]);
-            let edits = edits.get(&after.name).unwrap_or(&no_edits);
+            let mut edits = edits.remove(&after.name).unwrap_or_default();
             let Some(before) = parent.banks.get(index) else {
                 let is_own = after.registrar.as_ref() == Some(&self.registrar);
                 let [is_suspect, is_trusted] =
@@ -113,6 +119,12 @@ impl RegistrarHistory {
                 self.target_banks.push(after.clone());
                 continue;
             };
+            edits.suspect.extend(find_caused_eviction(
+                &self.target_banks[index],
+                before,
+                id,
+                &result,
+            ));
             let is_bulk_frozen =
                 has_bulk_freeze && before.registrar.as_ref() == Some(&self.registrar);
             self.target_banks[index] = match before.name == after.name {
@@ -127,7 +139,11 @@ impl RegistrarHistory {
 
     /// Returns the edits of `record` by bank name, and whether one freezes all the registrar's banks. That
     /// is a step of the repair, whoever sends it.
-    fn attribute_edits(&mut self, record: &Record) -> (BTreeMap<String, BankEdits>, bool) {
+    fn attribute_edits(
+        &mut self,
+        record: &Record,
+        result: &Configuration,
+    ) -> (BTreeMap<String, BankEdits>, bool) {
         let operator_edits = self.list_operator_edits(record).into_iter().map(|edit| (1, edit));
         let mut trusted = Vec::from_iter(operator_edits);
         let mut suspect = Vec::new();
@@ -152,10 +168,17 @@ impl RegistrarHistory {
             let freed_names = BTreeSet::from_iter(
                 (removals.filter(|_| self.new_key == Some(key))).filter_map(|edit| get_name(&edit)),
             );
+            // The round admits edits by older members, so the record can have skipped some as foreign.
+            let controls_bank = |name: String| {
+                [&*self.configuration, result].into_iter().any(|configuration| {
+                    let id = configuration.find_bank_by_name(&name);
+                    id.is_some_and(|id| role.controls_bank(id, &configuration.banks[id as usize]))
+                })
+            };
             for edit in edits.iter() {
                 if !is_trusted || get_name(&edit).is_some_and(|name| freed_names.contains(&name)) {
                     suspect.push(edit);
-                } else {
+                } else if get_name(&edit).is_none_or(controls_bank) {
                     trusted.push((if edit.is_freeze() { 0 } else { 2 }, edit));
                 }
             }
@@ -253,7 +276,10 @@ impl BankEdits {
         for edit in &self.trusted {
             match edit {
                 Edit::RotateBankKey { .. } if sets_public_key(edit, after) => {
-                    (current_key, target.is_frozen) = (after.public_key, false);
+                    // A rotation to the bank's present key lifts no freeze of an earlier record.
+                    let is_kept = [before.public_key, public_key] == [after.public_key; 2];
+                    target.is_frozen = is_kept && is_frozen && after.is_frozen;
+                    current_key = after.public_key;
                 }
                 _ if current_key != target.public_key => {}
                 Edit::FreezeBank { .. } => target.is_frozen = true,
@@ -263,6 +289,34 @@ impl BankEdits {
         }
         target
     }
+}
+
+/// Returns the edit with which a proposal has evicted the bank `id`, if it has taken a key that the bank had
+/// `before` only through suspect edits. No transaction contains that edit.
+fn find_caused_eviction(
+    target: &Bank,
+    before: &Bank,
+    id: BankId,
+    result: &Configuration,
+) -> Option<Edit> {
+    let after = &result.banks[id as usize];
+    let is_evicted = |get_key: fn(&Bank) -> Option<PublicKey>| {
+        let is_reassigned = |key| {
+            result.has_non_bank_role(&key)
+                || result.find_role(&key).is_some()
+                || result.find_frozen_bank_id(&key).is_some()
+        };
+        get_key(after).is_none()
+            && get_key(before) != get_key(target)
+            && get_key(before).is_some_and(is_reassigned)
+    };
+    let name = after.name.clone();
+    // Unlike the operators' own removal, an eviction leaves the bank its registrar.
+    if is_evicted(|bank| bank.public_key) && after.registrar == before.registrar {
+        return Some(Edit::RemoveBank { name });
+    }
+    (after.public_key.is_some() && is_evicted(|bank| bank.recovery_key))
+        .then_some(Edit::SetRecoveryKey { name, recovery_key: None })
 }
 
 fn sets_public_key(edit: &Edit, bank: &Bank) -> bool {

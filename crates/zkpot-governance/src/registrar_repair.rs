@@ -139,7 +139,7 @@ fn list_bank_repairs(
         edits.extend(needs_freeze.then(|| Edit::FreezeBank { name: name() }));
         edits.push(Edit::RotateBankKey { name: name(), public_key });
     }
-    // Under rules version 4, a rotation to the key that the bank has by then lifts no freeze.
+    // A rotation to the key that the bank has by then lifts no earlier freeze.
     let is_frozen = is_exposed || (current.is_frozen && !is_rotated);
     match (target.is_frozen, is_frozen) {
         (true, _) if is_rotated || !is_frozen => edits.push(Edit::FreezeBank { name: name() }),

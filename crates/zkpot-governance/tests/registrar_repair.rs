@@ -153,6 +153,21 @@ fn a_key_that_the_thiefs_recovery_key_sets_after_the_proposal_is_replaced() {
 }
 
 #[test]
+fn a_key_that_the_thiefs_recovery_key_first_replaces_after_the_proposal_returns() {
+    for is_frozen in [false, true] {
+        for mut ledger in create_ledgers() {
+            ledger.send_edits(REGISTRAR_KEY, vec![set_recovery_key(0, THIEF_KEY)]);
+            if is_frozen {
+                ledger.freeze_registrar();
+            }
+            let repair = ledger.propose_repair();
+            ledger.send_edits(THIEF_KEY, vec![rotate_key(0, create_key(NEW_KEY))]);
+            assert_eq!(ledger.apply_repair(&repair), ledger.original_banks);
+        }
+    }
+}
+
+#[test]
 fn swapped_keys_return_to_their_banks() {
     for mut ledger in create_ledgers() {
         let [first, second] = [0, 1].map(|id| ledger.get_original_key(id));
@@ -165,11 +180,14 @@ fn swapped_keys_return_to_their_banks() {
 
 #[test]
 fn a_key_that_another_member_has_claimed_returns_to_its_bank() {
-    for (mut ledger, claimant) in create_ledgers().into_iter().zip([1, 2]) {
+    for (rules_version, claimant) in [(4, 1), (4, 2), (5, 1), (5, 2)] {
+        let mut ledger = Ledger::new(rules_version);
         ledger.send_edits(REGISTRAR_KEY, vec![rotate_key(0, create_key(THIEF_KEY))]);
         let claim = rotate_key(claimant, ledger.get_original_key(0));
         ledger.send_edits(FIRST_RECOVERY_KEY + claimant, vec![claim]);
-        let banks = ledger.apply_repair(&ledger.propose_repair());
+        let repair = ledger.propose_repair();
+        assert_eq!(repair.removed_names.len(), 0, "{repair:?}");
+        let banks = ledger.apply_repair(&repair);
         assert_eq!((&banks[0], banks[claimant].public_key), (&ledger.original_banks[0], None));
     }
 }
@@ -259,4 +277,73 @@ fn a_look_alike_of_a_discarded_name_blocks_no_repair() {
     let (name, public_key) = ("\u{ff03}3".to_owned(), create_key(NEW_KEY));
     ledger.approve_edits(vec![Edit::AddBank { name, public_key, delegate: None }]);
     assert!(ledger.repair_registrar()[3].is_discarded());
+}
+
+#[test]
+fn a_skipped_edit_of_another_banks_key_makes_no_edit_of_the_thief_trusted() {
+    for mut ledger in create_ledgers() {
+        let (name, public_key) = (format_name(3), create_key(THIEF_KEY));
+        ledger.send_edits(REGISTRAR_KEY, vec![Edit::AddBank { name, public_key, delegate: None }]);
+        let edits = vec![rotate_key(0, create_key(THIEF_KEY + 1))];
+        let senders = [THIEF_KEY, REGISTRAR_KEY].map(create_key);
+        ledger.record_bodies(
+            senders.map(|key| (key, Body::MemberEdits(edits.clone().into()))).into(),
+        );
+        assert_eq!(ledger.repair_registrar()[0], ledger.original_banks[0]);
+    }
+}
+
+#[test]
+fn a_bank_that_a_proposal_evicts_for_the_thiefs_claim_gets_its_keys_back() {
+    for claim in [rotate_key(0, create_key(103)), set_recovery_key(0, 103)] {
+        for mut ledger in create_ledgers() {
+            ledger.send_edits(REGISTRAR_KEY, vec![claim.clone()]);
+            ledger.approve_edits(vec![enroll_bank(3)]);
+            let banks = ledger.repair_registrar();
+            assert_eq!(banks[0], ledger.original_banks[0]);
+            assert_eq!(banks[3].get_active_key(), Some(create_key(103)));
+        }
+    }
+}
+
+#[test]
+fn a_freeze_that_outlasts_a_rotation_to_the_same_key_stays() {
+    for mut ledger in create_ledgers() {
+        ledger.send_edits(FIRST_RECOVERY_KEY, vec![freeze_bank(0)]);
+        ledger.approve_edits(vec![rotate_key(0, ledger.get_original_key(0))]);
+        assert!(ledger.repair_registrar()[0].is_frozen);
+    }
+}
+
+/// The records cannot tell the registrar's own edits from those of its thief.
+#[test]
+#[should_panic(expected = "the replaced key is active again")]
+fn a_stolen_key_that_the_registrar_has_replaced_stays_inactive() {
+    let mut ledger = Ledger::new(5);
+    ledger.send_edits(REGISTRAR_KEY, vec![freeze_bank(0), rotate_key(0, create_key(NEW_KEY))]);
+    let key = ledger.repair_registrar()[0].get_active_key();
+    assert_ne!(key, Some(ledger.get_original_key(0)), "the replaced key is active again");
+}
+
+#[test]
+#[should_panic(expected = "the operators' bank is discarded")]
+fn a_bank_that_operators_add_while_the_repair_is_open_stays() {
+    let mut ledger = Ledger::new(5);
+    ledger.send_edits(REGISTRAR_KEY, vec![enroll_bank(3)]);
+    ledger.freeze_registrar();
+    let repair = ledger.propose_repair();
+    ledger.approve_edits(vec![enroll_bank(4)]);
+    assert!(!ledger.apply_repair(&repair)[4].is_discarded(), "the operators' bank is discarded");
+}
+
+#[test]
+fn the_first_key_of_a_registrar_is_suspect_although_it_is_newer_than_the_history() {
+    let mut ledger = Ledger::new(5);
+    ledger.history = RegistrarHistory::new("second", 1, ledger.get_newest());
+    ledger.history.trust_new_key(create_key(NEW_KEY));
+    let registrar = Registrar::new("second".into(), create_key(NEW_KEY));
+    ledger.approve_edits(vec![Edit::AddRegistrar(registrar), set_registrar(2, Some("second"))]);
+    ledger.send_edits(NEW_KEY, vec![rotate_key(2, create_key(THIEF_KEY))]);
+    ledger.approve_edits(ledger.propose_repair().change.edits.into());
+    assert_eq!(ledger.get_newest().banks[2].public_key, Some(ledger.get_original_key(2)));
 }
