@@ -14,3 +14,4 @@
 | A file of one column was split at a name's comma. | The first delimiter was assumed. | An unused one is preferred. | `reads_a_name_with_a_comma_from_a_file_of_one_column` |
 
 **Cost.** A title above a lone `name` column is now an error. Two machines can still add two spellings in one round.
+The expected-failure test is `two_machines_add_no_two_spellings_of_a_group_in_one_round`. The genesis and the operators' edits have `refuses_a_second_spelling_of_a_group_in_a_genesis_and_in_a_change`.

@@ -14,3 +14,5 @@ The commands also wait for a waiting proposal with a common target that could ap
 **Remaining.** Two proposals that get their quorums in one record apply in order of hash. Each command reports its true `activation_round`.
 
 **Tests.** `from_version_5_on_waiting_proposals_apply_in_the_order_of_their_quorums`, `a_proposal_is_refused_while_an_unconfirmed_one_would_overwrite_it` and `a_proposal_in_the_round_of_its_retraction_is_opened_again`.
+The commands also have `wait_reports_a_proposal_that_applies_in_its_last_round` and `under_version_4_a_correction_is_sent_only_after_a_waiting_proposal_has_applied`. No test covers the wrong `unconfirmed`, which takes over 30 s to show.
+The second one failed at first: having waited, `propose` refused its own correction as `stale_configuration`, because it compared the setting with its value at the start. Only files are compared that way now.

@@ -172,6 +172,23 @@ fn a_change_is_checked_for_new_mistakes_only() {
     assert!(matches!(add_bank("first"), Err(GovernanceError::SimilarNames { .. })));
 }
 
+#[test]
+fn refuses_a_second_spelling_of_a_group_in_a_genesis_and_in_a_change() {
+    let create_text = |group: &str| {
+        let second = format!("[[banks]]\nname = 'second'\npublic_key = 'KEY4'\ngroup = '{group}'");
+        format!("{GENESIS}{PUBLIC_ENTRY}\n{second}").replace("'KEY3'", "'KEY3'\ngroup = 'Savings'")
+    };
+    let is_refused = |error| matches!(error, GovernanceError::SimilarNames { role: "group", .. });
+    assert!(read_genesis(&create_text("savings")).is_err_and(is_refused));
+    let parent = read_genesis(&create_text("Other")).unwrap();
+    let set_group = |group| {
+        let text = format!("[[edits]]\nset_group = {{ name = 'second', group = '{group}' }}");
+        create_change(&write_description(&text).1, &parent, 3)
+    };
+    set_group("Savings").unwrap();
+    assert!(set_group("savings").is_err_and(is_refused));
+}
+
 /// An edit has 5 bytes, an approval 96, and the rest of the header 113.
 #[test]
 fn refuses_a_change_that_its_approvals_would_make_too_large() {

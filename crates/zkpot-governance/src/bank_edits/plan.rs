@@ -452,3 +452,33 @@ fn check_group(row: &BankRow, fixed_group: Option<&str>) -> Result<(), RowError>
         _ => Ok(()),
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use zkpot_ledger::testing::{TestConsortium, derive_key};
+    use zkpot_ledger::{MAX_BANK_COUNT, Registrar, Signer};
+
+    use super::*;
+
+    #[test]
+    fn a_plan_can_have_more_edits_than_there_are_bank_ids() {
+        const EDITS_PER_BANK: usize = 3;
+        let bank_count = MAX_BANK_COUNT / EDITS_PER_BANK + 1;
+        let create_key = |role, index| derive_key(1, role, index).get_public_key();
+        let (mut consortium, key) =
+            (TestConsortium::new(1, 1, bank_count), create_key("office", 0));
+        consortium.settings.registrars = vec![Registrar::new("office".into(), key)];
+        let rows = Vec::from_iter((0..bank_count).map(|index| {
+            let bank = &mut consortium.settings.banks[index];
+            bank.registrar = Some("office".into());
+            let [public_key, recovery_key] =
+                ["new", "recovery"].map(|role| Some(create_key(role, index)));
+            BankRow { public_key, recovery_key, ..BankRow::from_name(bank.name.clone()) }
+        }));
+        let request = BankRequest::Banks(BankOperation::ReplaceKey { keeps_old_key: false }, rows);
+        let genesis = consortium.build_genesis();
+        let plan = Editor::new(&genesis, key).unwrap().plan_edits(&request, &BTreeSet::new());
+        let edit_count: usize = plan.unwrap().iter().map(|planned| planned.edits.len()).sum();
+        assert_eq!(edit_count, EDITS_PER_BANK * bank_count);
+    }
+}

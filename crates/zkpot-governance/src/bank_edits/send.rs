@@ -9,7 +9,7 @@ use zkpot_api::ErrorCode;
 use zkpot_bank::{OutcomeName, SendOptions, SendReport, sign_body};
 use zkpot_client::{Session, SessionError, TransactionKind, get_time_ms};
 use zkpot_ledger::{
-    ACTIVATION_DELAY, Body, ChangeError, Configuration, Edit, EditList, MAX_SENDER_WEIGHT,
+    ACTIVATION_DELAY, Body, ChangeError, Configuration, Edit, EditList, MAX_SENDER_WEIGHT, Outcome,
     PublicKey, Round, Signer,
 };
 
@@ -110,62 +110,52 @@ impl EditSender<'_> {
     ) -> Result<BankEditReport, BankEditError> {
         let (reader, key) = (self.session.get_reader(), self.session.get_key()?.get_public_key());
         let key = request.get_editor_key(key);
-        let mut round = self.synchronize_round(request).await?;
+        let round = self.synchronize_round(request).await?;
         let first_configuration = reader.get_chain().get_newest().clone();
         let editor = Editor::new(&first_configuration, key)?;
         let bank_count = editor.complete_request(request, &self.read_pending_edits(round)?)?;
         let (mut edited_names, mut remainder) = (BTreeSet::new(), request.clone());
-        let mut is_repeated = false;
-        loop {
-            round = self.send_edits(key, &mut remainder, round, sent, &mut edited_names).await?;
-            let unchanged_count = match request {
-                BankRequest::FreezeAll { .. } => 0,
-                _ => bank_count.saturating_sub(edited_names.len()),
-            };
-            let mut report = BankEditReport::new(sent, round, bank_count, unchanged_count);
-            if !self.waits_for_record || !report.is_success() {
-                return Ok(report);
-            }
-            // Even if nothing was sent, another machine may have edited the banks in the open round.
-            self.wait_for_records(round, sent).await?;
-            self.session.synchronize().await?;
-            let result = reader.fetch_configuration(round + ACTIVATION_DELAY).await?;
-            if let BankRequest::Restore(history) = request {
-                history.follow_records(reader, round).await?;
-            }
-            let result_editor = editor.with_configuration(&result);
-            report.skipped_banks = result_editor.list_unfinished_banks(request);
-            // A conflicting edit in the send log is newer than this request, and must not be undone.
-            let later_names =
-                result_editor.list_deferred_names(request, &self.read_pending_edits(round)?);
-            let missing_names = BTreeSet::from_iter(
-                (report.skipped_banks.iter().map(|label| &label.name))
-                    .filter(|name| !edited_names.contains(*name) && !later_names.contains(*name)),
-            );
-            if let BankRequest::Banks(operation, rows) = request
-                && !missing_names.is_empty()
-                && !std::mem::replace(&mut is_repeated, true)
-            {
-                let rows = rows.iter().filter(|row| missing_names.contains(&row.label.name));
-                remainder = BankRequest::Banks(*operation, rows.cloned().collect());
-                round = self.synchronize_round(&mut remainder).await?;
-                continue;
-            }
-            if let Some(bank) = result_editor.find_locked_bank().filter(|_| !request.is_freeze()) {
-                (self.report_progress)(format!(
-                    "Bank {:?} stays frozen until the operators have repaired its frozen registrar",
-                    bank.name
-                ));
-            }
-            let is_applied = report.skipped_banks.is_empty();
-            report.result =
-                Some(if is_applied { EditResult::Applied } else { EditResult::Skipped });
-            report.activation_round = Some(match sent.last() {
-                Some(last) => last.header.round + ACTIVATION_DELAY,
-                None => self.find_first_round(&editor, request, round).await?,
-            });
+        let round = self.send_edits(key, &mut remainder, round, sent, &mut edited_names).await?;
+        let unchanged_count = match request {
+            BankRequest::FreezeAll { .. } => 0,
+            _ => bank_count.saturating_sub(edited_names.len()),
+        };
+        let mut report = BankEditReport::new(sent, round, bank_count, unchanged_count);
+        if !self.waits_for_record || !report.is_success() {
             return Ok(report);
         }
+        // Even if nothing was sent, another machine may have edited the banks in the open round. That edit
+        // can be newer than this request, so it is reported and never undone.
+        let has_skipped_edits = self.wait_for_records(round, sent).await?;
+        self.session.synchronize().await?;
+        let result = reader.fetch_configuration(round + ACTIVATION_DELAY).await?;
+        if let BankRequest::Restore(history) = request {
+            history.follow_records(reader, round).await?;
+        }
+        let result_editor = editor.with_configuration(&result);
+        report.skipped_banks = result_editor.list_unfinished_banks(request);
+        // A freeze concerns the old key, and a replacement in the same record follows it.
+        if request.is_freeze() && !has_skipped_edits {
+            for label in report.skipped_banks.drain(..) {
+                (self.report_progress)(format!(
+                    "warning: the freeze has applied, but another edit has since given bank {:?} an active key",
+                    label.name
+                ));
+            }
+        }
+        if let Some(bank) = result_editor.find_locked_bank().filter(|_| !request.is_freeze()) {
+            (self.report_progress)(format!(
+                "Bank {:?} stays frozen until the operators have repaired its frozen registrar",
+                bank.name
+            ));
+        }
+        let is_applied = report.skipped_banks.is_empty();
+        report.result = Some(if is_applied { EditResult::Applied } else { EditResult::Skipped });
+        report.activation_round = Some(match sent.last() {
+            Some(last) => last.header.round + ACTIVATION_DELAY,
+            None => self.find_first_round(&editor, request, round).await?,
+        });
+        Ok(report)
     }
 
     /// Sends what the ledger lacks of `remainder`, from `round` on. Returns the last round that it was
@@ -294,20 +284,23 @@ impl EditSender<'_> {
         join_all(sends).await.into_iter().collect()
     }
 
-    /// Waits until `round` is final, and checks that the records have the `sent` transactions.
+    /// Waits until `round` is final, and checks that the records have the `sent` transactions. Returns
+    /// whether they have skipped an edit.
     async fn wait_for_records(
         &self,
         round: Round,
         sent: &[SendReport],
-    ) -> Result<(), BankEditError> {
+    ) -> Result<bool, BankEditError> {
         let progress = if sent.is_empty() { "No edit is missing" } else { "The edits are saved" };
         (self.report_progress)(format!("{progress}. Waiting until round {round} is final"));
         self.session.get_reader().wait_for_round(round).await?;
+        let mut has_skipped_edits = false;
         for SendReport { header, .. } in sent {
             let inclusion = self.session.get_send_log().settle_transaction(header).await?;
-            inclusion.ok_or(BankEditError::BrokenPromise(header.round))?;
+            let entry = inclusion.ok_or(BankEditError::BrokenPromise(header.round))?.entry;
+            has_skipped_edits |= !matches!(entry.outcome, Outcome::Edited { skipped_count: 0, .. });
         }
-        Ok(())
+        Ok(has_skipped_edits)
     }
 }
 

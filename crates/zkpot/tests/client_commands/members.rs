@@ -315,7 +315,7 @@ fn another_spelling_makes_no_second_bank_or_group() {
     assert_eq!(cluster.run_command(add("--name Zu\u{308}rich")).unwrap()["outcome"], "unchanged");
 }
 
-fn start_slow_cluster() -> Cluster {
+pub fn start_slow_cluster() -> Cluster {
     start_cluster(1, |consortium| consortium.settings.timing.round_duration_ms = 5_000)
 }
 
@@ -346,13 +346,30 @@ fn corrections_in_the_round_of_their_mistakes_apply() {
 }
 
 #[test]
-fn wait_sends_an_edit_that_another_machine_has_made_necessary_in_the_same_round() {
+fn wait_reports_another_machines_edit_of_the_same_round_and_does_not_undo_it() {
     let cluster = start_slow_cluster();
     cluster.wait_for_next_round();
-    cluster.run_command(format!("member freeze {}", select_bank(0))).unwrap();
-    apply_command(&cluster, format!("member unfreeze {REGISTRAR} --name bank-0"));
-    cluster.read_record(cluster.get_open_round());
+    let freeze = cluster.run_command(format!("member freeze {}", select_bank(0))).unwrap();
+    let unfreeze = format!("member unfreeze {REGISTRAR} --name bank-0");
+    let (Ok(report) | Err(report)) = cluster.run_command(format!("{unfreeze} --wait"));
+    // On a slow machine the second command can start in a later round, and then sees the freeze.
+    if report["unchanged_count"] == 1 || report["round"] == freeze["round"] {
+        assert_eq!(report["result"], "skipped", "{report}");
+        cluster.read_record(cluster.get_open_round());
+        assert_eq!(list_field(&cluster, "--status frozen", "name"), ["bank-0"]);
+        apply_command(&cluster, unfreeze);
+    }
     assert_eq!(list_field(&cluster, "--status active", "name").len(), 3);
+}
+
+#[test]
+fn a_freeze_applies_although_its_round_replaces_the_key() {
+    let cluster = start_slow_cluster();
+    let key = cluster.generate_key("new.key");
+    let options = format!("{} --key bank-0/recovery.key --public-key {key}", select_bank(0));
+    cluster.wait_for_next_round();
+    cluster.run_command(format!("member replace-key {options}")).unwrap();
+    apply_command(&cluster, format!("member freeze {REGISTRAR} --name bank-0"));
 }
 
 #[test]
@@ -404,4 +421,70 @@ fn two_commands_of_one_round_accept_no_second_spelling_of_a_group() {
     cluster.run_command(first).unwrap();
     let failure = cluster.get_failure(second);
     assert!(failure.contains("differs from the group"), "{failure}");
+}
+
+/// The ledger's rules compare groups exactly, and a command sees only its own edits of the open round.
+#[test]
+#[should_panic(expected = "the ledger has two spellings")]
+fn two_machines_add_no_two_spellings_of_a_group_in_one_round() {
+    let cluster = start_slow_cluster();
+    let settings = "genesis = 'genesis.zkc'\nkey = 'registrar/registrar.key'";
+    cluster.write_text("second.toml", format!("{settings}\nstate_directory = 'second-state'"));
+    // A slow machine can send a pair in different rounds.
+    for index in 0..10 {
+        let commands = [(REGISTRAR, "Savings"), ("--config second.toml", "savings")];
+        let commands = commands.map(|(config, group)| {
+            let name = format!("{index}-{}", &config["--config ".len()..][..3]);
+            let key = cluster.generate_key(&format!("{name}.key"));
+            format!("member add {config} --name {name} --public-key {key} --group {group}-{index}")
+        });
+        cluster.wait_for_next_round();
+        let reports = crate::cluster::run_concurrently(&cluster, commands);
+        cluster.read_record(cluster.get_open_round());
+        let groups = list_field(&cluster, "", "group");
+        let has_group = |group| groups.contains(&json!(format!("{group}-{index}")));
+        let has_both = has_group("Savings") && has_group("savings");
+        assert!(!has_both, "the ledger has two spellings: {reports:?}");
+    }
+}
+
+#[test]
+fn a_readmission_that_exceeds_one_round_keeps_the_edits_of_each_bank_together() {
+    const BANK_COUNT: usize = 2_000;
+    let cluster = start_cluster(1, |_| {});
+    // The first row has no recovery key, so that a round's limit falls between the edits of one bank.
+    let rows = (0..BANK_COUNT).map(|index| {
+        let [key, recovery_key] =
+            [1, 2].map(|seed| derive_key(seed, "listed", index).get_public_key().to_string());
+        format!("{index:n>250},{key},{}\n", if index == 0 { "" } else { &recovery_key })
+    });
+    cluster.write_text(
+        "banks.csv",
+        format!("name,public_key,recovery_key\n{}", String::from_iter(rows)),
+    );
+    for command in ["add", "remove", "add"] {
+        apply_command(&cluster, format!("member {command} {REGISTRAR} --file banks.csv"));
+    }
+    let recovery_keys = list_field(&cluster, "--status active", "recovery_key");
+    assert_eq!(recovery_keys.iter().filter(|key| key.is_string()).count(), 3 + BANK_COUNT - 1);
+}
+
+#[test]
+fn restore_names_a_bank_that_it_removes_because_its_key_is_claimed() {
+    let cluster = start_cluster(1, |consortium| consortium.settings.banks[1].registrar = None);
+    let old_key =
+        list_field(&cluster, "--name bank-0", "public_key")[0].as_str().unwrap().to_owned();
+    let (thief_key, since_round) = (cluster.generate_key("thief.key"), cluster.get_open_round());
+    let options = format!("{} --key bank-1/recovery.key", select_bank(1));
+    for command in [
+        format!("member replace-key {REGISTRAR} --name bank-0 --public-key {thief_key}"),
+        format!("member set-recovery-key {options} --recovery-key {old_key}"),
+    ] {
+        apply_command(&cluster, command);
+    }
+    let command = format!("member restore {REGISTRAR} --since-round {since_round} --wait");
+    assert_eq!(
+        cluster.run_command(command).unwrap_err()["skipped_banks"],
+        json!([{"name": "bank-0"}])
+    );
 }

@@ -9,7 +9,9 @@ use zkpot_ledger::{Body, Digest, ProposalApprovals, Round, SignedProposal};
 
 use crate::cluster::{AUDITOR, Cluster, Workspace, wait_until};
 use crate::governance::{OPERATOR, approve_change, format_validator};
-use crate::members::{REGISTRAR, apply_command, list_field, start_cluster, write_banks};
+use crate::members::{
+    REGISTRAR, apply_command, list_field, start_cluster, start_slow_cluster, write_banks,
+};
 
 fn select_operator(index: usize) -> String {
     format!("--config operator-{index}/operator.toml")
@@ -314,4 +316,59 @@ fn a_repair_that_exceeds_a_proposal_freezes_the_banks_for_the_new_key_to_restore
         format!("member restore {REGISTRAR} --key new.key --since-round {since_round}"),
     );
     assert_eq!(list_field(&cluster, "--status active", "public_key"), expected);
+}
+
+#[test]
+fn propose_joins_no_proposal_that_one_operator_lets_expire_early() {
+    let cluster = Cluster::start();
+    cluster.write_text("edits.toml", "[[edits]]\nset_max_verification_cost = 3000");
+    let [short, long, joined] = [(0, 200), (1, 900), (2, 900)].map(|(index, round_count)| {
+        let options = format!("{} --open-rounds {round_count}", select_operator(index));
+        let report = cluster.run_command(format!("change propose edits.toml {options} --wait"));
+        report.unwrap()["change_hash"].clone()
+    });
+    assert!(long != short && joined == long, "{short} {long} {joined}");
+}
+
+#[test]
+fn wait_reports_a_proposal_that_applies_in_its_last_round() {
+    let cluster = start_slow_cluster();
+    let mut validator = cluster.devnet.get_validators()[0].clone();
+    validator.operator_key = cluster.generate_key("new.key").parse().unwrap();
+    let edit = format!("[[edits]]\nreplace_validator = {}", format_validator(&validator));
+    cluster.write_text("edits.toml", edit);
+    cluster.wait_for_next_round();
+    let command = format!("change propose edits.toml {OPERATOR} --open-rounds 1 --wait");
+    let (Ok(report) | Err(report)) = cluster.run_command(command);
+    // On a slow machine the validator can confirm it too late.
+    cluster.read_record(cluster.get_open_round() + 1);
+    let configuration = cluster.run_command(format!("ledger configuration {AUDITOR}")).unwrap();
+    let is_applied =
+        configuration["validators"][0]["operator_key"] == json!(validator.operator_key);
+    assert_eq!(report["result"] == "applied", is_applied, "{report}");
+}
+
+#[test]
+fn under_version_4_a_correction_is_sent_only_after_a_waiting_proposal_has_applied() {
+    let cluster = start_cluster(1, |consortium| {
+        consortium.settings.rules_version = 4;
+        consortium.settings.timing.round_duration_ms = 4_000;
+    });
+    let edits = [
+        "set_max_benchmark_age_seconds = 77",
+        "set_max_verification_cost = 300",
+        "set_max_verification_cost = 400",
+    ];
+    let [first_round, mistake_round, correction_round] = edits.map(|edit| {
+        cluster.write_text("edits.toml", format!("[[edits]]\n{edit}"));
+        let report = cluster.run_command(format!("change propose edits.toml {OPERATOR}")).unwrap();
+        cluster.read_record(&report["round"]);
+        report["round"].as_u64().unwrap()
+    });
+    // One change of the rules is pending at a time.
+    let applying_round = mistake_round.max(first_round + 2);
+    assert!(correction_round > applying_round, "{correction_round} {applying_round}");
+    cluster.read_record(correction_round + 3);
+    let configuration = cluster.run_command(format!("ledger configuration {AUDITOR}")).unwrap();
+    assert_eq!(configuration["max_verification_cost"], 400);
 }

@@ -17,11 +17,13 @@ pub struct Draft {
     pub file: ChangeDraft,
     /// The keys of the approvals that were removed.
     pub dropped_keys: BTreeSet<PublicKey>,
+    /// Whether it was read from a file, which may be older than a competing change.
+    is_from_file: bool,
 }
 
 impl From<ChangeDraft> for Draft {
     fn from(file: ChangeDraft) -> Self {
-        Self { file, dropped_keys: BTreeSet::new() }
+        Self { file, dropped_keys: BTreeSet::new(), is_from_file: false }
     }
 }
 
@@ -42,6 +44,11 @@ impl Draft {
         session: &Session,
     ) -> Result<Option<ProposalStatus>, ReadError> {
         let chain = session.get_reader().get_chain();
+        // The command may have waited for the change that this one corrects.
+        if !self.is_from_file {
+            let file = ChangeDraft::new(self.file.subject.clone(), chain.get_newest());
+            self.file.approvals = std::mem::replace(&mut self.file, file).approvals;
+        }
         self.dropped_keys.extend(self.file.adopt_operators(chain.get_newest()));
         let Subject::Proposal(proposal) = &self.file.subject else { return Ok(None) };
         let status = fetch_status(session, proposal.compute_hash()).await?;
@@ -89,6 +96,7 @@ impl ChangeFiles {
     /// Returns the change with one valid approval per key.
     pub fn read_draft(&self) -> anyhow::Result<Draft> {
         let mut draft = Draft::from(ChangeDraft::load_file(&self.paths[0])?);
+        draft.is_from_file = true;
         draft.file.approvals.clear();
         let expected = draft.file.subject.compute_hash();
         for path in &self.paths {

@@ -14,7 +14,7 @@ use zkpot_governance::{
 };
 use zkpot_ledger::{
     ACTIVATION_DELAY, Body, Change, Edit, OpenProposal, Proposal, PublicKey, Round, Signer,
-    Validator,
+    Validator, get_fault_limit,
 };
 use zkpot_output::Output;
 
@@ -186,7 +186,16 @@ async fn find_equal_proposal(
             && newest.find_operator_key(&key) != Some(open.proposer)
             && edits.iter().any(edits_proposer)
     };
+    // Otherwise an operator could defeat the proposal with an equal one that expires at once.
+    let expires_early = |open: &OpenProposal| {
+        let Subject::Proposal(own) = &draft.subject else { return false };
+        let [expected_count, actual_count] = [own, &open.signed.proposal]
+            .map(|proposal| proposal.expiry_round.saturating_sub(session.get_next_round()));
+        actual_count < expected_count / 2
+            && open.signed.approvals.len() <= get_fault_limit(newest.validators.len()).max(1)
+            && !newest.find_operator_key(&key).is_some_and(|key| open.has_proposer(&key))
+    };
     let equal = proposals.into_iter().filter(|open| open.signed.proposal.edits == *edits);
-    let candidates = equal.filter(|open| !can_veto(open));
+    let candidates = equal.filter(|open| !can_veto(open) && !expires_early(open));
     Ok(candidates.min_by_key(|open| Reverse(open.signed.approvals.len())))
 }

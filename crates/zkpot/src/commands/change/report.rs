@@ -31,7 +31,7 @@ pub struct Report {
 }
 
 impl Report {
-    pub fn new(Draft { file, dropped_keys }: Draft, readiness: Option<Readiness>) -> Self {
+    pub fn new(Draft { file, dropped_keys, .. }: Draft, readiness: Option<Readiness>) -> Self {
         let approved_keys = Vec::from_iter(file.approvals.iter().map(|a| a.operator_key));
         let lists_all = |keys: &[PublicKey]| approved_keys.iter().all(|key| keys.contains(key));
         Self {
