@@ -44,8 +44,8 @@ const CLOSED_FLAG: PollFlags = PollFlags::RDHUP;
 #[cfg(not(target_os = "linux"))]
 const CLOSED_FLAG: PollFlags = PollFlags::HUP;
 
-/// An accepted connection that no runtime polls yet, and its source.
-type Incoming = (Arc<ClientSocket>, IpAddr);
+/// An accepted connection that no runtime polls yet, its source, and when that was identified.
+type Incoming = (Arc<ClientSocket>, IpAddr, Instant);
 
 /// A server that names any protocol refuses a client that offers only others, such as a notice.
 struct TlsConfigs {
@@ -145,7 +145,7 @@ impl Acceptor {
         match if is_trusted { read_proxy_header(&socket) } else { Ok(None) } {
             Ok(source) => {
                 let source = source.map_or(address, |source| source.ip());
-                self.place_connection((socket, Holder::compute_source(source)));
+                self.place_connection((socket, Holder::compute_source(source), Instant::now()));
             }
             Err(error) if error.kind() == io::ErrorKind::WouldBlock => {
                 self.wait_for_proxy_header(socket, address);
@@ -203,7 +203,7 @@ impl Acceptor {
 
     /// The connection takes its slot here, in the order of arrival. While it awaited a busy runtime in a
     /// handshake's slot, a burst would evict it instead of an idle connection.
-    fn serve_plaintext(&self, (socket, source): Incoming) {
+    fn serve_plaintext(&self, (socket, source, _): Incoming) {
         self.socket_table.start_sampling(&socket);
         let _guard = self.foreground_runtime.enter();
         let holder = Holder::new(source);
@@ -264,9 +264,10 @@ impl Acceptor {
 
     /// Returns the next waiting connection of `priority`, once its handshake may start.
     async fn wait_for_turn(&self, priority: Priority) -> Incoming {
-        let incoming = self.wait_for_connection(priority).await;
+        let incoming @ (_, _, queue_time) = self.wait_for_connection(priority).await;
+        let slots = &self.api.connection_slots;
         while priority == Priority::Background
-            && self.api.connection_slots.must_wait_for_background(self.get_demand())
+            && slots.must_wait_for_background(self.get_demand(), queue_time.elapsed())
         {
             sleep(SLOT_CHECK_INTERVAL).await;
         }
@@ -297,7 +298,7 @@ impl Acceptor {
 
     fn create_handshake(
         self: &Arc<Self>,
-        (socket, source): Incoming,
+        (socket, source, _): Incoming,
         priority: Priority,
     ) -> impl Future<Output = ()> + use<> {
         let (acceptor, holder) = (Arc::clone(self), Holder::new(source));

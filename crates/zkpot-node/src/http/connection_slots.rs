@@ -6,7 +6,6 @@
 //! `journal/bug-eviction-order.md`.
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
@@ -14,6 +13,7 @@ use zkpot_transport::budget::{
     Activity, ActivityProbe, EvictingBudget, Holder, Policy, Reservation,
 };
 
+use super::flood_detector::FloodDetector;
 use super::request::STEP_TIMEOUT;
 use crate::intake::arrival::{ClientSocket, LagMonitor};
 use crate::metrics::Metrics;
@@ -29,8 +29,6 @@ pub(super) const MIN_OPEN_FILE_LIMIT: usize = 256;
 const RESERVED_OPEN_FILE_COUNT: usize = 1_024;
 /// At least one in this many of the other descriptors is for the connections that await a handshake.
 const QUEUE_SHARE_DIVISOR: usize = 8;
-/// A flood is recognized once the failed handshakes exceed the members' by half of this.
-const MAX_FAILURE_BALANCE: usize = 512;
 /// The interval at which a waiting connection checks for a slot.
 pub(super) const SLOT_CHECK_INTERVAL: Duration = Duration::from_millis(5);
 /// An open connection is idle after this time without a request or a packet.
@@ -74,11 +72,12 @@ pub(super) struct ConnectionSlots {
     handshakes: EvictingBudget,
     /// Those whose handshake runs in the background, or has proved no member within its quota.
     pub background: EvictingBudget,
+    /// The probe of each handshake in `background` holds a clone, so the reference count tracks them.
+    background_handshake_token: Arc<()>,
     /// The descriptors beyond the reserved ones.
     descriptor_count: usize,
     reserved_handshake_count: usize,
-    /// The recent handshakes that have proved no member within its quota, minus those that have.
-    failure_balance: AtomicUsize,
+    flood_detector: Mutex<FloodDetector>,
     /// Since when the acceptor has waited for a descriptor.
     wait_start_time: Mutex<Option<Instant>>,
 }
@@ -96,9 +95,10 @@ impl ConnectionSlots {
             open,
             handshakes: create_budget("handshakes", HANDSHAKE_POLICY),
             background: create_budget("background_connections", BACKGROUND_POLICY),
+            background_handshake_token: Arc::default(),
             descriptor_count: unreserved_count.max(descriptor_limit / 4),
             reserved_handshake_count: RESERVED_HANDSHAKE_COUNT.min(descriptor_limit / 8),
-            failure_balance: AtomicUsize::new(0),
+            flood_detector: Mutex::new(FloodDetector::new(Instant::now())),
             wait_start_time: Mutex::default(),
         }
     }
@@ -133,16 +133,12 @@ impl ConnectionSlots {
 
     /// Notes whether a handshake has proved a member within its quota.
     pub fn record_handshake(&self, is_member: bool) {
-        let update = |balance: usize| match is_member {
-            true => balance.checked_sub(1),
-            false => Some(MAX_FAILURE_BALANCE.min(balance + 1)),
-        };
-        let _ = self.failure_balance.try_update(Ordering::Relaxed, Ordering::Relaxed, update);
+        self.flood_detector.lock().record_handshake(is_member, Instant::now());
     }
 
-    /// Returns whether most recent handshakes have proved no member within its quota.
+    /// Returns whether handshakes that prove no member within its quota predominate, at a high rate.
     pub fn is_flooded(&self) -> bool {
-        self.failure_balance.load(Ordering::Relaxed) > MAX_FAILURE_BALANCE / 2
+        self.flood_detector.lock().is_flooded(Instant::now())
     }
 
     /// Returns whether all unauthenticated connections may be those of correct members.
@@ -184,8 +180,17 @@ impl ConnectionSlots {
     }
 
     /// Returns whether a handshake in the background should wait, instead of evicting a member's.
-    pub fn must_wait_for_background(&self, demand: Demand) -> bool {
-        self.background.is_full() && self.is_member_backlog(demand) && !self.background.evict_idle()
+    /// `queue_duration` is the time since its connection was accepted.
+    ///
+    /// Only a handshake is certain to release its slot. An address beyond its share is no reason to evict,
+    /// because many banks can have one.
+    pub fn must_wait_for_background(&self, demand: Demand, queue_duration: Duration) -> bool {
+        let handshake_count = Arc::strong_count(&self.background_handshake_token) - 1;
+        self.background.is_full()
+            && 2 * handshake_count > self.background.get_capacity()
+            && queue_duration < STEP_TIMEOUT
+            && self.is_member_backlog(demand)
+            && !self.background.evict_idle()
     }
 
     /// Returns a slot for an open connection in the background.
@@ -202,7 +207,12 @@ impl ConnectionSlots {
         holder: &Holder,
         socket: &Arc<ClientSocket>,
     ) -> Reservation {
-        self.background.acquire_slot(holder, create_probe(socket, get_handshake_activity))
+        let token = Arc::clone(&self.background_handshake_token);
+        let get_activity = move |socket: &ClientSocket| {
+            let _token = &token;
+            get_handshake_activity(socket)
+        };
+        self.background.acquire_slot(holder, create_probe(socket, get_activity))
     }
 
     /// Returns a slot for a handshake in the foreground. It can evict only a member's excess connections.
@@ -252,7 +262,7 @@ fn get_memory_limit(bank_count: usize) -> usize {
 
 fn create_probe(
     socket: &Arc<ClientSocket>,
-    get_activity: fn(&ClientSocket) -> Activity,
+    get_activity: impl Fn(&ClientSocket) -> Activity + Send + 'static,
 ) -> ActivityProbe {
     let socket = Arc::downgrade(socket);
     Box::new(move || socket.upgrade().map_or(Activity::Idle, |socket| get_activity(&socket)))
@@ -284,6 +294,7 @@ mod tests {
     use zkpot_transport::budget::Owner;
 
     use super::*;
+    use crate::http::flood_detector::MAX_FAILURE_COUNT;
     use crate::intake::arrival::SocketTable;
     use crate::intake::clock::Clock;
 
@@ -329,6 +340,20 @@ mod tests {
     }
 
     #[test]
+    fn a_background_handshake_waits_only_for_other_handshakes_and_only_until_the_timeout() {
+        let (slots, socket, _) = create_slots(20_000);
+        let (holder, demand) = (create_holder(0), Demand { bank_count: 130, waiting_count: 1 });
+        let must_wait = |queue_duration| slots.must_wait_for_background(demand, queue_duration);
+        let acquire_handshake = |_| slots.acquire_background_handshake(&holder, &socket);
+        let handshakes: Vec<_> = (0..MIN_CONNECTION_LIMIT).map(acquire_handshake).collect();
+        assert_eq!([Duration::ZERO, STEP_TIMEOUT].map(must_wait), [true, false]);
+        drop(handshakes);
+        let acquire_open = |_| slots.acquire_background_slot(&holder, &socket);
+        let _open: Vec<_> = (0..MIN_CONNECTION_LIMIT).map(acquire_open).collect();
+        assert!(slots.background.is_full() && !must_wait(Duration::ZERO));
+    }
+
+    #[test]
     fn waiting_connections_use_all_free_descriptors_and_only_a_flood_is_evicted() {
         let (slots, _, _) = create_slots(RESERVED_FILE_DESCRIPTOR_COUNT + 1_800);
         let get_step =
@@ -338,7 +363,7 @@ mod tests {
             (1_800, AcceptStep::Accept)
         );
         assert_eq!(get_step(3_000, 2_056), AcceptStep::Wait);
-        (0..MAX_FAILURE_BALANCE).for_each(|_| slots.record_handshake(false));
+        (0..MAX_FAILURE_COUNT).for_each(|_| slots.record_handshake(false));
         assert_eq!(get_step(3_000, 2_056), AcceptStep::EvictWaiting);
     }
 }

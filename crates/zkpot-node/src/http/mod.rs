@@ -7,6 +7,7 @@ mod benchmarks;
 mod client;
 mod connection_slots;
 mod downloads;
+mod flood_detector;
 mod former_members;
 mod handshake_queue;
 mod ledger;
