@@ -23,20 +23,28 @@ pub fn bind_listeners(
     mut address: SocketAddr,
     count: usize,
 ) -> io::Result<Vec<std::net::TcpListener>> {
-    let bind_socket = |index| {
-        let socket = Socket::new(Domain::for_address(address), Type::STREAM, None)?;
-        socket.set_nonblocking(true)?;
-        socket.set_reuse_address(true)?;
-        // The first socket shares the port only after it has obtained it exclusively.
-        socket.set_reuse_port(index > 0)?;
-        socket.bind(&address.into())?;
-        socket.set_reuse_port(count > 1)?;
-        socket.listen(BACKLOG)?;
-        let listener = std::net::TcpListener::from(socket);
+    let create_listener = |index| {
+        let listener = start_listening(bind_socket(address, index > 0)?, count > 1)?;
         address = listener.local_addr()?;
         Ok(listener)
     };
-    (0..count).map(bind_socket).collect()
+    (0..count).map(create_listener).collect()
+}
+
+fn bind_socket(address: SocketAddr, joins_listener: bool) -> io::Result<Socket> {
+    let socket = Socket::new(Domain::for_address(address), Type::STREAM, None)?;
+    socket.set_nonblocking(true)?;
+    socket.set_reuse_address(true)?;
+    socket.set_reuse_port(joins_listener)?;
+    socket.bind(&address.into())?;
+    Ok(socket)
+}
+
+/// With `SO_REUSEADDR`, only `listen` obtains a port exclusively. So `is_shared` takes effect after that.
+fn start_listening(socket: Socket, is_shared: bool) -> io::Result<std::net::TcpListener> {
+    socket.listen(BACKLOG)?;
+    socket.set_reuse_port(is_shared)?;
+    Ok(socket.into())
 }
 
 /// Applies the present `net.core.somaxconn`, which Linux reads only at a call of `listen`.
@@ -64,6 +72,14 @@ pub fn report_accept_error(error: &io::Error) -> Duration {
 #[cfg(all(test, target_os = "linux"))]
 mod tests {
     use super::*;
+
+    #[test]
+    fn only_one_of_two_simultaneous_starts_obtains_the_port() {
+        let first = bind_socket(([127, 0, 0, 1], 0).into(), false).unwrap();
+        let second = bind_socket(first.local_addr().unwrap().as_socket().unwrap(), false).unwrap();
+        let _listener = start_listening(first, true).unwrap();
+        assert_eq!(start_listening(second, true).unwrap_err().kind(), io::ErrorKind::AddrInUse);
+    }
 
     #[test]
     fn a_renewal_restores_the_length_of_the_listen_queue() {
