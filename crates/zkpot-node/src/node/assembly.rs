@@ -2,11 +2,12 @@
 
 use std::net::SocketAddr;
 use std::sync::Arc;
+use std::time::Duration;
 
 use rand::RngExt;
 use tokio::net::TcpListener;
 use tokio::runtime::Handle;
-use zkpot_consensus::{Checker, Replica};
+use zkpot_consensus::{Checker, Replica, Timestamp};
 use zkpot_ledger::{BootId, SecretKey, Signer};
 use zkpot_storage::{Store, StoreWriter};
 use zkpot_transport::listener::bind_listener;
@@ -67,23 +68,23 @@ pub(super) fn assemble_driver(
 ) -> Result<Driver, NodeError> {
     let (clock, store) = (node.inbox.get_clock(), Arc::clone(writer.get_store()));
     let file_descriptor_limit = raise_file_descriptor_limit().min(environment.max_descriptor_count);
-    let launch_ms = clock.get_timestamp().wall_ms;
+    let launch = clock.get_timestamp();
     let benchmarks = open_benchmarks(node, config)?;
     // Round 1 can open during that import. The replica then no longer treats an empty directory as
     // provisional, so the origin must be decided by the replica's time.
     let now = clock.get_timestamp();
-    let is_early = launch_ms < store.get_genesis().timing.start_time_ms;
+    let start_time_ms = store.get_genesis().timing.start_time_ms;
     let origin_tracker = OriginTracker::new(
         node.directory.get_origin_file(),
         Arc::clone(&store),
-        if is_early { now.wall_ms } else { launch_ms },
+        select_origin_time(launch, now, start_time_ms, config.parameters.max_clock_skew),
         config.allow_late_start,
     )?;
     let durable_state = origin_tracker.load_state()?;
     let (secret_key, boot_id) = (Arc::new(secret_key), BootId(rand::rng().random()));
     let identity =
         zkpot_consensus::Identity { signer: secret_key.clone(), scheme: &ValidatorScheme, boot_id };
-    let now = if is_early { now } else { clock.get_timestamp() };
+    let now = if launch.wall_ms < start_time_ms { now } else { clock.get_timestamp() };
     let replica = Replica::new(identity, config.parameters.clone(), durable_state, now);
     let assembly = Assembly {
         node,
@@ -103,6 +104,24 @@ pub(super) fn assemble_driver(
     };
     let services = assembly.start_services(writer, origin_tracker)?;
     Ok(Driver::new(replica, node.inbox.clone(), services))
+}
+
+/// Returns the Unix time that decides the origin of a directory that has been in use from `launch` to `now`.
+/// As in rule R8, it was in use during round 1 unless the wall clock has jumped over that round.
+fn select_origin_time(
+    launch: Timestamp,
+    now: Timestamp,
+    start_time_ms: u64,
+    max_clock_skew: Duration,
+) -> u64 {
+    let wall_duration = Duration::from_millis(now.wall_ms.saturating_sub(launch.wall_ms));
+    if launch.wall_ms >= start_time_ms {
+        launch.wall_ms
+    } else if wall_duration > now.monotonic - launch.monotonic + max_clock_skew {
+        now.wall_ms
+    } else {
+        now.wall_ms.min(start_time_ms)
+    }
 }
 
 /// Opens the stored benchmarks, and imports the configured ones.
@@ -425,4 +444,26 @@ fn register_listener<T>(
 ) -> Result<T, NodeError> {
     let _guard = runtime.enter();
     bind(address).map_err(|cause| NodeError::Listen { setting, address, cause })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn an_import_that_outlasts_round_1_counts_for_it_unless_the_clock_has_jumped() {
+        // Round 1 opens at 10 s. Each case has the wall times of both readings, and their monotonic distance.
+        for (launch_ms, now_ms, import_ms, expected_ms) in [
+            (9_000, 9_500, 500, 9_500),
+            (9_000, 69_000, 60_000, 10_000),
+            (9_000, 69_000, 500, 69_000),
+            (9_000, 1_000, 60_000, 1_000),
+            (11_000, 69_000, 58_000, 11_000),
+        ] {
+            let launch = Timestamp { monotonic: Duration::ZERO, wall_ms: launch_ms };
+            let now = Timestamp { monotonic: Duration::from_millis(import_ms), wall_ms: now_ms };
+            let time_ms = select_origin_time(launch, now, 10_000, Duration::from_secs(2));
+            assert_eq!(time_ms, expected_ms, "{launch:?} to {now:?}");
+        }
+    }
 }
