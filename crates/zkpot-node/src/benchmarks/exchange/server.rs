@@ -90,9 +90,9 @@ impl ManifestServer {
         let Self { block_duration, start_time, .. } = *self;
         tokio::spawn(async move {
             let _permit = permit;
-            let is_compressed = accepted_encoding == FileEncoding::Compressed
-                && store.wait_for_compressed_file(digest).await.is_some();
-            let encoding = if is_compressed { accepted_encoding } else { FileEncoding::Original };
+            let Some(encoding) = select_encoding(&store, digest, accepted_encoding).await else {
+                return;
+            };
             let slot = &mut *slot.lock().await;
             if std::mem::replace(&mut slot.subject, subject) != subject {
                 slot.manifests.clear();
@@ -115,6 +115,19 @@ impl ManifestServer {
             }
         });
     }
+}
+
+/// Returns `None` if the file is not stored. Otherwise one that was stored just before the computation of its
+/// manifest would be offered uncompressed.
+async fn select_encoding(
+    store: &Arc<BenchmarkStore>,
+    digest: BenchmarkDigest,
+    accepted_encoding: FileEncoding,
+) -> Option<FileEncoding> {
+    store.run_blocking(move |store| store.contains_benchmark(digest)).await.then_some(())?;
+    let is_compressed = accepted_encoding == FileEncoding::Compressed
+        && store.wait_for_compressed_file(digest).await.is_some();
+    Some(if is_compressed { accepted_encoding } else { FileEncoding::Original })
 }
 
 /// Returns the reply to a request for a chunk of a benchmark or a feature schema. It blocks.
@@ -186,6 +199,21 @@ fn read_part(mut file: &File, index: u32, length: usize) -> io::Result<Vec<u8>> 
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::intake::clock::Clock;
+    use crate::intake::inbox::Inbox;
+
+    #[tokio::test]
+    async fn selects_no_encoding_before_the_file_is_stored() {
+        let (directory, digest) = (tempfile::tempdir().unwrap(), BenchmarkDigest([1; 32]));
+        let (inbox, _envelopes) = Inbox::new(Clock::new(Arc::new(crate::SystemClock)));
+        let store = BenchmarkStore::open(directory.path().into(), inbox, &Default::default());
+        let store = Arc::new(store.unwrap());
+        assert_eq!(select_encoding(&store, digest, FileEncoding::Compressed).await, None);
+        // A benchmark that is not scheduled has no compressed file.
+        std::fs::write(store.get_path(digest), []).unwrap();
+        let encoding = select_encoding(&store, digest, FileEncoding::Compressed).await;
+        assert_eq!(encoding, Some(FileEncoding::Original));
+    }
 
     #[test]
     fn admits_peers_at_the_rate_of_the_uplink_however_often_one_of_them_asks() {
