@@ -11,3 +11,5 @@ Evicting an address's excess before waiting was rejected: the backlog of many ba
 **Test.** `a_background_handshake_waits_only_for_other_handshakes_and_only_until_the_timeout`.
 
 **Cost.** No format or protocol changes. A backlog that lasts over 10 s can evict members' background handshakes, as every backlog could in 0.5.0.
+
+**Unfinished runs.** Two runs of `connection_load` on five cores were cut off by their caller's timeouts of 100 and 110 s, before any failure. In the second, the flood test's setup alone took 77 s.
