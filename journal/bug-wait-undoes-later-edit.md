@@ -12,3 +12,4 @@
 **Cost.** A correction of another machine's edit of the same round needs a second command.
 
 **Tests.** `wait_reports_another_machines_edit_of_the_same_round_and_does_not_undo_it`, which replaces a test that demanded the second send, and `a_freeze_applies_although_its_round_replaces_the_key`.
+The first form of the former passed without the fix, because its allowance for slow machines also accepted the second send.

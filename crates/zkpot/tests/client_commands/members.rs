@@ -348,17 +348,21 @@ fn corrections_in_the_round_of_their_mistakes_apply() {
 #[test]
 fn wait_reports_another_machines_edit_of_the_same_round_and_does_not_undo_it() {
     let cluster = start_slow_cluster();
-    cluster.wait_for_next_round();
-    let freeze = cluster.run_command(format!("member freeze {}", select_bank(0))).unwrap();
     let unfreeze = format!("member unfreeze {REGISTRAR} --name bank-0");
-    let (Ok(report) | Err(report)) = cluster.run_command(format!("{unfreeze} --wait"));
     // On a slow machine the second command can start in a later round, and then sees the freeze.
-    if report["unchanged_count"] == 1 || report["round"] == freeze["round"] {
-        assert_eq!(report["result"], "skipped", "{report}");
-        cluster.read_record(cluster.get_open_round());
-        assert_eq!(list_field(&cluster, "--status frozen", "name"), ["bank-0"]);
-        apply_command(&cluster, unfreeze);
-    }
+    let skipped = (0..5).find_map(|_| {
+        cluster.wait_for_next_round();
+        cluster.run_command(format!("member freeze {}", select_bank(0))).unwrap();
+        let result = cluster.run_command(format!("{unfreeze} --wait"));
+        if let Ok(report) = &result {
+            cluster.wait_until_open(report["activation_round"].as_u64().unwrap());
+        }
+        result.err()
+    });
+    assert_eq!(skipped.expect("each command has undone the freeze")["result"], "skipped");
+    cluster.read_record(cluster.get_open_round());
+    assert_eq!(list_field(&cluster, "--status frozen", "name"), ["bank-0"]);
+    apply_command(&cluster, unfreeze);
     assert_eq!(list_field(&cluster, "--status active", "name").len(), 3);
 }
 
