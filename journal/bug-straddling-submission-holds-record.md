@@ -9,37 +9,32 @@ Validators alone cannot end that wait: the same messages occur if the silent one
 
 ## Fix
 
-The submitter knows more, and now says so with a **final withdrawal**. It sends one once the member has ended. It also does so from T + 1 s on, if the member started in the last 400 ms, which the README's limits allow to miss its round, and a quorum has answered with at most f votes.
+The submitter knows more, and now says so with a **final withdrawal**. It sends one once the member has ended. It also does so if a quorum has answered with at most f votes, and f + 1 votes would need a validator that has sent an invalid answer. Such a member is not on time at f + 1 correct validators, so the guarantee is unchanged.
 A transaction whose attempts are all finally withdrawn no longer counts. A validator that becomes exhaustive after its `Closed` announces again. Exhaustiveness only times the seal, so receipts and agreement are as before.
 
 | Attempt | Result |
 | --- | --- |
-| Withdraw finally as soon as a quorum has answered | The simulator lost a submission that started 50 ms before T and waited 0.8 s for one slow verifier, which an existing test requires to be saved. The delay of 1 s keeps it. |
+| Withdraw finally as soon as a quorum has answered | The simulator lost a submission that started 50 ms before T and waited 0.8 s for one slow verifier, which an existing test requires to be saved. |
+| Do so from T + 1 s on, after a start in the last 400 ms | That also covered liars that never answer the banks, whose records came after 1.4 to 3.6 s. But it [lost submissions](bug-final-withdrawal-loses-submission.md) that the guarantee covers. |
 | Withdraw each later vote of such a member too | It ended a relay whose witnesses arrived after 2 s. Those votes now only go without renewals. |
 | Announce again only after a final withdrawal | The exhaustive model found a stall: an ordinary withdrawal lets a validator close, and the member is then admitted after all. |
-| Take the start from the batch | A batch leaves 400 ms before T by a timer, and so a moment later. Each call now has its own flag. |
 
 ## Tests
 
 - `submissions_that_cross_the_limit_in_different_orders_do_not_delay_the_record` was the expected failure. Its bank now withdraws as the client does, and its limit is 1 s instead of S − 1 s.
 - Three tests beside it cover the orders of arrival, other attempts and a restart. Two of the submission machine cover when it withdraws, and two mutants remove the conditions.
-- The model of admission has five new scenarios and four new rules. The simulator exempts a bank from the guarantee only if it started in the last 400 ms and has withdrawn finally.
-- One of 50,000 seeds then failed, 20,140: the check of a validator's refusals lacked that same exemption.
-- Both history checkers require nothing of a call that starts that late, so they are unchanged.
-- `workloads/persistent-liars.toml` runs it on processes. Its ten records came 1.4 to 2.9 s after their deadlines, and those of the original test after 3.1 and 2.9 s. Release 0.5.0 took the whole settlement interval of 10 s in two of three rounds. With liars that do not answer the banks, four records took 1.4 to 3.6 s. Each is one run on four shared cores.
+- The model of admission has five new scenarios and four new rules. The checks of the simulator and of both history checkers are unchanged.
+- `workloads/persistent-liars.toml` runs it on processes. Six records came 1.3 to 2.8 s after their deadlines, and those of the original test after 2.6 and 2.5 s. Release 0.5.0 took the whole settlement interval of 10 s in two of three rounds. Each is one run on four shared cores.
 
 ## Cost
 
 A new intent, which a client sends on a stream only if the validator selects the ALPN protocol `zkpot/4`. It needs no rules or wire version, but helps only once the client and the validators are upgraded. A failed submission costs up to one more signature for each validator.
-A submission that starts in the last 400 ms can now be lost if a validator that it needs answers over 1 s after T.
-That narrows the protocol's guarantee, which covered every submission that is on time at f + 1 validators, and the simulator's checks have the same exemption.
-An independent, model-run review showed it with four correct validators: `zkpot submit` started 0.39 s before T, two validators had the request on time, and one of their votes arrived at T + 2.5 s. It was refused as `late` in four of four runs, and release 0.5.0 saved it.
 
 ## Still open
 
 In these cases the submitter cannot tell a liar from a slow correct validator, or is not there to say so. Beside a validator that withholds `Closed`, each still costs S:
 
 - A bank crashes or is faulty, or cannot reach a quorum. `a_late_start_stops_renewing_its_votes_for_silent_validators_after_the_request_timeout` remains the expected failure.
-- A bank that started over 400 ms before T is on time at no more than f validators, and the liars do not answer it.
+- A submission is on time at no more than f validators, and the liars do not answer it, or only refuse it temporarily. `workloads/persistent-liars.toml` with the `client_behavior` `stall` has that fault.
 - At most f validators refuse a submission for its limit, and the liars do not answer it.
 - The liars let one validator seal before it has read an on-time request, and withhold `Closed` from the others.

@@ -62,7 +62,7 @@ pub enum Intent {
     Renew,
     /// The validator need not keep the round open for it.
     Withdraw,
-    /// Like `Withdraw`, and the attempt gives up the guarantee of a receipt for good. Release 0.5.0 cannot
+    /// Like `Withdraw`, and the attempt is owed no receipt, whatever follows. Release 0.5.0 cannot
     /// decode it.
     WithdrawFinally,
 }

@@ -112,8 +112,10 @@ pub(crate) struct Recipient {
     arrived: MemberSet,
     /// The members for which it has been told that the round need not wait.
     pub withdrawn: MemberSet,
-    /// The members for which it has been told that they give up the guarantee of a receipt.
+    /// The members for which it has been told that they are owed no receipt.
     pub finally_withdrawn: MemberSet,
+    /// Whether it has sent a response that no correct validator sends. It is still asked again.
+    pub is_faulty: bool,
     /// The number of its vote requests and admissions.
     pub request_count: usize,
     /// The signatures of its vote requests without and with a piece.
@@ -157,6 +159,7 @@ impl Recipient {
             arrived: MemberSet::EMPTY,
             withdrawn: MemberSet::EMPTY,
             finally_withdrawn: MemberSet::EMPTY,
+            is_faulty: false,
             request_count: 0,
             request_signatures: [None; 2],
             renewal: None,
@@ -367,6 +370,7 @@ impl Recipient {
     }
 
     pub fn handle_false_signature(&mut self) {
+        self.is_faulty = true;
         self.set_phase(self.select_members([AwaitingVote, AwaitingAck, Voted, Acked]), Excluded);
     }
 

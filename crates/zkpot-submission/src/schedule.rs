@@ -11,9 +11,6 @@ pub const ON_TIME_MARGIN: Duration = Duration::from_millis(400);
 pub const REQUEST_TIMEOUT: Duration = Duration::from_secs(10);
 /// The interval between two renewals of the votes (rule B5).
 pub(crate) const RENEWAL_INTERVAL: Duration = Duration::from_secs(2);
-/// How long after the deadline a member that is not on time still waits for the votes of slow validators,
-/// before it is finally withdrawn. Beside validators that withhold `Closed`, the record waits as long.
-const FINAL_WITHDRAWAL_DELAY: Duration = Duration::from_secs(1);
 /// Postpones a retry while a quorum of the other validators may still answer.
 const QUORUM_RETRY_DELAY: Duration = Duration::from_millis(500);
 const FIRST_RETRY_DELAY: Duration = Duration::from_millis(125);
@@ -45,8 +42,6 @@ pub(crate) struct Retry {
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct Schedule {
     pub deadline: Duration,
-    /// From when an unlikely member that is not on time is finally withdrawn (rule B5).
-    pub final_withdrawal_time: Duration,
     /// From when witnesses no longer help at a validator that has received nothing (rule A2).
     pub first_contact_end_time: Duration,
     /// From when a repair goes at once to every validator that asks for it, because the submitter timeout runs.
@@ -87,7 +82,6 @@ impl Schedule {
         let (deadline, skew_ms) = (get_time(round, 0), MAX_CLOCK_SKEW.as_millis() as u64);
         Self {
             deadline,
-            final_withdrawal_time: get_time(round, FINAL_WITHDRAWAL_DELAY.as_millis() as u64),
             first_contact_end_time: get_time(round, skew_ms),
             full_repair_time: get_time(round, skew_ms + RELAY_TIMEOUT.as_millis() as u64),
             earliest_settlement_time: get_time(round, settings.get_settlement_interval_ms()),
@@ -108,10 +102,9 @@ impl Schedule {
     }
 
     /// Returns the times at which a decision can change without an event.
-    pub fn list_times(&self) -> [Duration; 7] {
+    pub fn list_times(&self) -> [Duration; 6] {
         [
             self.deadline,
-            self.final_withdrawal_time,
             self.first_contact_end_time,
             self.settlement_time,
             self.record_time,

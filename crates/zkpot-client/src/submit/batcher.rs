@@ -42,8 +42,6 @@ const TIMEOUT_TOLERANCE: Duration = Duration::from_millis(250);
 struct Call {
     transaction: Transaction,
     authorization: Signature,
-    /// Whether it has started [`ON_TIME_MARGIN`] before the deadline. Its batch may start a moment later.
-    is_on_time: bool,
     report: oneshot::Sender<SubmitReport>,
 }
 
@@ -100,13 +98,10 @@ impl Batcher {
         committee: Committee,
         options: &SubmitOptions,
     ) -> Option<SubmitReport> {
-        let deadline_ms =
-            committee.get_configuration().timing.get_deadline_ms(committee.get_round());
-        let is_on_time = get_time_ms() + ON_TIME_MARGIN.as_millis() as u64 <= deadline_ms;
         let (start_time, id) = (Instant::now(), transaction.get_header().compute_id());
         let authorization = BatchMember::sign_authorization(sender, id, self.key.get_public_key());
         let (report, receiver) = oneshot::channel();
-        let call = Call { transaction: transaction.clone(), authorization, is_on_time, report };
+        let call = Call { transaction: transaction.clone(), authorization, report };
         self.add_call(call, id, committee, options);
         Some(receiver.await.ok()?.move_start(start_time.into_std()))
     }
@@ -269,15 +264,13 @@ impl BatchTask {
             return;
         }
         let Self { key, reader, deliveries, batch_counter, committee, options } = self;
-        let on_time_members = (0..calls.len()).filter(|index| calls[*index].is_on_time).collect();
         let split_call = |call: Call| ((call.transaction, call.authorization), Some(call.report));
         let (members, mut reports): (_, Vec<_>) = calls.into_iter().map(split_call).unzip();
         let (submitter, time_ms, seed) =
             (key.get_public_key(), get_time_ms(), rand::rng().random());
         let machine =
             SubmissionMachine::for_batch(submitter, members, committee, &options, time_ms, seed);
-        let mut machine = machine.expect("a batch has 1 to MAX_MEMBER_COUNT distinct members");
-        machine.mark_on_time(on_time_members);
+        let machine = machine.expect("a batch has 1 to MAX_MEMBER_COUNT distinct members");
         let (mut driver, mut delivery) = (Driver::new(reader, machine, &options), None);
         while !driver.is_finished() {
             tokio::select! {

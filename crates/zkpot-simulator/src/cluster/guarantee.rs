@@ -4,9 +4,9 @@
 use zkpot_consensus::{MAX_CLIENT_WAIT, MIN_CLIENT_WAIT};
 use zkpot_ledger::{BatchRequest, Intent, RELAY_TIMEOUT, Record, Round, Threshold};
 
-use super::obligations::{MAX_REPAIR_WAIT_MS, ON_TIME_MARGIN_MS, VOTE_TIMEOUT_MS};
+use super::obligations::{MAX_REPAIR_WAIT_MS, VOTE_TIMEOUT_MS};
 use super::requests::RequestLog;
-use super::{BankProcess, Cluster, TICK_MS};
+use super::{Cluster, TICK_MS};
 use crate::{BankFault, Counter, HostIndex, HostSet, Violation};
 
 /// The one-way trips from the last admission to the seal, each of which may also wait for two writes:
@@ -110,7 +110,6 @@ impl Cluster {
         let needs_witnesses = !round_log.is_quorum(accepted);
         let is_covered = bank.submission.fault == BankFault::None
             && !bank.has_given_up()
-            && !self.has_waived_guarantee(bank)
             && round_log.has_reached(Threshold::OneCorrect, accepted)
             && (!needs_witnesses || self.can_use_witnesses(header.round, accepted | late))
             && !self.is_over_limit(header)
@@ -120,19 +119,6 @@ impl Cluster {
         } else {
             Counter::AcceptedByQuorum
         })
-    }
-
-    /// Returns whether `bank` has finally withdrawn, which it may do early only after a start within the
-    /// margin (rule B5).
-    pub(super) fn has_waived_guarantee(&self, bank: &BankProcess) -> bool {
-        let deadline_ms = bank.submission.round * self.setup.round_duration_ms;
-        let is_final_withdrawal = |log: &RequestLog| {
-            log.is_from_submitter(bank.submitter_index)
-                && log.is_withdrawal(bank.id)
-                && matches!(&log.request, BatchRequest::Intent(signed) if signed.intent == Intent::WithdrawFinally)
-        };
-        bank.started_at_ms + ON_TIME_MARGIN_MS > deadline_ms
-            && self.requests.iter().any(is_final_withdrawal)
     }
 
     /// Bounds the time from the deadline of `round` to the last seal, and names the bound.

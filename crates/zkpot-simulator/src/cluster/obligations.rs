@@ -18,7 +18,7 @@ const ROUND_MARGIN_MS: u64 = 200;
 const ADMISSION_MARGIN_MS: u64 = 1_000;
 /// A submission is on time if it starts this long before the deadline, and also
 /// [`ON_TIME_ROUND_TRIP_COUNT`] of the bank's round trips.
-pub(super) const ON_TIME_MARGIN_MS: u64 = 400;
+const ON_TIME_MARGIN_MS: u64 = 400;
 const ON_TIME_ROUND_TRIP_COUNT: u64 = 4;
 pub(super) const VOTE_TIMEOUT_MS: u64 = VOTE_TIMEOUT.as_millis() as u64;
 /// How long after the deadline, or after its start, a submitter may still wait to repair a relay.
@@ -224,7 +224,6 @@ impl Cluster {
         // Rule B5: a cancelled member is withdrawn, so the round does not wait for its pieces.
         let is_excused = (verdict_at_ms >= self.compute_earliest_cutoff_ms(header.round)
             || bank.is_cancelled && submission.relay.is_some()
-            || self.has_waived_guarantee(bank)
             || !self.has_enough_witnesses(header))
             && *error == Refusal::Sealed { round: header.round }.into()
             || self.is_overloaded(header.round, sent_at_ms, ADMISSION_MARGIN_MS + relay_ms)

@@ -71,7 +71,7 @@ fn an_early_request_makes_no_witness() {
 
 /// The bank starts in the last 400 ms, and its uploads arrive 1 s after the deadline.
 #[test]
-fn a_finally_withdrawn_submission_is_owed_no_verdict() {
+fn a_start_within_the_margin_gets_the_verdicts_of_its_slow_uploads() {
     assert_no_failure(&run_campaign(20_140..20_141, 4..=4, 1));
 }
 

@@ -11,7 +11,7 @@ use zkpot_ledger::{
 use super::SubmissionMachine;
 use super::outcome::Prospects;
 use crate::Action;
-use crate::recipient::{Connection, Context, Recipient};
+use crate::recipient::{Connection, Context, Obstacles, Recipient};
 use crate::schedule::RENEWAL_INTERVAL;
 
 impl SubmissionMachine {
@@ -23,11 +23,11 @@ impl SubmissionMachine {
     ) {
         let uncertified = self.attempt.get_batch().get_members() - context.certified;
         let ended = uncertified - (context.undecided - prospects.infeasible);
-        if context.now >= self.schedule.final_withdrawal_time
+        if !prospects.unlikely.is_empty()
             && self.committee.get_configuration().has_version_3_rules()
         {
             // Rule B5 [M]: f liars can make a member look unlikely while f slow validators have it on time.
-            self.waived |= prospects.unlikely - self.on_time;
+            self.waived |= prospects.unlikely - self.select_guaranteed(context);
         }
         let abandoned = ended | uncertified & prospects.unlikely;
         if !(abandoned | self.waived).is_empty() {
@@ -35,6 +35,18 @@ impl SubmissionMachine {
             self.send_withdrawals(submitter, abandoned, ended);
         }
         self.send_renewals(submitter, uncertified - abandoned - self.waived, context);
+    }
+
+    /// Returns the members that may be on time at f + 1 correct validators, and thus be owed a receipt.
+    fn select_guaranteed(&self, context: &Context) -> MemberSet {
+        let members = self.select_uncertified();
+        self.select_members(Threshold::OneCorrect, |recipient| {
+            let Obstacles { needing_witnesses, impossible } = recipient.find_obstacles(context);
+            match recipient.is_faulty {
+                true => MemberSet::EMPTY,
+                false => recipient.stored | (members - needing_witnesses - impossible),
+            }
+        })
     }
 
     pub(super) fn list_renewal_times(&self, context: &Context) -> impl Iterator<Item = Duration> {
@@ -58,7 +70,7 @@ impl SubmissionMachine {
         self.queue_intents(submitter, Intent::Withdraw, withdrawals);
     }
 
-    /// Gives up the guarantee for `members`, so that no validator waits for its slow peers because of them.
+    /// States that `members` are owed no receipt, so that no validator waits for its slow peers because of them.
     /// The ordinary withdrawals still follow, because the driver omits these for an older validator.
     fn send_final_withdrawals(&mut self, submitter: &dyn Signer, members: MemberSet) {
         if !self.committee.get_configuration().has_version_3_rules() {

@@ -66,9 +66,7 @@ pub struct SubmissionMachine {
     rejected: MemberSet,
     /// The members for which that code rules out a certificate.
     invalid: MemberSet,
-    /// The members that have started [`ON_TIME_MARGIN`](crate::ON_TIME_MARGIN) before the deadline.
-    on_time: MemberSet,
-    /// The others that have given up the guarantee of a receipt while they could still get one.
+    /// The members that could only get a receipt through validators that have proved faulty.
     waived: MemberSet,
     undecided: MemberSet,
     /// The members whose [`Action::Finish`] has not been polled.
@@ -154,10 +152,8 @@ impl SubmissionMachine {
         rng: StdRng,
     ) -> Self {
         let all_members = attempt.get_batch().get_members();
-        let schedule = Schedule::new(measure_proofs(&members), &committee, options, wall_time_ms);
         let mut machine = Self {
-            schedule,
-            on_time: all_members.filter(|_| schedule.is_on_time()),
+            schedule: Schedule::new(measure_proofs(&members), &committee, options, wall_time_ms),
             starvation: StarvationMonitor::default(),
             relay: None,
             recipients: Vec::new(),
@@ -227,11 +223,6 @@ impl SubmissionMachine {
             .fold(self.schedule.end_time, Duration::min);
         self.starvation.observe_wait(time);
         Action::Wait(time)
-    }
-
-    /// Notes that the calls of `members` have started on time, although they have waited for this batch.
-    pub fn mark_on_time(&mut self, members: MemberSet) {
-        self.on_time |= members;
     }
 
     /// Returns whether each member's [`Action::Finish`] has been polled.

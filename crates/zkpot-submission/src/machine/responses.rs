@@ -41,7 +41,11 @@ impl SubmissionMachine {
             }
             Event::Response(kind, result) => {
                 let result = result.map_err(RequestError::Api).and_then(|response| {
-                    self.accept_response(recipient_index, kind, response.into(), now)
+                    let response = BatchResponse::from(response);
+                    let is_verifiable = self.has_same_configuration(&response);
+                    self.accept_response(recipient_index, kind, response, now).inspect_err(|_| {
+                        self.recipients[recipient_index].is_faulty |= is_verifiable;
+                    })
                 });
                 if let Err(error) = result {
                     let members = self.attempt.get_batch().get_members();
@@ -63,6 +67,13 @@ impl SubmissionMachine {
                 (record.answer, record.end_time) = (answer.clone(), Some(now));
             });
         }
+    }
+
+    /// Returns whether `response` names no other configuration than the committee's, which may be outdated.
+    fn has_same_configuration(&self, response: &BatchResponse) -> bool {
+        let hashes = response.certificates.iter().map(|certificate| certificate.configuration_hash);
+        let mut hashes = hashes.chain(response.configuration_hash);
+        hashes.all(|hash| hash == self.committee.get_configuration_hash())
     }
 
     /// Applies each part of `response`, until one is invalid.

@@ -109,7 +109,7 @@ fn return_other_entry(call: &Call, alter: impl FnOnce(&mut InclusionProof)) -> E
     call.return_response(Ok(DirectResponse::Included(proof.into())))
 }
 
-fn alter_progress(call: &Call, alter: impl FnOnce(&mut Progress)) -> Events {
+pub fn alter_progress(call: &Call, alter: impl FnOnce(&mut Progress)) -> Events {
     let mut events = call.answer_correctly();
     if let [(_, Event::Response(_, Ok(DirectResponse::Progress(progress))))] = &mut events[..] {
         alter(progress);

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use zkpot_api::ErrorCode;
-use zkpot_ledger::{DirectRequest, Intent};
+use zkpot_ledger::{DirectRequest, Intent, Progress};
 use zkpot_submission::{Action, REQUEST_TIMEOUT, SubmissionMachine, SubmitOptions};
 
 use crate::faults::*;
@@ -298,23 +298,39 @@ fn a_temporary_refusal_of_an_on_time_request_is_repeated_after_the_deadline() {
     }
 }
 
-/// Ten validators vote, ten stay silent, and the others answer `late`.
+/// Ten validators vote, ten others behave as given, and the rest answer `late`.
 #[test]
-fn only_a_start_within_the_margin_is_finally_withdrawn_while_validators_may_still_vote() {
-    for (remaining_ms, expected_count) in [(399, 20), (400, 0)] {
-        let absence_time = Some(Duration::from_secs(3));
-        let network = Network { remaining_ms, absence_time, ..Network::new(4) };
-        let run = network.run_submission(|call| match call.index {
-            0..10 => call.answer_correctly(),
-            10..20 => call.answer_with(Vec::new()),
-            _ => call.require_witnesses(),
-        });
-        let recipients = run.requests.iter().filter(|(time, _, request)| {
-            Some(*time) < absence_time && is_final_withdrawal(request)
-        });
-        let recipients = BTreeSet::from_iter(recipients.map(|(_, index, _)| *index));
-        assert_eq!(recipients, (0..expected_count).collect(), "{remaining_ms} ms");
+fn a_member_is_finally_withdrawn_only_if_too_few_correct_validators_can_have_it_on_time() {
+    let cases: [(&str, Behaviour, usize); 4] = [
+        ("silent", |call| call.answer_with(Vec::new()), 0),
+        ("overloaded", |call| call.return_error(ErrorCode::Overloaded), 0),
+        ("another configuration", vote_under_another_configuration, 0),
+        ("invalid answer", |call| call.return_progress(Progress::Pending), 20),
+    ];
+    for (name, behaviour, expected_count) in cases {
+        for remaining_ms in [300, 1_000] {
+            let absence_time = Some(Duration::from_secs(8));
+            let network = Network { remaining_ms, absence_time, ..Network::new(4) };
+            let run = network.run_submission(|call| match call.index {
+                0..10 => call.answer_correctly(),
+                10..20 => behaviour(call),
+                _ => call.require_witnesses(),
+            });
+            let recipients = run.requests.iter().filter(|(time, _, request)| {
+                Some(*time) < absence_time && is_final_withdrawal(request)
+            });
+            let recipients = BTreeSet::from_iter(recipients.map(|(_, index, _)| *index));
+            assert_eq!(recipients, (0..expected_count).collect(), "{name}, {remaining_ms} ms");
+        }
     }
+}
+
+fn vote_under_another_configuration(call: &Call) -> Events {
+    alter_progress(call, |progress| {
+        if let Progress::Vote { configuration_hash, .. } = progress {
+            configuration_hash.0[0] ^= 1;
+        }
+    })
 }
 
 #[test]

@@ -57,15 +57,12 @@ pub fn list_properties() -> Vec<Property<AdmissionModel>> {
         Property::always("every validator seals at T + S", |model: &Model, state: &State| {
             !model.is_stalled(state, Settled)
         }),
-        Property::always(
-            "a start within the margin causes no timeout",
-            |model: &Model, state: &State| {
-                // A faulty validator that helps only some to seal can still delay the others.
-                !(model.scenario.batches[0].is_within_margin
-                    && state.count_validators(|v| v.manifest.is_some()) == 0
-                    && model.is_stalled(state, WithinSkew))
-            },
-        ),
+        Property::always("an evident fault causes no timeout", |model: &Model, state: &State| {
+            // A faulty validator that helps only some to seal can still delay the others.
+            !(model.scenario.is_fault_evident
+                && state.count_validators(|v| v.manifest.is_some()) == 0
+                && model.is_stalled(state, WithinSkew))
+        }),
         Property::always("a crash causes no timeout", |model: &Model, state: &State| {
             !(model.scenario.is_fault_a_crash && model.is_stalled(state, WithinSkew))
         }),

@@ -28,8 +28,8 @@ pub enum Rule {
     SealAfterAnnouncedAdmissions,
     SealAtSettlement,
     TimeoutWaitsForBehindPeers,
-    FinalWithdrawalWithinMargin,
-    FinalWithdrawalOnlyWithinMargin,
+    FinalWithdrawalWithoutGuarantee,
+    FinalWithdrawalAwaitsSilentValidators,
     RepeatAnnouncement,
 
     // Several members of one batch.
@@ -94,8 +94,10 @@ impl Rule {
             | SealAfterUnsuspectedPeers
             | SealAfterAnnouncedAdmissions
             | TimeoutWaitsForBehindPeers => "on time",
-            FinalWithdrawalWithinMargin | RepeatAnnouncement => "within the margin",
-            FinalWithdrawalOnlyWithinMargin => "on time, final withdrawals",
+            FinalWithdrawalWithoutGuarantee | RepeatAnnouncement => {
+                "around the deadline, an evident fault"
+            }
+            FinalWithdrawalAwaitsSilentValidators => "on time, final withdrawals",
             FinalWithdrawalOfEveryBatch => "a second, faulty submitter, final withdrawals",
             WithdrawFromMinority => "around the deadline, a crash",
             WitnessesNeedOneCorrectVote => "late, faulty bank",

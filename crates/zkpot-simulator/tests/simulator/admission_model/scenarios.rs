@@ -19,8 +19,6 @@ pub struct Batch {
     pub guaranteed: Members,
     /// Whether the faulty validator has the submitter's key.
     pub is_faulty: bool,
-    /// Whether it has started within the margin before the deadline, in which nothing is promised.
-    pub is_within_margin: bool,
     pub may_crash: bool,
     /// Whether it starts only once the submitter of batch 0 has crashed.
     pub is_after_restart: bool,
@@ -59,6 +57,8 @@ pub struct Scenario {
     pub has_member_timeouts: bool,
     /// Whether the faulty validator is silent and suspected, instead of Byzantine.
     pub is_fault_a_crash: bool,
+    /// Whether the faulty validator eventually sends each submitter an invalid answer.
+    pub is_fault_evident: bool,
     pub may_lose_power: bool,
     /// Whether the submitter timeout of rules version 4 applies.
     pub has_submitter_timeout: bool,
@@ -80,7 +80,6 @@ const fn build_batch(members: Members) -> Batch {
         unauthorized: NONE,
         guaranteed: NONE,
         is_faulty: false,
-        is_within_margin: false,
         may_crash: false,
         is_after_restart: false,
         earliest_stamp: BeforeDeadline,
@@ -122,6 +121,7 @@ const ASYNCHRONOUS: Scenario = Scenario {
     is_delay_bounded: false,
     has_member_timeouts: false,
     is_fault_a_crash: false,
+    is_fault_evident: false,
     may_lose_power: true,
     has_submitter_timeout: true,
     has_final_withdrawals: false,
@@ -167,10 +167,11 @@ pub const SMALL_SCENARIOS: &[NamedScenario] = &[
     ),
     ("on time, final withdrawals", Scenario { has_final_withdrawals: true, ..ON_TIME }),
     (
-        "within the margin",
+        "around the deadline, an evident fault",
         Scenario {
+            is_fault_evident: true,
             latest_stamps: [Some(WithinSkew); 3],
-            ..FINAL_WITHDRAWALS.set_batch(Batch { is_within_margin: true, ..build_batch(A) })
+            ..FINAL_WITHDRAWALS.set_batch(build_batch(A))
         },
     ),
     ("late", Scenario { initial_clocks: [WithinSkew; 3], ..ASYNCHRONOUS }),

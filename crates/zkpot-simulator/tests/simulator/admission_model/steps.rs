@@ -64,7 +64,10 @@ impl AdmissionModel {
     fn list_required_steps(&self, state: &State, steps: &mut Vec<State>) {
         self.list_sealing_steps(state, false, steps);
         for batch in self.iterate_batches() {
-            self.list_submitter_steps(state, batch, Answers::default(), steps);
+            let excluded =
+                select_if(self.scenario.is_fault_evident, self.scenario.batches[batch].members);
+            let faulty_answers = Answers { excluded, ..Answers::default() };
+            self.list_submitter_steps(state, batch, faulty_answers, steps);
             self.list_decoding_steps(state, batch, 0, steps);
             for index in 0..state.validators.len() {
                 self.list_exchange_steps(state, index, batch, steps);

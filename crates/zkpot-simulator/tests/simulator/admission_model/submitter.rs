@@ -127,6 +127,13 @@ impl AdmissionModel {
             self.has_rule(Rule::WithdrawFromMinority)
                 && tally.count_votes(member) + undecoded_count < self.get_witness_count()
         });
+        let unguaranteed = filter_members(unlikely, |member| {
+            let count = tally.count_answers(member, |answers| answers.late | answers.excluded);
+            match count >= QUORUM_SIZE {
+                true => self.has_rule(Rule::FinalWithdrawalWithoutGuarantee),
+                false => !self.has_rule(Rule::FinalWithdrawalAwaitsSilentValidators),
+            }
+        });
         for (index, validator) in state.validators.iter().enumerate() {
             let exchange = validator.exchanges[batch];
             let unanswered =
@@ -137,13 +144,9 @@ impl AdmissionModel {
                 batch,
                 (unlikely - unanswered) | infeasible,
             ));
-            let is_final = match parameters.is_within_margin {
-                true => self.has_rule(Rule::FinalWithdrawalWithinMargin),
-                false => !self.has_rule(Rule::FinalWithdrawalOnlyWithinMargin),
-            };
             // Their votes are not renewed, and so expire.
             let waived = state.collect_members(|v| v.exchanges[batch].finally_withdrawn) & feasible;
-            let members = select_if(is_final, unlikely) | waived | infeasible;
+            let members = unguaranteed | waived | infeasible;
             steps.extend(self.withdraw_finally(state, index, batch, members));
             // The guarantee does not cover a request that overtakes the on-time one of another batch.
             let would_overtake = batch > 0
