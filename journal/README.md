@@ -194,6 +194,7 @@ its writing, so [the manual](../README.md#manual) is the authority on today's be
 - [Fault tests that changed with relays and edits of the members](changed-fault-tests-relays.md)
 - [Independent trials for release 0.6](independent-trials-0.6.md)
 - [Comparing imports with a bank's own preprocessing](random-pipelines.md)
+- [Failed and unfinished runs of the membership fixes](membership-fixes-failed-runs.md)
 
 ## Bugs
 
@@ -206,8 +207,10 @@ its writing, so [the manual](../README.md#manual) is the authority on today's be
 - [The agent missed a benchmark although it had the model](bug-agent-trusts-local-registration.md)
 - [A request to a recovering validator lost its arrival](bug-arrival-during-recovery.md)
 - [Audits ignored and erased the hashes of earlier audits](bug-audit-log-evidence.md)
+- [An auditor's notice delayed a record until the cutoff](bug-auditor-notice-holds-round.md)
 - [A pruned validator that lost its log never finished its backfill](bug-backfill-after-lost-log.md)
 - [A bank beyond its quota cost another its round, or held the record](bug-background-clients-delay-foreground.md)
+- [One non-member blocked all handshakes without credit](bug-background-handshake-wait.md)
 - [A bank could be the curator of a scheduled holdout](bug-bank-curates-scheduled-holdout.md)
 - [Two banks in one state directory took each other's files](bug-banks-share-state-directory.md)
 - [A refusal inside a batch response kept its control characters](bug-batch-refusal-prints-escapes.md)
@@ -256,6 +259,7 @@ its writing, so [the manual](../README.md#manual) is the authority on today's be
 - [A faulty relay could stall a recovery](bug-faulty-relay-stalls-recovery.md)
 - [Files of other rounds misled the bank's client](bug-files-of-other-rounds.md)
 - [A batch waited 10 s for an ack that a final round ruled out](bug-final-round-delays-batch.md)
+- [A final withdrawal lost a submission that was on time at f + 1 validators](bug-final-withdrawal-loses-submission.md)
 - [A submission's time showed the size of its forest](bug-forest-size-in-submission-time.md)
 - [Bytes of a proof were replayed as log frames](bug-forged-log-frames.md)
 - [A fork that dropped a configuration change was not detected](bug-fork-across-a-change.md)
@@ -266,6 +270,7 @@ its writing, so [the manual](../README.md#manual) is the authority on today's be
 - [A failed write of the benchmark cache cost all banks every later round](bug-full-benchmark-cache.md)
 - [An agent that once failed to start its threads never proved again](bug-global-pool-failed-once.md)
 - [A model's columns were guessed or rebound](bug-guessed-column-order.md)
+- [Health checks counted as a flood](bug-health-checks-as-flood.md)
 - [A file error hid the warning about an outdated configuration](bug-hidden-outdated-warning.md)
 - [Missed submissions in the round that releases a holdout](bug-holdout-release-load.md)
 - [A hung file system hung the health checks](bug-hung-file-system.md)
@@ -317,6 +322,7 @@ its writing, so [the manual](../README.md#manual) is the authority on today's be
 - [Notices did not cover a processor's on-time requests](bug-notices-lapse.md)
 - [Obsolete steps of the agent blocked the next ones](bug-obsolete-steps.md)
 - [Release 0.3 counted provisional answers](bug-old-release-counts-early-answers.md)
+- [Members and operators defeated a proposal while it was open](bug-open-proposal-races.md)
 - [LightGBM's ordered categories were bound to another column](bug-ordered-categories.md)
 - [An outage ended Python's wait for a holdout](bug-outage-ends-holdout-wait.md)
 - [A bank over its limit let faulty validators delay the record](bug-over-limit-bank-holds-record.md)
@@ -362,6 +368,7 @@ its writing, so [the manual](../README.md#manual) is the authority on today's be
 - [Released rows scored a later holdout](bug-released-rows-score-again.md)
 - [A renamed hosted bank was a duplicate of its former name](bug-renamed-bank-duplicate.md)
 - [A correct bank that reached no quorum delayed every record](bug-renewals-without-quorum.md)
+- [The repair of a registrar trusted edits that its thief had caused](bug-repair-attribution.md)
 - [One validator that repeated a false response cost a bank its round](bug-repeated-responses.md)
 - [An agent noticed another registration only when a holdout refused its model](bug-replaced-registration.md)
 - [A replayed proposal let retired keys give an empty validator a false state](bug-replayed-proposal.md)
@@ -381,6 +388,7 @@ its writing, so [the manual](../README.md#manual) is the authority on today's be
 - [A rebuilding validator served holdouts to removed validators](bug-retired-peers-of-a-rebuild.md)
 - [Retired validators end the submission of a client that does not retry](bug-retired-validators-refuse-stale-client.md)
 - [Retired validators did not serve the public benchmarks of old rounds](bug-retired-validators-withhold-benchmark.md)
+- [A round did not wait for the detached notice of a retry](bug-retry-notice-is-not-awaited.md)
 - [A rotated key did not work until the next round](bug-rotated-key-in-a-round.md)
 - [Old releases and mistyped API ports passed the check of the running quorum](bug-running-quorum-gaps.md)
 - [A correction in the round of its mistake was lost, and reported as applied](bug-same-round-corrections.md)
@@ -422,6 +430,7 @@ its writing, so [the manual](../README.md#manual) is the authority on today's be
 - [Token keys crashed at the exit, and services repeated a wrong PIN](bug-token-at-exit.md)
 - [A token's brief failure became a final refusal](bug-token-failure-becomes-refusal.md)
 - [A category that stood for a missing value raised no question](bug-unasked-missing-categories.md)
+- [A peer sometimes fetched a holdout uncompressed](bug-uncompressed-manifest.md)
 - [A restored quorum could replace reported rounds](bug-undetected-restores.md)
 - [No test detected the removal of S4's wait for announced admissions](bug-undetected-rule-removal.md)
 - [Three failures contradicted the page of the API](bug-undocumented-failures.md)
@@ -435,6 +444,7 @@ its writing, so [the manual](../README.md#manual) is the authority on today's be
 - [An outage gave verdicts from an outdated configuration](bug-verdicts-in-an-outage.md)
 - [`verify` used an outdated configuration](bug-verify-without-synchronization.md)
 - [Byzantine view timeouts can leave a short round empty (open)](bug-view-timeouts-empty-a-round.md)
+- [`member --wait` undid a later edit, and reported an applied freeze as skipped](bug-wait-undoes-later-edit.md)
 - [Proofs that awaited a benchmark delayed the previous round's report](bug-waiting-proofs-block-report.md)
 - [A waiting proposal overwrote its correction](bug-waiting-proposal-order.md)
 - [A withdrawn holdout scored rounds](bug-withdrawal-lost.md)

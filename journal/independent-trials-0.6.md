@@ -39,8 +39,8 @@ Every group's first fix had a bug of tier 1 left or added. The fixes that follow
 
 Mixed ledgers of 0.5.0 and the new build held in five of the trials. Two had the black-box checker: 33,169 cases with mixed validators, and 27,691 with old clients.
 
-**A disagreement.** The trial of admission lost a submission that started 0.39 s before the deadline, and that 0.5.0 saved: one needed vote came 2.5 s late, after the final withdrawal. It calls the simulator's exemption for that
-case weaker, and advises removing the withdrawal of such starts. It stays, because the manual promises nothing for the last 0.4 s, and because without it lying validators hold every record for the settlement interval. The case is a known issue.
+**A fix that weakened a promise.** The trial of admission lost a submission that started 0.39 s before the deadline, and that 0.5.0 saved: one needed vote came 2.5 s late, after the final withdrawal. It also found that the simulator's
+new exemption hid that case. The withdrawal was first kept, because the manual promises nothing for the last 0.4 s. But the protocol's guarantee has no such condition, so the margin and the exemption were removed.
 
 Failed runs:
 
@@ -53,3 +53,5 @@ Leads: a damaged `identity.age` is accepted while an old copy exists; a connecti
 ## CI
 
 The first full run on the merged fixes failed in three steps: a test of a survivor's backfill after a fork, a comparison with LightGBM that expected no question, and a type error in the Python package.
+
+Of the 144 regression scripts for release 0.3, 139 passed on that commit, on one core each. The other five are those of 0.5.0: four cannot set up their case, and the restart during a long stall is a known issue.
