@@ -50,8 +50,13 @@ Failed runs:
 
 Leads: a damaged `identity.age` is accepted while an old copy exists; a connection that waits for a slot may hold a record; owners that reopen transfers can keep a budget closed; a silent notice handshake holds requests for up to 10 s.
 
+**A second reading of the checks.** An independent, model-run reading of the checks that changed after the trials found the simulator's guarantee and obligations equal to those of 0.5.0 again. Two things are weaker than they could be.
+The simulator owes nothing to a request that follows its lasting notice by over 5 s, which 0.5.0 refused as late; that is a known issue. The admission model does not cover liars that stay silent towards a bank.
+
 ## CI
 
 The first full run on the merged fixes failed in three steps: a test of a survivor's backfill after a fork, a comparison with LightGBM that expected no question, and a type error in the Python package.
 
 Of the 144 regression scripts for release 0.3, 139 passed on that commit, on one core each. The other five are those of 0.5.0: four cannot set up their case, and the restart during a long stall is a known issue.
+
+The second full run passed. On its build, the 104 scripts of the bugs that are fixed passed, once each on two cores.
